@@ -83,14 +83,8 @@ public final class Admin {
     }
 
     private <R> CompletableFuture<R> ask(Request<R> request, long timeoutNs) {
-        CompletableFuture<R> result = new CompletableFuture<>();
-        context.loop()
-                .execute(() -> context.ask(
-                        request,
-                        timeoutNs,
-                        ATTEMPT_NS,
-                        result::complete,
-                        failure -> result.completeExceptionally(new WeftException(failure))));
-        return result;
+        return Weft.start(
+                context.loop(),
+                (onReply, onFailure) -> context.ask(request, timeoutNs, ATTEMPT_NS, onReply, onFailure));
     }
 }

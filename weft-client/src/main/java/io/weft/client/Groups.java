@@ -12,6 +12,7 @@ import io.weft.protocol.group.GroupMessages.ListGroups;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
+import io.weft.protocol.wire.Request;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -54,7 +55,7 @@ public final class Groups {
     }
 
     public CompletableFuture<GroupInfo> describeAsync(String group) {
-        return home.askFront(new DescribeGroup(checkName(group)))
+        return ask(new DescribeGroup(checkName(group)))
                 .thenCompose(state -> log.boundsAsync().thenApply(bounds -> info(group, state, bounds.end())));
     }
 
@@ -71,7 +72,7 @@ public final class Groups {
                 checkName(group),
                 revision -> log.boundsAsync()
                         .thenAccept(bounds -> bounds.check(position))
-                        .thenCompose(checked -> home.askFront(new ResetGroup(group, position, revision))));
+                        .thenCompose(checked -> ask(new ResetGroup(group, position, revision))));
     }
 
     /** Forgets a group, if there is one. It must have no members. Commits under its last fence or a lower one stay fenced. */
@@ -80,7 +81,7 @@ public final class Groups {
     }
 
     public CompletableFuture<Void> deleteAsync(String group) {
-        return changes.make(checkName(group), revision -> home.askFront(new DeleteGroup(group, revision)));
+        return changes.make(checkName(group), revision -> ask(new DeleteGroup(group, revision)));
     }
 
     /**
@@ -101,13 +102,12 @@ public final class Groups {
                                 entry.getValue().offset(),
                                 entry.getValue().note()))
                         .toList();
-        return changes.make(
-                checkName(group), revision -> home.askFront(new CommitOffsets(group, fence, named, revision)));
+        return changes.make(checkName(group), revision -> ask(new CommitOffsets(group, fence, named, revision)));
     }
 
     /** The lowest fence that {@link #commitOffsets} accepts, also for a group that has been deleted or never existed. */
     public CompletableFuture<Long> fenceAsync(String group) {
-        return home.askFront(new ReadFence(checkName(group))).thenApply(GroupMessages.Fence::fence);
+        return ask(new ReadFence(checkName(group))).thenApply(GroupMessages.Fence::fence);
     }
 
     static String checkName(String group) {
@@ -117,8 +117,12 @@ public final class Groups {
         return group;
     }
 
+    private <R> CompletableFuture<R> ask(Request<R> request) {
+        return Weft.start(home.loop(), (onReply, onFailure) -> home.askFront(request, onReply, onFailure));
+    }
+
     private CompletableFuture<List<String>> listFrom(int bucket, SortedSet<String> names) {
-        return home.askFront(new ListGroups(bucket)).thenCompose(part -> {
+        return ask(new ListGroups(bucket)).thenCompose(part -> {
             names.addAll(part.names());
             return part.endBucket() < Buckets.COUNT
                     ? listFrom(part.endBucket(), names)

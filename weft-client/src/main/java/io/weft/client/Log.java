@@ -4,6 +4,7 @@ import io.weft.client.read.ReadLoop;
 import io.weft.protocol.index.IndexMessages.AskBounds;
 import io.weft.protocol.index.IndexMessages.Found;
 import io.weft.protocol.index.IndexMessages.SeekTime;
+import io.weft.protocol.wire.Request;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,7 +24,7 @@ public final class Log {
     }
 
     public CompletableFuture<Bounds> boundsAsync() {
-        return home.askIndex(new AskBounds()).thenApply(bounds -> new Bounds(bounds.start(), bounds.end()));
+        return ask(new AskBounds()).thenApply(bounds -> new Bounds(bounds.start(), bounds.end()));
     }
 
     /** The first kept position that was ordered at or after a time, by the cluster's clock, or else the end. */
@@ -32,6 +33,10 @@ public final class Log {
     }
 
     public CompletableFuture<Long> positionAtAsync(Instant time) {
-        return home.askIndex(new SeekTime(time.toEpochMilli())).thenApply(Found::position);
+        return ask(new SeekTime(time.toEpochMilli())).thenApply(Found::position);
+    }
+
+    private <R> CompletableFuture<R> ask(Request<R> request) {
+        return Weft.start(home.loop(), (onReply, onFailure) -> home.askIndex(request, onReply, onFailure));
     }
 }

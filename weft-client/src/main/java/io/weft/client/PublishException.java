@@ -10,6 +10,10 @@ public abstract sealed class PublishException extends WeftException permits Lost
         super(cause.code(), outcome + cause.message());
     }
 
+    static PublishException of(Failure cause, boolean lost) {
+        return lost ? new LostException(cause) : new OutcomeUnknownException(cause);
+    }
+
     /** The stack would be that of the client's own thread, which says nothing about the message. */
     @Override
     public synchronized Throwable fillInStackTrace() {

@@ -3,12 +3,14 @@ package io.weft.client;
 import io.weft.client.publish.Options;
 import io.weft.client.publish.Outbox;
 import io.weft.client.publish.Pipeline;
+import io.weft.client.publish.Receipt;
 import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Header;
 import io.weft.protocol.batch.Routing;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.publish.OpenPublisher;
+import io.weft.protocol.wire.Failure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -100,8 +102,10 @@ public final class Publisher implements AutoCloseable {
             byte @Nullable [] value) {
         int mostBytes = measure(topic, key, headers, value == null ? 0 : value.length);
         int chosenRouting = routing < 0 && key != null ? Routing.ofKey(key) : routing;
+        Position position = new Position();
         try {
-            return outbox.add(topic, chosenRouting, timestampMs, key, headers, value, mostBytes);
+            outbox.add(topic, chosenRouting, timestampMs, key, headers, value, mostBytes, position);
+            return position;
         } catch (InterruptedException e) {
             throw Weft.interrupted();
         }
@@ -175,13 +179,37 @@ public final class Publisher implements AutoCloseable {
 
     private boolean offer(MessageBatch batch, BatchCallback callback, boolean wait) {
         try {
-            boolean taken = outbox.offer(batch.builder(), Objects.requireNonNull(callback), wait);
+            boolean taken = outbox.offer(batch.builder(), new Forwarder(Objects.requireNonNull(callback)), wait);
             if (taken) {
                 batch.onHandedOver();
             }
             return taken;
         } catch (InterruptedException e) {
             throw Weft.interrupted();
+        }
+    }
+
+    private static final class Position extends CompletableFuture<Long> implements Receipt {
+        @Override
+        public void onOrdered(long position, int messages) {
+            complete(position);
+        }
+
+        @Override
+        public void onFailed(Failure cause, boolean lost, int messages) {
+            completeExceptionally(PublishException.of(cause, lost));
+        }
+    }
+
+    private record Forwarder(BatchCallback callback) implements Receipt {
+        @Override
+        public void onOrdered(long firstPosition, int messages) {
+            callback.onOrdered(firstPosition, messages);
+        }
+
+        @Override
+        public void onFailed(Failure cause, boolean lost, int messages) {
+            callback.onFailed(PublishException.of(cause, lost), messages);
         }
     }
 }

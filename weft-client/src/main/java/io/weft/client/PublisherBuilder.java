@@ -5,6 +5,7 @@ import io.weft.client.publish.PublishLoop;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.publish.OpenPublisher;
+import io.weft.protocol.wire.Failure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -149,14 +150,13 @@ public final class PublisherBuilder {
                 deliveryTimeoutNs,
                 giveUpTimeoutNs));
         PublishLoop home = weft.nextPublishLoop();
-        CompletableFuture<Publisher> opened = new CompletableFuture<>();
-        home.loop()
-                .execute(() -> home.open(
+        return Weft.start(
+                home.loop(),
+                (onOpened, onFailure) -> home.open(
                         options,
-                        pipeline -> opened.complete(new Publisher(weft, home.loop(), options, pipeline)),
-                        failure -> opened.completeExceptionally(new WeftException(
-                                failure.code(), "could not open a publisher: " + failure.message()))));
-        return opened;
+                        pipeline -> onOpened.accept(new Publisher(weft, home.loop(), options, pipeline)),
+                        failure -> onFailure.accept(
+                                new Failure(failure.code(), "could not open a publisher: " + failure.message()))));
     }
 
     private static long nanos(String setting, Duration value, long leastNs) {

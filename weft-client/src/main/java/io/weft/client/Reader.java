@@ -1,7 +1,7 @@
 package io.weft.client;
 
 import io.weft.client.read.Chunk;
-import io.weft.client.read.Cursor;
+import io.weft.client.read.Ending;
 import io.weft.client.read.Inbox;
 import io.weft.client.read.Membership;
 import io.weft.client.read.ReadLoop;
@@ -65,7 +65,7 @@ public final class Reader implements AutoCloseable {
             reader.restart(from, false);
             return CompletableFuture.completedFuture(reader);
         }
-        return reader.membership.join(from).thenApply(joined -> {
+        return Weft.start(home.loop(), reader.membership.join(from)).thenApply(joined -> {
             reader.adoptAssignment();
             return reader;
         });
@@ -114,7 +114,7 @@ public final class Reader implements AutoCloseable {
                 if (count > 0 || isFinished()) {
                     return count;
                 }
-                inbox.checkFailure();
+                checkEnding();
                 long waitedNs = home.loop().nowNs() - startNs;
                 if (waitedNs >= timeoutNs || !inbox.await(timeoutNs - waitedNs, held)) {
                     return 0;
@@ -180,8 +180,7 @@ public final class Reader implements AutoCloseable {
         List<Progress> progress = share.progress(position());
         return progress.isEmpty()
                 ? CompletableFuture.completedFuture(null)
-                : membership
-                        .commit(assignment, progress, position() <= soughtPosition)
+                : Weft.start(home.loop(), membership.commit(assignment, progress, position() <= soughtPosition))
                         .thenAccept(done -> {});
     }
 
@@ -203,7 +202,7 @@ public final class Reader implements AutoCloseable {
             closed = true;
             stop(position());
             if (membership != null && !weft.isClosed()) {
-                return membership.leave().handle((done, failure) -> null);
+                return Weft.start(home.loop(), membership.leave()).handle((done, failure) -> null);
             }
         }
         return CompletableFuture.completedFuture(null);
@@ -240,7 +239,7 @@ public final class Reader implements AutoCloseable {
             subscribe(share.lowest(), share.lowest() == soughtPosition);
         }
         if (!next.revoked().isEmpty()) {
-            membership.release(next);
+            Weft.start(home.loop(), membership.release(next));
         }
     }
 
@@ -265,6 +264,15 @@ public final class Reader implements AutoCloseable {
         }
         inbox.newRound();
         cursor.reset(position);
+    }
+
+    private void checkEnding() {
+        Ending ending = inbox.ending();
+        if (ending instanceof Ending.Failed failed) {
+            throw new WeftException(failed.cause());
+        } else if (ending instanceof Ending.Outside outside) {
+            new Bounds(outside.start(), outside.end()).check(outside.position());
+        }
     }
 
     private void checkIdle() {

@@ -1,5 +1,6 @@
 package io.weft.client;
 
+import io.weft.client.context.Call;
 import io.weft.client.context.ClientContext;
 import io.weft.client.publish.Counts;
 import io.weft.client.publish.PublishLoop;
@@ -186,19 +187,23 @@ public final class Weft implements AutoCloseable {
     }
 
     CompletableFuture<Topology> describe(long timeoutNs) {
-        CompletableFuture<Topology> reply = new CompletableFuture<>();
         ClientContext context = contexts.get(0);
-        context.loop().execute(() -> context.describe(timeoutNs, reply::complete, failure -> fail(reply, failure)));
-        return reply;
+        return start(context.loop(), (onReply, onFailure) -> context.describe(timeoutNs, onReply, onFailure));
     }
 
     /** Sends a request to any node's {@code FRONT} service. It may take effect more than once. */
     <R> CompletableFuture<R> ask(Request<R> request) {
-        CompletableFuture<R> reply = new CompletableFuture<>();
         ClientContext context = contexts().get(0);
-        context.loop()
-                .execute(() -> context.ask(request, REQUEST_TIMEOUT_NS, reply::complete, cause -> fail(reply, cause)));
-        return reply;
+        return start(
+                context.loop(), (onReply, onFailure) -> context.ask(request, REQUEST_TIMEOUT_NS, onReply, onFailure));
+    }
+
+    /** Starts a call from any thread. Its failure becomes a {@link WeftException}. */
+    static <R> CompletableFuture<R> start(Loop loop, Call<R> call) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        loop.execute(
+                () -> call.start(result::complete, cause -> result.completeExceptionally(new WeftException(cause))));
+        return result;
     }
 
     /** Waits for a result. A failure is thrown with the caller's stack. */
@@ -235,10 +240,6 @@ public final class Weft implements AutoCloseable {
     static WeftException interrupted() {
         Thread.currentThread().interrupt();
         return new WeftException(Failure.Code.UNAVAILABLE, "interrupted while waiting");
-    }
-
-    private static void fail(CompletableFuture<?> future, Failure failure) {
-        future.completeExceptionally(new WeftException(failure));
     }
 
     private void checkOpen() {

@@ -4,6 +4,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyO
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -51,6 +52,14 @@ class ArchitectureTest {
                 .whereLayer("node")
                 .mayOnlyAccessLayers("protocol", "client", "core", "kafka")
                 .check(WEFT);
+    }
+
+    @Test
+    void theClientsPackagesHaveNoCycles() {
+        slices().matching("io.weft.(**)")
+                .should()
+                .beFreeOfCycles()
+                .check(WEFT.that(resideInAnyPackage("io.weft.client..")));
     }
 
     @Test

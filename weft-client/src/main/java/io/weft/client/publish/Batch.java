@@ -1,7 +1,6 @@
 package io.weft.client.publish;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.client.BatchCallback;
 import io.weft.protocol.wire.Failure;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,7 @@ final class Batch {
     final int messages;
     final int bufferedBytes;
     final long createdNs;
-    final BatchCallback callback;
+    final Receipt receipt;
 
     State state = State.QUEUED;
     long sequence;
@@ -64,12 +63,12 @@ final class Batch {
 
     int units;
 
-    Batch(ByteBuf bytes, int messages, long createdNs, BatchCallback callback) {
+    Batch(ByteBuf bytes, int messages, long createdNs, Receipt receipt) {
         this.bytes = bytes;
         this.messages = messages;
         this.bufferedBytes = bytes.capacity() + OBJECT_BYTES;
         this.createdNs = createdNs;
-        this.callback = callback;
+        this.receipt = receipt;
     }
 
     long touch() {
@@ -78,7 +77,7 @@ final class Batch {
 
     /** Reads its buffer, and the bytes too if they are few and have yet to be sent. */
     long touchBytes() {
-        long sum = bytes.writerIndex() + (callback instanceof Outbox.OpenBatch ? 1L : 0L);
+        long sum = bytes.writerIndex() + (receipt instanceof Outbox.OpenBatch ? 1L : 0L);
         if (sends == 0 && bytes.hasArray()) {
             byte[] array = bytes.array();
             sum += array[0] + array[array.length / 2] + array[array.length - 1];

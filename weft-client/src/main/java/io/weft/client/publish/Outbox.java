@@ -1,10 +1,9 @@
 package io.weft.client.publish;
 
-import io.weft.client.BatchCallback;
-import io.weft.client.PublishException;
 import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.Header;
 import io.weft.protocol.batch.Topics;
+import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,14 +52,15 @@ public final class Outbox {
      * @param routing negative for a message that may go anywhere
      * @param mostBytes the most that the message adds to a batch
      */
-    public synchronized CompletableFuture<Long> add(
+    public synchronized void add(
             String topic,
             int routing,
             long timestampMs,
             byte @Nullable [] key,
             List<Header> headers,
             byte @Nullable [] value,
-            int mostBytes)
+            int mostBytes,
+            Receipt receipt)
             throws InterruptedException {
         awaitRoom();
         if (open != null && !fits(open.builder, mostBytes)) {
@@ -75,20 +75,17 @@ public final class Outbox {
         }
         int chosenRouting = routing < 0 ? open.routing : routing;
         open.builder.add(topic, chosenRouting, timestampMs, key, headers, value, 0, value == null ? 0 : value.length);
-        CompletableFuture<Long> position = new CompletableFuture<>();
-        open.positions.add(position);
-        return position;
+        open.receipts.add(receipt);
     }
 
     /** Takes over a batch that the caller built, and returns true, unless there is no room and it is not to wait. */
-    public synchronized boolean offer(BatchBuilder builder, BatchCallback callback, boolean wait)
-            throws InterruptedException {
+    public synchronized boolean offer(BatchBuilder builder, Receipt receipt, boolean wait) throws InterruptedException {
         if (!wait && !closed && !hasRoom()) {
             return false;
         }
         awaitRoom();
         finishOpen();
-        accept(builder, home.loop().nowNs(), callback);
+        accept(builder, home.loop().nowNs(), receipt);
         return true;
     }
 
@@ -217,9 +214,9 @@ public final class Outbox {
         }
     }
 
-    private void accept(BatchBuilder builder, long createdNs, BatchCallback callback) {
+    private void accept(BatchBuilder builder, long createdNs, Receipt receipt) {
         expectedBytes = builder.bytes();
-        Batch batch = new Batch(builder.finish(options.compression()), builder.messages(), createdNs, callback);
+        Batch batch = new Batch(builder.finish(options.compression()), builder.messages(), createdNs, receipt);
         if (lastFinished == null) {
             firstFinished = batch;
         } else {
@@ -241,12 +238,12 @@ public final class Outbox {
 
     private record Flush(long batches, CompletableFuture<Void> done) {}
 
-    /** The batch that single messages go into, with a future for each. */
-    final class OpenBatch implements BatchCallback {
+    /** The batch that single messages go into, with a receipt for each. */
+    final class OpenBatch implements Receipt {
         private final BatchBuilder builder;
         private final int routing;
         private final long sinceNs = home.loop().nowNs();
-        private final List<CompletableFuture<Long>> positions = new ArrayList<>();
+        private final List<Receipt> receipts = new ArrayList<>();
 
         OpenBatch(BatchBuilder builder, int routing) {
             this.builder = builder;
@@ -256,13 +253,13 @@ public final class Outbox {
         @Override
         public void onOrdered(long firstPosition, int messages) {
             for (int i = 0; i < messages; i++) {
-                positions.get(i).complete(firstPosition + i);
+                receipts.get(i).onOrdered(firstPosition + i, 1);
             }
         }
 
         @Override
-        public void onFailed(PublishException exception, int messages) {
-            positions.forEach(position -> position.completeExceptionally(exception));
+        public void onFailed(Failure cause, boolean lost, int messages) {
+            receipts.forEach(receipt -> receipt.onFailed(cause, lost, 1));
         }
     }
 }

@@ -1,8 +1,5 @@
 package io.weft.client.publish;
 
-import io.weft.client.LostException;
-import io.weft.client.OutcomeUnknownException;
-import io.weft.client.PublishException;
 import io.weft.client.publish.Batch.State;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.net.Loop;
@@ -371,7 +368,7 @@ public final class Pipeline {
             }
             stopped = batch.state == State.LOST && options.stopAtLoss();
             Failure cause = Objects.requireNonNullElse(batch.givenUpFor, Causes.STOPPED);
-            tell(batch, batch.state == State.ORDERED ? null : new LostException(cause));
+            tell(batch, batch.state == State.ORDERED ? null : cause, true);
         }
         if (batches > 0) {
             deadlines.onProgress(nowNs);
@@ -392,7 +389,7 @@ public final class Pipeline {
             Batch batch = window.removeOldest();
             boolean lost = cause.equals(Causes.STOPPED) || batch.sends == 0 || batch.state == State.LOST;
             batch.moveTo(State.LOST);
-            tell(batch, lost ? new LostException(cause) : new OutcomeUnknownException(cause));
+            tell(batch, cause, lost);
             outbox.delivered(1, batch.bufferedBytes);
         }
         failUnsent(cause, loop.nowNs());
@@ -400,19 +397,19 @@ public final class Pipeline {
 
     private void failUnsent(Failure cause, long nowNs) {
         for (Batch batch = outbox.take(nowNs, nowNs); batch != null; batch = outbox.take(nowNs, nowNs)) {
-            tell(batch, new LostException(cause));
+            tell(batch, cause, true);
             outbox.delivered(1, batch.bufferedBytes);
         }
         resume.ringBy(outbox.openDueNs());
     }
 
-    private static void tell(Batch batch, @Nullable PublishException failure) {
+    private static void tell(Batch batch, @Nullable Failure failure, boolean lost) {
         batch.bytes.release();
         try {
             if (failure == null) {
-                batch.callback.onOrdered(batch.position, batch.messages);
+                batch.receipt.onOrdered(batch.position, batch.messages);
             } else {
-                batch.callback.onFailed(failure, batch.messages);
+                batch.receipt.onFailed(failure, lost, batch.messages);
             }
         } catch (RuntimeException e) {
             LoggerFactory.getLogger(Pipeline.class).error("A publisher's callback threw an exception", e);

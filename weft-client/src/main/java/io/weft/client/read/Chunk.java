@@ -82,11 +82,11 @@ public final class Chunk {
     }
 
     /** How many buffers the batches lie in. */
-    int buffers() {
+    public int buffers() {
         return owned.size();
     }
 
-    int bufferNumber(int batch) {
+    public int bufferNumber(int batch) {
         return bufferNumbers[batch];
     }
 
@@ -103,7 +103,7 @@ public final class Chunk {
     }
 
     /** Reads the ends and middles of some batches, so that their cache misses overlap. The result only keeps that alive. */
-    int touch(int firstBatch, int count) {
+    public int touch(int firstBatch, int count) {
         int sum = 0;
         for (int batch = firstBatch; batch < Math.min(firstBatch + count, batches()); batch++) {
             ByteBuf buffer = buffer(batch);

@@ -8,6 +8,7 @@ import io.weft.protocol.index.IndexMessages.FollowFailed;
 import io.weft.protocol.index.IndexMessages.MoreEntries;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.Patience;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
@@ -22,9 +23,7 @@ import org.jspecify.annotations.Nullable;
  * no gap and no repeat, whichever servers sent them, and that passes its limit by at most one frame.
  */
 final class EntryFollower {
-    private static final int PATIENCE_TICKS = 3;
-    private static final int MAX_PATIENCE_TICKS = 100;
-
+    private final Patience patience = new Patience(3, 100);
     private final ReadContext context;
     private final long to;
     private final int limitBytes;
@@ -47,8 +46,6 @@ final class EntryFollower {
     private int creditBytes;
     private int server;
     private String address = "";
-    private int silentServers;
-    private int silentTicks;
     private boolean heard;
 
     /** {@code onNews} runs when there are new entries, or a failure. {@code onSilent} hears of a server that is left. */
@@ -94,10 +91,10 @@ final class EntryFollower {
 
     /** Moves on from a silent server. Returns whether a server has been heard since the last tick. */
     boolean tick() {
-        int servers = Math.max(1, context.indexServers().size());
-        int patience = Math.min(PATIENCE_TICKS * (1 + silentServers / servers), MAX_PATIENCE_TICKS);
-        if (session != null && creditBytes > 0 && ++silentTicks > patience) {
-            if (silentServers++ == 0) {
+        if (session != null
+                && creditBytes > 0
+                && patience.runsOut(context.indexServers().size())) {
+            if (patience.onLeft()) {
                 onSilent.accept(address);
             }
             disconnect();
@@ -125,7 +122,7 @@ final class EntryFollower {
         }
         address = servers.get(Math.floorMod(server++, servers.size()));
         session = Session.connect(context.loop(), new Endpoint(address, Service.INDEX), routes);
-        silentTicks = 0;
+        patience.onConnected();
         creditBytes = limitBytes - queue.readableBytes();
         session.tell(new FollowEntries(nextPosition, creditBytes));
     }
@@ -143,8 +140,7 @@ final class EntryFollower {
         long position = body.readLong();
         MalformedException.require(!body.isReadable() || position <= nextPosition, "a gap in the entries");
         heard = true;
-        silentTicks = 0;
-        silentServers = 0;
+        patience.onHeard();
         creditBytes -= body.readableBytes();
         while (body.isReadable() && position + Entries.messages(body, body.readerIndex()) <= nextPosition) {
             position += Entries.messages(body, body.readerIndex());
@@ -181,7 +177,7 @@ final class EntryFollower {
         if (cause.code() == Failure.Code.TRIMMED || cause.code() == Failure.Code.DENIED) {
             failure = cause;
             onNews.run();
-        } else if (silentServers++ == 0) {
+        } else if (patience.onLeft()) {
             connect();
         }
     }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class Inbox {
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
     private int round;
-    private @Nullable RuntimeException failure;
-    private @Nullable RuntimeException groupFailure;
+    private @Nullable Ending failure;
+    private @Nullable Ending groupFailure;
     private @Nullable Assignment assignment;
     private boolean news;
     private boolean woken;
@@ -28,7 +28,7 @@ public final class Inbox {
     }
 
     /** Ends a round, after the chunks that it has. */
-    synchronized void fail(int failedRound, RuntimeException cause) {
+    synchronized void fail(int failedRound, Ending cause) {
         if (failedRound == round) {
             failure = cause;
             signal();
@@ -36,7 +36,7 @@ public final class Inbox {
     }
 
     /** Ends this round and every later one. */
-    synchronized void failForGood(RuntimeException cause) {
+    synchronized void failForGood(Ending cause) {
         groupFailure = cause;
         signal();
     }
@@ -69,14 +69,12 @@ public final class Inbox {
         return chunks.poll();
     }
 
-    /** Throws the failure, if there is one and no chunk lies before it. */
-    public synchronized void checkFailure() {
+    /** Why nothing more will come, once no chunk lies before that. */
+    public synchronized @Nullable Ending ending() {
         if (groupFailure != null) {
-            throw groupFailure;
+            return groupFailure;
         }
-        if (failure != null && chunks.isEmpty()) {
-            throw failure;
-        }
+        return chunks.isEmpty() ? failure : null;
     }
 
     public synchronized void wakeup() {

@@ -1,6 +1,6 @@
 package io.weft.client.read;
 
-import io.weft.client.WeftException;
+import io.weft.client.context.Call;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
@@ -17,8 +17,6 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * joins again under a new identity if it was dropped. Commits, releases and the leave go out one at a time and in
  * order, so a slot is never handed over before a commit that was asked for earlier.
  *
- * <p>Any thread may call the public methods.
+ * <p>Any thread may call the public methods. The calls that they return are to be started on the loop.
  */
 public final class Membership {
     private static final long MAX_BEAT_NS = 250_000_000;
@@ -57,12 +55,12 @@ public final class Membership {
     }
 
     /** Completes once the first assignment is in the inbox. {@code newGroupStart} counts only if the group is new. */
-    public CompletableFuture<Done> join(long newGroupStart) {
-        return home.onLoop((onJoined, onFailure) -> {
+    public Call<Done> join(long newGroupStart) {
+        return (onJoined, onFailure) -> {
             start = newGroupStart;
             member = newIdentity();
             join(() -> onJoined.accept(new Done()), onFailure);
-        });
+        };
     }
 
     /**
@@ -74,7 +72,7 @@ public final class Membership {
     }
 
     /** {@code check} is for positions that may lie past the end of the log, where the group would skip what comes. */
-    public CompletableFuture<Done> commit(Assignment under, List<Progress> progress, boolean check) {
+    public Call<Done> commit(Assignment under, List<Progress> progress, boolean check) {
         return inTurn((onDone, onFailure) -> {
             CommitSlots commit =
                     new CommitSlots(options.group(), under.member(), ++sequence, under.generation(), progress);
@@ -96,36 +94,38 @@ public final class Membership {
     }
 
     /** Says that the application has stopped reading an assignment's revoked slots. If that is lost, they are taken. */
-    public void release(Assignment under) {
-        inTurn((onDone, onFailure) ->
+    public Call<Done> release(Assignment under) {
+        return inTurn((onDone, onFailure) ->
                 ask(new ReleaseSlots(options.group(), under.member(), ++sequence, under.revoked()), onDone, onFailure));
     }
 
-    public CompletableFuture<Done> leave() {
-        loop.execute(() -> {
+    public Call<Done> leave() {
+        Call<Done> leave =
+                inTurn((onDone, onFailure) -> ask(new LeaveGroup(options.group(), member), onDone, onFailure));
+        return (onDone, onFailure) -> {
             leaving = true;
             if (nextBeat != null) {
                 nextBeat.cancel();
             }
-        });
-        return inTurn((onDone, onFailure) -> ask(new LeaveGroup(options.group(), member), onDone, onFailure));
+            leave.start(onDone, onFailure);
+        };
     }
 
     private void ask(Request<Done> request, Consumer<Done> onDone, Consumer<Failure> onFailure) {
         home.client().ask(request, leaving ? LEAVE_TIMEOUT_NS : ReadLoop.TIMEOUT_NS, onDone, onFailure);
     }
 
-    private CompletableFuture<Done> inTurn(BiConsumer<Consumer<Done>, Consumer<Failure>> step) {
-        return home.onLoop((onDone, onFailure) -> {
+    private Call<Done> inTurn(Call<Done> step) {
+        return (onDone, onFailure) -> {
             if (steps.size() >= MAX_WAITING) {
                 onFailure.accept(new Failure(Failure.Code.FULL, "too many commits are waiting: commit less often"));
                 return;
             }
-            steps.add(() -> step.accept(thenNextStep(onDone), thenNextStep(onFailure)));
+            steps.add(() -> step.start(thenNextStep(onDone), thenNextStep(onFailure)));
             if (steps.size() == 1) {
                 steps.element().run();
             }
-        });
+        };
     }
 
     private <T> Consumer<T> thenNextStep(Consumer<T> callback) {
@@ -181,7 +181,7 @@ public final class Membership {
             member = newIdentity();
             inbox.assign(new Assignment(member, 0, Slots.NONE, Slots.NONE, lost.positions(), lost.since()));
         } else if (!failure.isPassing()) {
-            inbox.failForGood(new WeftException(failure));
+            inbox.failForGood(new Ending.Failed(failure));
             return;
         }
         beatLater();

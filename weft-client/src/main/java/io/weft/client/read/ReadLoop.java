@@ -1,6 +1,5 @@
 package io.weft.client.read;
 
-import io.weft.client.WeftException;
 import io.weft.client.context.ClientContext;
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.net.Loop;
@@ -9,9 +8,7 @@ import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -56,14 +53,9 @@ public final class ReadLoop {
         return client.loop();
     }
 
-    /** Asks any node, from any thread. */
-    public <R> CompletableFuture<R> askFront(Request<R> request) {
-        return onLoop((onReply, onFailure) -> client.ask(request, TIMEOUT_NS, onReply, onFailure));
-    }
-
-    /** Asks any index server, from any thread. */
-    public <R> CompletableFuture<R> askIndex(Request<R> request) {
-        return onLoop((onReply, onFailure) -> askIndex(request, onReply, onFailure));
+    /** Asks any node. */
+    public <R> void askFront(Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
+        client.ask(request, TIMEOUT_NS, onReply, onFailure);
     }
 
     /** Closes its connections. Call it on its loop. */
@@ -71,15 +63,8 @@ public final class ReadLoop {
         context.close();
     }
 
-    /** Starts something on the loop that ends in one of two callbacks. */
-    <R> CompletableFuture<R> onLoop(BiConsumer<Consumer<R>, Consumer<Failure>> task) {
-        CompletableFuture<R> result = new CompletableFuture<>();
-        Consumer<Failure> fail = failure -> result.completeExceptionally(new WeftException(failure));
-        loop().execute(() -> task.accept(result::complete, fail));
-        return result;
-    }
-
-    <R> void askIndex(Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
+    /** Asks any index server. */
+    public <R> void askIndex(Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
         Runnable ask = () -> context.index().ask(request, TIMEOUT_NS, onReply, onFailure);
         if (known().isEmpty()) {
             client.describe(TIMEOUT_NS, learning(ask), onFailure);

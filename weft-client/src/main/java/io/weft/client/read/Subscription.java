@@ -1,12 +1,10 @@
 package io.weft.client.read;
 
-import io.weft.client.Bounds;
-import io.weft.client.TrimmedException;
-import io.weft.client.WeftException;
 import io.weft.protocol.feed.FeedMessages.PlanRead;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.IndexMessages.AskBounds;
+import io.weft.protocol.index.IndexMessages.Bounds;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.util.function.Consumer;
@@ -76,23 +74,21 @@ public final class Subscription implements ChunkSource.Listener {
     public void onFailure(Failure failure) {
         source = null;
         if (failure.code() != Failure.Code.TRIMMED) {
-            fail(new WeftException(failure));
+            fail(failure);
             return;
         }
         planning = true;
         askBounds(bounds -> {
             planning = false;
             if (nextPosition < bounds.start()) {
-                fail(new TrimmedException(nextPosition, bounds.start()));
+                endOutside(bounds);
             }
         });
     }
 
     private void startWithin(Bounds bounds) {
-        try {
-            bounds.check(nextPosition);
-        } catch (WeftException e) {
-            fail(e);
+        if (nextPosition < bounds.start() || nextPosition > bounds.end()) {
+            endOutside(bounds);
         }
         start();
     }
@@ -113,7 +109,7 @@ public final class Subscription implements ChunkSource.Listener {
             movingNs = nowNs;
         }
         if (nowNs - movingNs > options.stallTimeoutNs()) {
-            fail(new WeftException(
+            fail(new Failure(
                     Failure.Code.UNREACHABLE,
                     "could not read position " + nextPosition + " for " + (nowNs - movingNs) / 1_000_000_000
                             + " s: check the cluster with `weft status`"));
@@ -127,7 +123,7 @@ public final class Subscription implements ChunkSource.Listener {
         home.client().ask(new PlanRead(reader), ReadLoop.TIMEOUT_NS, this::follow, failure -> {
             planning = false;
             if (!failure.isPassing()) {
-                fail(new WeftException(failure));
+                fail(failure);
             }
         });
     }
@@ -154,18 +150,23 @@ public final class Subscription implements ChunkSource.Listener {
 
     /** Asks until it is answered, the cluster refuses, or the subscription ends. */
     private void askBounds(Consumer<Bounds> then) {
-        home.askIndex(new AskBounds(), bounds -> then.accept(new Bounds(bounds.start(), bounds.end())), failure -> {
+        home.askIndex(new AskBounds(), then, failure -> {
             if (!failure.isPassing() || options.stallTimeoutNs() != Long.MAX_VALUE) {
-                fail(new WeftException(failure));
+                fail(failure);
             } else if (!closed) {
                 askBounds(then);
             }
         });
     }
 
-    private void fail(WeftException cause) {
+    private void fail(Failure cause) {
         stop();
-        inbox.fail(round, cause);
+        inbox.fail(round, new Ending.Failed(cause));
+    }
+
+    private void endOutside(Bounds bounds) {
+        stop();
+        inbox.fail(round, new Ending.Outside(nextPosition, bounds.start(), bounds.end()));
     }
 
     private void stop() {

@@ -4,6 +4,7 @@ import io.weft.core.cluster.PeerMessages.FollowView;
 import io.weft.core.cluster.PeerMessages.News;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Patience;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
@@ -23,8 +24,10 @@ final class ViewFollower {
     /** A node stops its heartbeats only well after an election would have ended, or the whole tree would climb. */
     private static final int OUT_OF_TOUCH_TICKS = 8 * Pinger.TICKS;
 
-    private static final int LEAST_OUT_OF_TOUCH_PATIENCE_TICKS = 4 * Pinger.TICKS;
     private static final int SHUNNED_TICKS = 40 * Pinger.TICKS;
+
+    /** For a node that is out of touch. A whole view may take long to arrive, and each new connection starts it again. */
+    private final Patience patience = new Patience(4 * Pinger.TICKS, SHUNNED_TICKS);
 
     private final Loop loop;
     private final int node;
@@ -40,8 +43,6 @@ final class ViewFollower {
     private int leader;
     private boolean leading;
     private long ticks;
-    private int silentTicks;
-    private int outOfTouchPatienceTicks = LEAST_OUT_OF_TOUCH_PATIENCE_TICKS;
     private int ticksWithoutNews = OUT_OF_TOUCH_TICKS;
 
     ViewFollower(Loop loop, int node, ViewLog views, LeaderFinder finder) {
@@ -78,10 +79,10 @@ final class ViewFollower {
             leader = view.leader();
             ancestors = Tree.ancestors(view, node).stream().map(Member::address).toList();
         }
-        if (session != null && ++silentTicks > (isInTouch() ? Pinger.TICKS : outOfTouchPatienceTicks)) {
-            // A whole view may take long to arrive, and each new connection starts it again.
-            outOfTouchPatienceTicks =
-                    Math.min(SHUNNED_TICKS, outOfTouchPatienceTicks + (isInTouch() ? 0 : Pinger.TICKS));
+        if (session != null && ancestors != null && patience.runsOut(ancestors.size() + 1)) {
+            patience.onLeft();
+            leaveSource();
+        } else if (session != null && isInTouch() && patience.silentTicks() > Pinger.TICKS) {
             leaveSource();
         }
         if (ticksWithoutNews > Pinger.TICKS) {
@@ -99,7 +100,7 @@ final class ViewFollower {
         }
         source = best;
         if (session == null && !best.isEmpty()) {
-            silentTicks = 0;
+            patience.onConnected();
             session = Session.connect(loop, new Endpoint(best, Service.PEER), routes);
             session.tell(new FollowView(views.view().version()));
         }
@@ -126,9 +127,8 @@ final class ViewFollower {
     }
 
     private void onNews(Session from, News news) {
-        silentTicks = 0;
+        patience.onHeard();
         ticksWithoutNews = 0;
-        outOfTouchPatienceTicks = LEAST_OUT_OF_TOUCH_PATIENCE_TICKS;
         if (news.whole() != null) {
             views.replace(news.whole().toView());
         } else {

@@ -6,6 +6,7 @@ import io.weft.core.cluster.Tree;
 import io.weft.core.index.EpochMessages.FollowEpochs;
 import io.weft.core.index.EpochMessages.NewEpochs;
 import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Patience;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
@@ -22,11 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Upstream {
     private static final long CHECK_NS = 50_000_000;
-    private static final int SILENT_CHECKS = 4;
-    private static final int MOST_DOUBLINGS = 5;
     private static final int CHECKS_BEFORE_RETURN = 200;
     private static final int EAGER_CHECKS = 40;
 
+    private final Patience patience = new Patience(4, 128);
     private final Cluster cluster;
     private final LongSupplier nextEpoch;
     private final BooleanSupplier isAwaited;
@@ -35,10 +35,6 @@ final class Upstream {
     private @Nullable Session session;
     private int source;
     private int checks;
-    private int heardAtCheck;
-    /** Sources that were left for their silence since the last news. */
-    private int silences;
-
     private int eagerChecksLeft;
 
     /** {@code isAwaited} says whether a reader waits for epochs, on this node or below it. */
@@ -47,8 +43,7 @@ final class Upstream {
         this.nextEpoch = nextEpoch;
         this.isAwaited = isAwaited;
         this.routes = new Routes().onNotice(NewEpochs.class, (from, epochs) -> {
-            heardAtCheck = checks;
-            silences = 0;
+            patience.onHeard();
             onEpochs.accept(epochs);
         });
     }
@@ -93,7 +88,6 @@ final class Upstream {
         }
     }
 
-    /** Silence is counted in checks and not in time, so that a pause of this node is not held against its source. */
     private void check() {
         checks++;
         if (isAwaited.getAsBoolean()) {
@@ -101,17 +95,14 @@ final class Upstream {
         } else if (eagerChecksLeft > 0 && --eagerChecksLeft == 0) {
             ask();
         }
-        if (session != null && (!session.isOpen() || isSilent())) {
-            silences += session.isOpen() ? 1 : 0;
+        if (session != null && (!session.isOpen() || patience.runsOut(sources.size()))) {
+            if (session.isOpen()) {
+                patience.onLeft();
+            }
             follow((source + 1) % sources.size());
         } else if (source > 0 && checks > CHECKS_BEFORE_RETURN) {
             follow(0);
         }
-    }
-
-    /** Each round of the sources doubles the patience, or a busy one would be made to start over for ever. */
-    private boolean isSilent() {
-        return checks - heardAtCheck > SILENT_CHECKS << Math.min(MOST_DOUBLINGS, silences / sources.size());
     }
 
     private void follow(int newSource) {
@@ -120,7 +111,7 @@ final class Upstream {
         }
         source = newSource;
         checks = 0;
-        heardAtCheck = 0;
+        patience.onConnected();
         session = Session.connect(cluster.loop(), sources.get(source), routes);
         ask();
     }

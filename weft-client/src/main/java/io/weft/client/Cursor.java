@@ -1,8 +1,7 @@
-package io.weft.client.read;
+package io.weft.client;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.client.Message;
-import io.weft.client.MessageView;
+import io.weft.client.read.Chunk;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Body;
 import io.weft.protocol.batch.Compression;
@@ -13,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Walks through the messages of one chunk after another, on the application's thread, and is the view of each. */
-public final class Cursor implements MessageView {
+final class Cursor implements MessageView {
     private static final int BATCHES_AHEAD = 32;
 
     private final BatchReader batch = new BatchReader();
@@ -35,7 +34,7 @@ public final class Cursor implements MessageView {
     private int sink;
 
     /** Drops the chunk at hand. The next one must begin at the given position. */
-    public void reset(long newPosition) {
+    void reset(long newPosition) {
         if (chunk != null) {
             chunk.release();
             chunk = null;
@@ -45,7 +44,7 @@ public final class Cursor implements MessageView {
     }
 
     /** Takes over the next chunk, once {@link #find} has returned false. */
-    public void begin(Chunk next) {
+    void begin(Chunk next) {
         if (next.firstPosition() != position) {
             throw new IllegalStateException("expected position " + position + " but got " + next.firstPosition());
         }
@@ -58,7 +57,7 @@ public final class Cursor implements MessageView {
     }
 
     /** Rests on the first message that has not been passed, or returns false if the chunk has no more. */
-    public boolean find() {
+    boolean find() {
         for (Chunk current = chunk; current != null; current = chunk) {
             if (message < messages) {
                 long at = batchPosition + batch.place(message);
@@ -89,7 +88,7 @@ public final class Cursor implements MessageView {
     }
 
     /** Moves beyond the current message. */
-    public void pass() {
+    void pass() {
         message++;
         position++;
         body = null;
