@@ -16,7 +16,7 @@ import java.util.BitSet;
  * array is used up, the live rings are copied to a new one. That is the only allocation, and it follows the live size.
  */
 final class Publishers {
-    static final int SLOT_BITS = 16;
+    static final int SLOT_BITS = Buckets.SLOT_BITS;
     static final int MAX_SLOTS = 1 << SLOT_BITS;
 
     static final int STOP_AT_LOSS = 1;
@@ -60,7 +60,7 @@ final class Publishers {
     }
 
     static int rowOf(long id) {
-        return ((int) (id >>> Buckets.BITS) & (MAX_SLOTS - 1)) * ROW_WORDS;
+        return Buckets.slot(id) * ROW_WORDS;
     }
 
     /** The row of an identity, or -1. */

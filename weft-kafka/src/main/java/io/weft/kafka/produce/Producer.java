@@ -61,7 +61,7 @@ public final class Producer {
         }
     }
 
-    /** A producer id is the identity of a publisher that is closed at once, since the cluster never repeats one. */
+    /** Opens a publisher for its identity, and closes it at once. */
     public CompletableFuture<InitProducerIdResponseData> newId(InitProducerIdRequestData request) {
         if (request.transactionalId() != null) {
             throw Errors.UNSUPPORTED_VERSION.exception(Discovery.NO_TRANSACTIONS);
@@ -71,7 +71,8 @@ public final class Producer {
                 throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
             }
             publisher.closeAsync();
-            return new InitProducerIdResponseData().setProducerId(publisher.id());
+            return new InitProducerIdResponseData()
+                    .setProducerId(ProducerIds.of(publisher.id(), context.loop().wallMs()));
         });
     }
 

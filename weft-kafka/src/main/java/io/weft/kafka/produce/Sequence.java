@@ -12,7 +12,9 @@ import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.wire.Failure;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.protocol.Errors;
@@ -29,8 +31,9 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>A batch is published only if its sequence is the name's count. One Kafka batch is one Weft batch.
- *   <li>A repeated batch is answered with its first position. If that is no longer known, it is called a duplicate.
+ *   <li>A repeated batch is answered with its first position. If the shard has forgotten that, the log is searched.
  *   <li>If the name may have expired, a first batch is published only if the client sent it after the open.
+ *   <li>If the name may have expired since a batch was made, that batch ends its producer.
  *   <li>A batch is called out of order only on the strength of an open that began after it arrived.
  * </ul>
  *
@@ -61,7 +64,9 @@ final class Sequence {
     private long opens;
     private long usedNs;
     private int inFlight;
-    private boolean opening;
+    /** Whether the queue waits for an open or a search. */
+    private boolean waiting;
+
     private boolean closed;
     /** How many more gaps are put down to a failure here. A client told of a gap may renumber what it has in flight. */
     private int excusedGaps;
@@ -103,7 +108,7 @@ final class Sequence {
 
     private void pump() {
         boolean progress = true;
-        while (progress && !queue.isEmpty() && !opening) {
+        while (progress && !queue.isEmpty() && !waiting) {
             progress = decide(queue.element());
         }
     }
@@ -111,6 +116,13 @@ final class Sequence {
     /** Returns false if the oldest batch has to wait. */
     private boolean decide(Append append) {
         Publisher current = append.term() == term ? publisher : null;
+        if (current != null && next == 0 && current.mayHaveExpired() && mayOutliveItsName(append, current.expiry())) {
+            queue.remove()
+                    .fail(
+                            Errors.PRODUCER_FENCED,
+                            "this batch is older than name.expiry, so it may or may not be in the log: open a new producer");
+            return true;
+        }
         if (current != null && (name.isEmpty() || distance(append, next) == 0)) {
             if (next == 0 && current.mayHaveExpired() && !askedAgain) {
                 askAgain();
@@ -118,8 +130,7 @@ final class Sequence {
             }
             return current.hasRoom() && context.unanswered().hasRoomOrElse(pump) && publish(queue.remove(), current);
         }
-        for (OpenPublisher.Outcome outcome :
-                Stream.concat(recent.stream(), inherited.stream()).toList()) {
+        for (OpenPublisher.Outcome outcome : known().toList()) {
             if (append.term() == term
                     && distance(append, outcome.orderedBefore()) == 0
                     && outcome.messages() == append.count()) {
@@ -133,8 +144,46 @@ final class Sequence {
             open(append.term());
             return false;
         }
-        queue.remove().fail(misplaced(append), "expected the sequence number " + (next & Integer.MAX_VALUE));
+        Optional<OpenPublisher.Outcome> after = known().filter(outcome -> liesBefore(append, outcome.orderedBefore()))
+                .min(Comparator.comparingLong(OpenPublisher.Outcome::orderedBefore));
+        if (after.isPresent()) {
+            search(append, current, after.get());
+            return false;
+        }
+        queue.remove().fail(gap(), "expected the sequence number " + (next & Integer.MAX_VALUE));
         return true;
+    }
+
+    private Stream<OpenPublisher.Outcome> known() {
+        return Stream.concat(recent.stream(), inherited.stream());
+    }
+
+    /** Timestamps alone would not do: a new producer may be copying old records. A batch may have none. */
+    private boolean mayOutliveItsName(Append append, Duration expiry) {
+        long nowMs = context.loop().wallMs();
+        long madeMs = append.batch.maxTimestamp();
+        return madeMs >= 0
+                && nowMs - madeMs > expiry.toMillis()
+                && ProducerIds.mayBeOlderThan(expiry, append.batch.producerId(), nowMs);
+    }
+
+    /** Clients would report {@code DUPLICATE_SEQUENCE_NUMBER} as a success with the offset -1. */
+    private void search(Append append, Publisher current, OpenPublisher.Outcome after) {
+        waiting = true;
+        new Recount(context, append.topic, current.id(), () -> !closed)
+                .before(after.position(), -distance(append, after.orderedBefore()))
+                .whenComplete((position, thrown) -> {
+                    waiting = false;
+                    if (thrown != null) {
+                        failQueue(
+                                Errors.REQUEST_TIMED_OUT,
+                                "a repeated batch is in the log, but its offset was not found: "
+                                        + Futures.cause(thrown).getMessage());
+                    } else if (!closed) {
+                        queue.remove().succeed(position);
+                        pump();
+                    }
+                });
     }
 
     /**
@@ -151,15 +200,17 @@ final class Sequence {
         return askedAgain && next == 0 && excusedGaps > 0;
     }
 
-    private Errors misplaced(Append append) {
-        if (distance(append, recent.isEmpty() ? next : recent.element().orderedBefore()) + append.count() <= 0
-                && next > 0) {
-            return Errors.DUPLICATE_SEQUENCE_NUMBER;
-        } else if (excusedGaps > 0) {
+    private Errors gap() {
+        if (excusedGaps > 0) {
             excusedGaps--;
             return Errors.REQUEST_TIMED_OUT;
         }
         return next == 0 ? ifForgotten : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+    }
+
+    private static boolean liesBefore(Append append, long count) {
+        int back = -distance(append, count);
+        return back >= append.count() && back <= count;
     }
 
     /** How far a batch's sequence lies beyond a count. Kafka's sequences have 31 bits, and wrap. */
@@ -186,7 +237,7 @@ final class Sequence {
 
     private void open(int newTerm) {
         dropPublisher();
-        opening = true;
+        waiting = true;
         opens++;
         PublisherBuilder builder = context.weft()
                 .publisher()
@@ -198,7 +249,7 @@ final class Sequence {
             builder.name(name).term(newTerm).keepOutcomes(KEPT_OUTCOMES);
         }
         builder.openAsync().whenComplete((opened, thrown) -> {
-            opening = false;
+            waiting = false;
             if (thrown != null) {
                 Errors error =
                         Futures.is(thrown, Failure.Code.FENCED) ? Errors.INVALID_PRODUCER_EPOCH : passing(thrown);

@@ -20,13 +20,15 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class KafkaAgedClusterTest {
     @Test
-    void aNewProducerIsAskedForItsFirstBatchAgainAndCarriesOnInOrder(@TempDir Path folder) throws Exception {
+    void aNewProducerOfOldRecordsIsAskedForItsFirstBatchAgainAndCarriesOnInOrder(@TempDir Path folder)
+            throws Exception {
         try (KafkaCluster cluster = new KafkaCluster(folder, 1, false)) {
             age(cluster);
             cluster.create("aged", 1);
             List<Future<RecordMetadata>> sent = new ArrayList<>();
             try (KafkaProducer<String, String> producer = cluster.producer("batch.size=100", "linger.ms=0")) {
-                IntStream.range(0, 500).forEach(i -> sent.add(producer.send(new ProducerRecord<>("aged", "" + i))));
+                IntStream.range(0, 500)
+                        .forEach(i -> sent.add(producer.send(new ProducerRecord<>("aged", null, 1234L, null, "" + i))));
                 producer.flush();
                 assertThat(producer.metrics().values())
                         .filteredOn(metric -> metric.metricName().name().equals("record-retry-total"))

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Groups;
 import io.weft.client.Message;
+import io.weft.client.Publisher;
 import io.weft.client.WeftException;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
@@ -93,7 +94,7 @@ class KafkaFaultsTest {
             for (int sequence = 30; sequence < 40; sequence += 2) {
                 assertThat(two.append("moves", batch(id, 0, sequence))).isEqualTo(offsets.get(sequence / 2));
             }
-            assertThat(two.append("moves", batch(id, 0, 0))).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+            assertThat(two.append("moves", batch(id, 0, 0))).isEqualTo(offsets.get(0));
             assertThat(two.append("moves", batch(id, 0, 42))).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
             offsets.add(two.append("moves", batch(id, 0, 40)));
             // The first listener still believes that 40 comes next.
@@ -136,7 +137,7 @@ class KafkaFaultsTest {
         try (Line line = line(1)) {
             id = newProducer(line);
         }
-        for (int move = 0; move < 20; move++) {
+        for (int move = 0; move < 140; move++) {
             try (Line line = line(move / 2 % 3 + 1)) {
                 for (int i = 0; i < 12; i++) {
                     appendSurely(line, "restless", batch(id, 0, 2 * (12 * move + i)));
@@ -146,7 +147,7 @@ class KafkaFaultsTest {
         List<Message> log = cluster.readAll("restless");
 
         try (Line line = line(2)) {
-            for (int move = 0; move < 20; move++) {
+            for (int move = 0; move < 140; move++) {
                 for (int unanswered = 7; unanswered < 12; unanswered++) {
                     int sequence = 2 * (12 * move + unanswered);
                     assertThat(line.append("restless", batch(id, 0, sequence)))
@@ -154,7 +155,29 @@ class KafkaFaultsTest {
                 }
             }
         }
-        assertThat(cluster.readAll("restless")).hasSize(480);
+        assertThat(cluster.readAll("restless")).hasSize(140 * 24);
+    }
+
+    @Test
+    void aRetryWhoseOutcomeTheShardHasForgottenGetsItsFirstOffsetFromTheLog() throws Exception {
+        cluster.create("forgotten", 1);
+        List<Object> offsets = new ArrayList<>();
+        try (Line line = line(1);
+                Publisher other = cluster.weft.publisher().open()) {
+            long id = newProducer(line);
+            for (int sequence = 0; sequence < 40; sequence += 2) {
+                offsets.add(line.append("forgotten", batch(id, 0, sequence)));
+                IntStream.range(0, 10_000).forEach(i -> other.publish("forgotten", new byte[0]));
+                other.flush();
+            }
+
+            for (int sequence : new int[] {0, 2, 18}) {
+                assertThat(line.append("forgotten", batch(id, 0, sequence)))
+                        .isInstanceOf(Long.class)
+                        .isEqualTo(offsets.get(sequence / 2));
+            }
+        }
+        assertThat(cluster.readAll("forgotten")).hasSize(200_040);
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -56,14 +57,14 @@ class KafkaForgettingTest {
                             .setClientSoftwareVersion("2"),
                     3,
                     ApiVersionsResponseData.class);
-            java.send(new ProducerRecord<>("seldom", "before")).get();
+            java.send(fresh("before")).get();
             int sequence = 0;
             Object outcome = line.append("rare", record(0, sequence));
             while (outcome instanceof Long) {
                 Thread.sleep(2_000);
                 outcome = line.append("rare", record(0, ++sequence));
             }
-            java.send(new ProducerRecord<>("seldom", "after")).get();
+            java.send(fresh("after")).get();
 
             assertThat(outcome).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
             assertThat(line.append("rare", record(1, 0))).isInstanceOf(Long.class);
@@ -89,6 +90,32 @@ class KafkaForgettingTest {
             assertThat(paused.outcome()).isEqualTo(Errors.REQUEST_TIMED_OUT);
             assertThat(cluster.readAll("stale")).hasSize(1);
         }
+    }
+
+    @Test
+    void aRetryThatOutlivesItsProducersNameEndsTheProducerAndIsNotRepeated() throws Exception {
+        cluster.create("ancient", 1);
+        List<MemoryRecords> batches = Stream.of(0, 1)
+                .map(sequence -> MemoryRecords.withIdempotentRecords(
+                        Compression.NONE,
+                        7,
+                        (short) 0,
+                        sequence,
+                        new SimpleRecord(System.currentTimeMillis(), new byte[0])))
+                .toList();
+        try (Line line = new Line(cluster.port(1))) {
+            assertThat(line.append("ancient", record(0, 0))).isInstanceOf(Long.class);
+        }
+        awaitExpiry("ancient");
+
+        try (Line line = new Line(cluster.port(1))) {
+            for (int retry = 0; retry < 3; retry++) {
+                for (MemoryRecords batch : batches) {
+                    assertThat(line.append("ancient", batch)).isEqualTo(Errors.PRODUCER_FENCED);
+                }
+            }
+        }
+        assertThat(cluster.readAll("ancient")).hasSize(1);
     }
 
     @Test
@@ -176,6 +203,11 @@ class KafkaForgettingTest {
                 ordered = probe.orderedBefore();
             }
         }
+    }
+
+    /** At this cluster's expiry, a record would otherwise be too old after a second on a slow machine. */
+    private static ProducerRecord<String, String> fresh(String value) {
+        return new ProducerRecord<>("seldom", null, System.currentTimeMillis() + 180_000, null, value);
     }
 
     private static MemoryRecords record(int epoch, int sequence) {
