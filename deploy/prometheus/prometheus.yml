@@ -12,6 +12,6 @@ scrape_configs:
     tls_config:
       ca_file: ca.pem
     authorization:
-      credentials_file: prometheus.token # weft tokens create prometheus --group '*'
+      credentials_file: prometheus.token # weft tokens create prometheus --watch '*'
     static_configs:
       - targets: [a.example:7400, b.example:7400, c.example:7400]

@@ -85,7 +85,7 @@ class WatchingTest(unittest.TestCase):
         self.addCleanup(self.weft, "cluster", "down", "--dir", self.folder)
         self.weft("cluster", "up", "--secure", "--dir", self.folder, "--port", PORT, "--nodes", NODES, "--faults", FAULTS,
                   "--set", "retention.bytes=256MiB", "--set", "lanes=1")
-        self.token = self.weft("tokens", "create", "prometheus", "--group", "*").strip()
+        self.token = self.weft("tokens", "create", "prometheus", "--watch", "*").strip()
         self.weft("groups", "reset", "billing" if SCREENSHOT else MARKUP, "--to", "end")
         self.start(HOME / "bin/weft", "bench", "--publishers", 100, "--rate", 50_000 if SCREENSHOT else 1000, "--size", 200,
                    "--batch", 16, "--topics", 2, "--readers", 2, "--read", "group", "--seconds", 900)

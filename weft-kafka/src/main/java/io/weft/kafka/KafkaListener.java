@@ -12,6 +12,7 @@ import io.weft.kafka.fetch.BlockCache;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.NettyLoop;
 import io.weft.protocol.net.netty.Sockets;
+import io.weft.protocol.net.netty.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -97,7 +98,7 @@ public final class KafkaListener {
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(1 << 10, 4 << 10, 256 << 10).maxMessagesPerRead(8));
         SslContext context = options.tls();
-        SslHandler tls = context == null ? null : context.newHandler(channel.alloc());
+        SslHandler tls = context == null ? null : Tls.accepting(context);
         if (tls != null) {
             channel.pipeline().addLast(tls);
         }

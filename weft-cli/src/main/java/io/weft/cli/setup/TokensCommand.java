@@ -59,8 +59,19 @@ public final class TokensCommand {
         @Option(names = "--read", split = ",", paramLabel = "TOPIC", description = "Topics it may read.")
         private List<String> read = new ArrayList<>();
 
-        @Option(names = "--group", split = ",", paramLabel = "GROUP", description = "Groups it may join.")
+        @Option(
+                names = "--group",
+                split = ",",
+                paramLabel = "GROUP",
+                description = "Groups it may join, reset and delete.")
         private List<String> groups = new ArrayList<>();
+
+        @Option(
+                names = "--watch",
+                split = ",",
+                paramLabel = "GROUP",
+                description = "Groups it may only look at, as for their lag.")
+        private List<String> watched = new ArrayList<>();
 
         @Option(names = "--admin", description = "Gives it every right.")
         private boolean admin;
@@ -71,11 +82,13 @@ public final class TokensCommand {
         @Override
         public Integer call() throws IOException {
             UsageException.require(
-                    admin || !publish.isEmpty() || !read.isEmpty() || !groups.isEmpty(),
-                    "give it some right: --publish, --read, --group or --admin");
+                    admin || !publish.isEmpty() || !read.isEmpty() || !groups.isEmpty() || !watched.isEmpty(),
+                    "give it some right: --publish, --read, --group, --watch or --admin");
             String token = Secrets.newToken();
             User user = new User(
-                    name, certificate ? "" : AccessMessages.hash(token), new Rights(publish, read, groups, admin));
+                    name,
+                    certificate ? "" : AccessMessages.hash(token),
+                    new Rights(publish, read, groups, admin).alsoWatching(watched));
             ask(new AddUser(user, users().revocations()));
             System.out.println(certificate ? "Certificates for " + name + " are accepted now" : token);
             return 0;
@@ -87,7 +100,13 @@ public final class TokensCommand {
         @Option(names = "--json", description = "Prints JSON.")
         private boolean json;
 
-        record Row(String name, String proof, Rights rights) {
+        record Shown(List<String> publish, List<String> read, List<String> groups, List<String> watch, boolean admin) {
+            Shown(Rights rights) {
+                this(rights.publish(), rights.read(), rights.used(), rights.watched(), rights.admin());
+            }
+        }
+
+        record Row(String name, String proof, Shown rights) {
             List<?> cells() {
                 return List.of(
                         name,
@@ -95,7 +114,8 @@ public final class TokensCommand {
                         rights.admin() ? "yes" : "no",
                         cell(rights.publish()),
                         cell(rights.read()),
-                        cell(rights.groups()));
+                        cell(rights.groups()),
+                        cell(rights.watch()));
             }
 
             private static String cell(List<String> names) {
@@ -106,14 +126,16 @@ public final class TokensCommand {
         @Override
         public Integer call() throws IOException {
             List<Row> rows = users().users().stream()
-                    .map(user ->
-                            new Row(user.name(), user.tokenHash().isEmpty() ? "certificate" : "token", user.rights()))
+                    .map(user -> new Row(
+                            user.name(),
+                            user.tokenHash().isEmpty() ? "certificate" : "token",
+                            new Shown(user.rights())))
                     .toList();
             if (json) {
                 Output.json(rows);
             } else {
                 Output.table(
-                        "NAME PROOF ADMIN PUBLISH READ GROUPS",
+                        "NAME PROOF ADMIN PUBLISH READ GROUPS WATCH",
                         rows.stream().map(Row::cells).toList());
             }
             return 0;

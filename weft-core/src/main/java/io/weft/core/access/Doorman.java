@@ -3,6 +3,7 @@ package io.weft.core.access;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
+import io.weft.core.cluster.Turnstile;
 import io.weft.protocol.admin.AccessMessages;
 import io.weft.protocol.admin.AccessMessages.AddUser;
 import io.weft.protocol.admin.AccessMessages.ListUsers;
@@ -68,7 +69,7 @@ public final class Doorman {
         loop = front.loop();
         front.forwardAdmin(AddUser.class, request -> request);
         front.forwardAdmin(RevokeUser.class, request -> request);
-        front.forwardAdmin(ListUsers.class, request -> request);
+        front.onRequest(ListUsers.class, new Turnstile<ListUsers, Users>(1, FrontRoutes.asAdmin(request -> request)));
         agent.onJoined(loop, joined -> {
             cluster = joined;
             loop.every(REFRESH_NS, () -> {

@@ -6,13 +6,19 @@ import io.weft.protocol.net.Principal;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** A user's rights. Its id comes from its name alone, so its publishers stay its own when it gets a new token. */
-record UserPrincipal(long id, User user) implements Principal {
+record UserPrincipal(long id, User user, List<String> used, List<String> watched) implements Principal {
     private static final String EVERYTHING = "*";
 
     UserPrincipal(User user) {
-        this(digest(user.name()), user);
+        this(
+                digest(user.name()),
+                user,
+                user.rights().used(),
+                Stream.concat(user.rights().used().stream(), user.rights().watched().stream())
+                        .toList());
     }
 
     @Override
@@ -53,7 +59,8 @@ record UserPrincipal(long id, User user) implements Principal {
         return switch (right) {
             case PUBLISH -> user.rights().publish();
             case READ -> user.rights().read();
-            case GROUP -> user.rights().groups();
+            case GROUP -> used;
+            case WATCH -> watched;
             case ADMIN -> List.of();
         };
     }

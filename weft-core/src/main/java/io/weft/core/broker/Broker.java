@@ -3,6 +3,7 @@ package io.weft.core.broker;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
+import io.weft.core.cluster.Turnstile;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.shard.ShardRequests;
@@ -55,7 +56,7 @@ public final class Broker {
         front.onRequest(OpenPublisher.class, broker::open);
         front.onRequest(ClosePublisher.class, broker::close);
         front.onRequest(DeleteName.class, broker::delete);
-        front.onRequest(ListTopics.class, Broker::listTopics);
+        front.onRequest(ListTopics.class, new Turnstile<>(1, Broker::listTopics));
     }
 
     private void open(Cluster cluster, OpenPublisher request, Reply<OpenPublisher.Result> reply) {

@@ -21,11 +21,15 @@ public interface FrontRoutes {
 
     /** Routes a request that needs the admin right, by sending what it maps to to the root's leader. */
     default <R, Q extends Request<R>> void forwardAdmin(Class<Q> type, Function<Q, Request<R>> toRoot) {
-        onRequest(type, (Cluster cluster, Q request, Reply<R> reply) -> {
+        onRequest(type, asAdmin(toRoot));
+    }
+
+    static <R, Q> Handler<Q, R> asAdmin(Function<Q, Request<R>> toRoot) {
+        return (cluster, request, reply) -> {
             if (isAdmin(reply)) {
                 cluster.askRoot(toRoot.apply(request), reply::send, reply::fail);
             }
-        });
+        };
     }
 
     /** Returns whether the sender has the admin right, and refuses the request if not. */

@@ -4,6 +4,7 @@ import io.weft.core.broker.ShardRouter;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.ShardInfo;
+import io.weft.core.cluster.Turnstile;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
@@ -12,6 +13,7 @@ import io.weft.protocol.group.GroupMessages.DeleteGroup;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.GroupNames;
 import io.weft.protocol.group.GroupMessages.GroupRequest;
+import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.KeepMember;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
@@ -20,6 +22,7 @@ import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
@@ -29,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes clients' requests about groups on any node, checks their rights, and passes them to the group's shard. */
 public final class GroupRoutes {
+    /** A description can take a MiB. */
+    private static final int DESCRIPTIONS_AT_ONCE = 8;
+
     private final FrontRoutes front;
     private @Nullable ShardRouter router;
 
@@ -38,7 +44,7 @@ public final class GroupRoutes {
 
     public static void addTo(FrontRoutes front) {
         GroupRoutes routes = new GroupRoutes(front);
-        routes.forward(JoinGroup.class, JoinGroup::from);
+        front.onRequest(JoinGroup.class, routes.forwarder(Right.GROUP, JoinGroup::from));
         routes.forward(KeepMember.class);
         routes.forward(CommitSlots.class);
         routes.forward(ReleaseSlots.class);
@@ -46,21 +52,25 @@ public final class GroupRoutes {
         routes.forward(ResetGroup.class);
         routes.forward(DeleteGroup.class);
         routes.forward(CommitOffsets.class);
-        routes.forward(DescribeGroup.class);
         routes.forward(ReadFence.class);
-        front.onRequest(ListGroups.class, routes::list);
+        front.onRequest(
+                DescribeGroup.class,
+                new Turnstile<DescribeGroup, GroupState>(
+                        DESCRIPTIONS_AT_ONCE, routes.forwarder(Right.WATCH, (request, sender) -> request)));
+        front.onRequest(ListGroups.class, new Turnstile<>(1, routes::list));
     }
 
     private <R, Q extends GroupRequest<R>> void forward(Class<Q> type) {
-        forward(type, (request, sender) -> request);
+        front.onRequest(type, this.<R, Q>forwarder(Right.GROUP, (request, sender) -> request));
     }
 
-    private <R, Q extends GroupRequest<R>> void forward(Class<Q> type, BiFunction<Q, Principal, Q> complete) {
-        front.onRequest(type, (Cluster cluster, Q request, Reply<R> reply) -> {
+    private <R, Q extends GroupRequest<R>> FrontRoutes.Handler<Q, R> forwarder(
+            Right needed, BiFunction<Q, Principal, Q> complete) {
+        return (cluster, request, reply) -> {
             String group = request.group();
             if (!GroupMessages.isValidName(group)) {
                 reply.fail(Failure.Code.INVALID, GroupMessages.NAME_RULE);
-            } else if (!mayUse(reply, group)) {
+            } else if (!may(reply, needed, group)) {
                 reply.fail(Failure.Code.DENIED, "no right to group " + group + ": use credentials that have it");
             } else if (GroupMessages.isReserved(group) && !mayAskOfReserved(reply, request)) {
                 reply.fail(
@@ -71,7 +81,7 @@ public final class GroupRoutes {
                         complete.apply(request, reply.session().connection().principal());
                 router(cluster).ask(Buckets.ofName(group), completed, reply::send, reply::fail);
             }
-        });
+        };
     }
 
     private void list(Cluster cluster, ListGroups request, Reply<GroupNames> reply) {
@@ -88,15 +98,15 @@ public final class GroupRoutes {
                         new Coordinator.ListBuckets(first, shard.endBucket()),
                         all -> {
                             List<String> allowed = all.names().stream()
-                                    .filter(group -> mayUse(reply, group))
+                                    .filter(group -> may(reply, Right.WATCH, group))
                                     .toList();
                             reply.send(new GroupNames(allowed, all.endBucket()));
                         },
                         reply::fail);
     }
 
-    private static boolean mayUse(Reply<?> reply, String group) {
-        return reply.session().connection().principal().may(Principal.Right.GROUP, group);
+    private static boolean may(Reply<?> reply, Right right, String group) {
+        return reply.session().connection().principal().may(right, group);
     }
 
     private static boolean mayAskOfReserved(Reply<?> reply, GroupRequest<?> request) {

@@ -53,7 +53,7 @@ final class Survey {
     CompletableFuture<List<GroupInfo>> groups(Principal watcher) {
         return groups.get()
                 .thenApply(all -> all.stream()
-                        .filter(group -> watcher.may(Principal.Right.GROUP, group.name()))
+                        .filter(group -> watcher.may(Principal.Right.WATCH, group.name()))
                         .toList());
     }
 

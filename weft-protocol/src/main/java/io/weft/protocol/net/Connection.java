@@ -26,7 +26,7 @@ public interface Connection {
     /** False while more than a few MiB wait to be sent. {@link Receiver#onWritable} follows. */
     boolean isWritable();
 
-    /** Stops or resumes reading from the socket. Frames that were already read still arrive. */
+    /** Stops or resumes reading from the socket. Frames that were already read still arrive, and once the peer has closed, so do all that the socket holds. */
     void setReading(boolean reading);
 
     /** Who is at the other end of an accepted connection. */

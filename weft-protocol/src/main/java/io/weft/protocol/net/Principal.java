@@ -39,11 +39,13 @@ public interface Principal {
         return mayAll(Right.READ) ? 0 : id();
     }
 
-    /** {@code PUBLISH} and {@code READ} are held for topics, {@code GROUP} for groups, {@code ADMIN} for all. */
+    /** {@code PUBLISH} and {@code READ} are held for topics, {@code GROUP} and {@code WATCH} for groups, {@code ADMIN} for all. */
     enum Right {
         PUBLISH,
         READ,
         GROUP,
+        /** To list and describe. Whoever may use a group may watch it. */
+        WATCH,
         ADMIN
     }
 }

@@ -5,7 +5,16 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Wire;
 
 /** The way back to the sender of a request. Use it once, now or later, on the session's loop. */
-public record Reply<R>(Session session, int id, Class<R> type) {
+public record Reply<R>(Session session, int id, Class<R> type, Runnable onUsed) {
+    Reply(Session session, int id, Class<R> type) {
+        this(session, id, type, () -> {});
+    }
+
+    /** The same way back, which runs a task once it has been used. */
+    public Reply<R> then(Runnable task) {
+        return new Reply<>(session, id, type, task);
+    }
+
     public void send(R value) {
         write(FrameType.REPLY, type, value);
     }
@@ -26,6 +35,7 @@ public record Reply<R>(Session session, int id, Class<R> type) {
             fail(Failure.Code.FULL, "the answer is too large to send: delete some of what it lists");
         } else {
             session.connection().send(frame);
+            onUsed.run();
         }
     }
 }

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
 import io.weft.cli.local.LocalNode;
@@ -23,6 +26,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.net.netty.Addresses;
 import io.weft.protocol.net.netty.Credentials;
 import io.weft.protocol.net.netty.Tls;
 import io.weft.protocol.net.netty.Transport;
@@ -30,18 +34,23 @@ import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.Locate;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -158,6 +167,43 @@ class SecurityTest {
         Cli shop = Cli.at(cluster.servers()).with("WEFT_CA_FILE", ca).with("WEFT_TOKEN", ordersToken);
         assertThat(shop.run("tokens create mine --admin").expect(1).err()).contains("admin right");
         assertThat(admin.run("read --topic payroll").expect(0).out()).isEqualTo("secret\n");
+    }
+
+    @Test
+    void aWatcherSeesGroupsAndChangesNothing() throws IOException {
+        admin.run("groups reset seen.eu --to start").expect(0);
+        admin.run("groups reset unseen --to start").expect(0);
+        try (Weft weft = builder().token(ca, token("watcher --watch seen.*")).connect()) {
+            assertThat(weft.groups().list()).containsExactly("seen.eu");
+            assertThat(weft.groups().describe("seen.eu").lag().orElseThrow()).isPositive();
+            assertDenied(() -> weft.groups().describe("unseen"), "unseen");
+            assertDenied(() -> weft.groups().reset("seen.eu", 1), "seen.eu");
+            assertDenied(() -> weft.groups().delete("seen.eu"), "seen.eu");
+            assertDenied(() -> weft.groups().commitOffsets("seen.eu", 0, Map.of()), "seen.eu");
+            assertDenied(() -> weft.reader().group("seen.eu").open(), "");
+        }
+        assertThat(admin.run("tokens list").expect(0).out()).containsPattern("watcher +token +no +- +- +- +seen");
+    }
+
+    @Test
+    void aPeerThatEndsTlsButKeepsItsSocketIsClosedAtOnce() throws IOException {
+        SSLContext tls = ((JdkSslContext) SslContextBuilder.forClient()
+                        .sslProvider(SslProvider.JDK)
+                        .trustManager(ca.toFile())
+                        .build())
+                .context();
+        InetSocketAddress node =
+                Addresses.resolve(Addresses.parse(cluster.node(1).address()));
+        try (Socket plain = new Socket(node.getAddress(), node.getPort());
+                SSLSocket secure = (SSLSocket)
+                        tls.getSocketFactory().createSocket(plain, node.getHostString(), node.getPort(), false)) {
+            secure.startHandshake();
+            secure.shutdownOutput();
+            assertThat(secure.getInputStream().readAllBytes())
+                    .as("the handshake's timeout would say goodbye")
+                    .isEmpty();
+            plain.getInputStream().readAllBytes();
+        }
     }
 
     @Test

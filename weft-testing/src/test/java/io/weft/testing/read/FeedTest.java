@@ -223,7 +223,9 @@ class FeedTest {
 
         @Override
         public boolean may(Right right, String name) {
-            return right == Right.READ ? name.equals(topic) : right == Right.GROUP && name.equals(group);
+            return right == Right.READ
+                    ? name.equals(topic)
+                    : (right == Right.GROUP || right == Right.WATCH) && name.equals(group);
         }
 
         @Override

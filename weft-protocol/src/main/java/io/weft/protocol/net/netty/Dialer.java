@@ -32,7 +32,7 @@ final class Dialer {
         Credentials credentials = loop.transport().credentials();
         SslContext tls = credentials.tls();
         if (tls != null) {
-            channel.pipeline().addLast(tls.newHandler(Transport.ALLOCATOR, address.getHostString(), address.getPort()));
+            channel.pipeline().addLast(Tls.connecting(tls, address));
         }
         SocketConnection connection = new SocketConnection(loop, channel, endpoint.address(), Principal.TRUSTED);
         connection.setReceiver(receiver);

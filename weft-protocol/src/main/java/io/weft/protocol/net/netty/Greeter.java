@@ -138,7 +138,7 @@ final class Greeter extends ChannelInboundHandlerAdapter implements Gate.Visitor
             return false;
         }
         if (first.getByte(first.readerIndex()) == TLS_HANDSHAKE_RECORD) {
-            tls = context.newHandler(Transport.ALLOCATOR);
+            tls = Tls.accepting(context);
             channel.pipeline().addFirst(tls).fireChannelRead(first);
         } else {
             first.release();
@@ -210,7 +210,7 @@ final class Greeter extends ChannelInboundHandlerAdapter implements Gate.Visitor
                 new SocketConnection(target.loop(), channel, String.valueOf(channel.remoteAddress()), principal);
         connection = accepted;
         if (client) {
-            accepted.chargeTo(listener.frameBudget());
+            accepted.chargeTo(listener.frameBudget(), listener.backlogBudget());
         }
         channel.pipeline().replace(this, null, accepted);
         accepted.send(Hello.writePreamble(accepted.frame(FrameType.WELCOME, 8)));

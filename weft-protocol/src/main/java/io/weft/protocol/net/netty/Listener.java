@@ -34,6 +34,7 @@ public final class Listener {
     private final Map<Service, List<Lane>> services = new ConcurrentHashMap<>();
     private final AtomicInteger clients = new AtomicInteger();
     private final FrameBudget frameBudget;
+    private final FrameBudget backlogBudget;
     private volatile @Nullable Consumer<Channel> http;
 
     /**
@@ -60,8 +61,9 @@ public final class Listener {
         this(transport, options, PlatformDependent.maxDirectMemory() / 4);
     }
 
-    Listener(Transport transport, Options options, long unfinishedFrameBytes) throws IOException {
-        this.frameBudget = new FrameBudget(unfinishedFrameBytes);
+    Listener(Transport transport, Options options, long budgetBytes) throws IOException {
+        this.frameBudget = new FrameBudget(budgetBytes);
+        this.backlogBudget = new FrameBudget(budgetBytes);
         this.options = options;
         loop = transport.newLoop("accept");
         socket.pipeline().addLast(new Acceptor());
@@ -111,6 +113,10 @@ public final class Listener {
 
     FrameBudget frameBudget() {
         return frameBudget;
+    }
+
+    FrameBudget backlogBudget() {
+        return backlogBudget;
     }
 
     Options options() {

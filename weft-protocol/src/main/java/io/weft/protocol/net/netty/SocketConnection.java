@@ -30,8 +30,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     private static final int FILE_CHUNK_BYTES = 256 << 10;
     private static final int TLS_READ_BYTES = 128 << 10;
-    /** Streams pause far below this. Only a client that asks and asks without reading the answers gets here. */
-    private static final long MAX_UNREAD_BYTES = 2L * MAX_FRAME_BYTES;
 
     private final NettyLoop loop;
     private final Channel channel;
@@ -43,6 +41,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private @Nullable Receiver receiver;
     private @Nullable ByteBuf gathered;
     private @Nullable FrameBudget budget;
+    private @Nullable Backlog backlog;
     private int chargedBytes;
     private boolean awaitsWelcome;
     private boolean flushRequested;
@@ -61,9 +60,14 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
                 .readInto(tls ? () -> Transport.ALLOCATOR.directBuffer(TLS_READ_BYTES) : reader::target);
     }
 
-    /** Ends this connection when an unfinished frame does not fit a budget that it shares. */
-    void chargeTo(FrameBudget shared) {
-        budget = shared;
+    /** Ends this connection when an unfinished frame, or what waits to be sent, does not fit a budget that it shares. */
+    void chargeTo(FrameBudget unfinished, FrameBudget unsent) {
+        budget = unfinished;
+        backlog = new Backlog(
+                loop,
+                channel,
+                unsent,
+                () -> fail(new Failure(Failure.Code.UNREACHABLE, peer + " does not read its answers")));
     }
 
     private boolean settle() {
@@ -102,9 +106,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         write(Frames.seal(frame, tail.length()));
         if (open && !tls && tail.length() >= SENDFILE_BYTES && tail.source() instanceof FileSource file) {
             passGathered();
+            addFileBytes(tail.length());
             pass(new DefaultFileRegion(file.channel(), tail.offset(), tail.length()) {
                 @Override
                 protected void deallocate() {
+                    addFileBytes(-tail.length());
                     loop.execute(onDone);
                 }
             });
@@ -161,7 +167,8 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         if (open) {
             end();
             if (channel.isRegistered()) {
-                channel.close();
+                // Past TLS, which would first encrypt the whole backlog and try for three seconds to send it.
+                channel.unsafe().close(channel.voidPromise());
             } else {
                 channel.unsafe().closeForcibly();
             }
@@ -253,19 +260,18 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     }
 
     private void write(ByteBuf bytes) {
+        int length = bytes.readableBytes();
+        if (gathered != null && (length > SMALL_BYTES || gathered.readableBytes() + length > GATHER_BYTES)) {
+            passGathered();
+        }
         if (!open) {
             bytes.release();
             return;
         }
         requestFlush();
-        int length = bytes.readableBytes();
         if (length > SMALL_BYTES) {
-            passGathered();
             pass(bytes);
             return;
-        }
-        if (gathered != null && gathered.readableBytes() + length > GATHER_BYTES) {
-            passGathered();
         }
         if (gathered == null) {
             gathered = Transport.ALLOCATOR.directBuffer(Math.max(256, length));
@@ -287,6 +293,15 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     private void pass(Object message) {
         channel.write(message, channel.voidPromise());
+        if (backlog != null) {
+            backlog.afterWrite();
+        }
+    }
+
+    private void addFileBytes(long change) {
+        if (backlog != null) {
+            backlog.addFileBytes(change);
+        }
     }
 
     private void requestFlush() {
@@ -301,8 +316,8 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         if (open && channel.isActive()) {
             passGathered();
             channel.flush();
-            if (budget != null && channel.bytesBeforeWritable() > MAX_UNREAD_BYTES) {
-                fail(new Failure(Failure.Code.UNREACHABLE, peer + " does not read its answers"));
+            if (backlog != null) {
+                backlog.afterFlush();
             }
         }
     }

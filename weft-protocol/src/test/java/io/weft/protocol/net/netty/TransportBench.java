@@ -3,6 +3,7 @@ package io.weft.protocol.net.netty;
 import com.sun.management.OperatingSystemMXBean;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.internal.PlatformDependent;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -22,7 +24,8 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Measures the transport alone, with both ends in this process: one stream of frames of each given size, whose receiver
- * checksums them and keeps the last few MiB as a store would, and then the memory of idle connections.
+ * checksums them and keeps the last few MiB as a store would, and then the memory of idle connections. With
+ * {@code -Dsecrets=DIR}, a folder from {@code weft init} for 127.0.0.1, it uses TLS.
  */
 final class TransportBench {
     private static final int KEPT_BYTES = 8 << 20;
@@ -30,17 +33,21 @@ final class TransportBench {
     private static final long RUN_MS = 2_000;
 
     private final Transport node = new Transport(Credentials.NONE, Throwable::printStackTrace);
-    private final Transport client = new Transport(Credentials.NONE, Throwable::printStackTrace);
-    private final NettyLoop sender = client.newLoop("sender");
+    private final NettyLoop sender;
     private final LongAdder frames = new LongAdder();
     private final Records records = new Records();
     private final Queue<ByteBuf> kept = new ArrayDeque<>();
     private final Endpoint endpoint;
     private long keptBytes;
 
-    private TransportBench() throws IOException {
+    private TransportBench(String secrets) throws IOException {
+        Path ca = Path.of(secrets, "ca.pem");
+        boolean plain = secrets.isEmpty();
+        SslContext tls = plain ? null : Tls.server(ca, Path.of(secrets, "node-1.pem"), Path.of(secrets, "node-1.key"));
+        Credentials credentials = plain ? Credentials.NONE : new Credentials("", "", Tls.client(ca, null, null));
+        sender = new Transport(credentials, Throwable::printStackTrace).newLoop("sender");
         InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        Listener listener = new Listener(node, new Listener.Options(any, "", null, Gate.OPEN, Integer.MAX_VALUE));
+        Listener listener = new Listener(node, new Listener.Options(any, "", tls, Gate.OPEN, Integer.MAX_VALUE));
         Routes routes = new Routes().onFrame(FrameType.BYTES, (session, body) -> receive(body));
         listener.serve(Service.BROKER, List.of(new Listener.Lane(node.newLoop("receiver"), routes)));
         endpoint = new Endpoint("127.0.0.1:" + listener.port(), Service.BROKER);
@@ -49,7 +56,7 @@ final class TransportBench {
     public static void main(String[] sizes) throws Exception {
         System.out.println("Java " + Runtime.version().feature() + ", "
                 + Sockets.handlers().getClass().getName() + ", Unsafe " + PlatformDependent.hasUnsafe());
-        TransportBench bench = new TransportBench();
+        TransportBench bench = new TransportBench(System.getProperty("secrets", ""));
         checksum();
         for (String size : sizes) {
             bench.stream(Integer.parseInt(size));

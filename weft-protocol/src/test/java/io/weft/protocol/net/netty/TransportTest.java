@@ -32,6 +32,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -287,6 +289,46 @@ class TransportTest {
         }
         assertThat(Peer.await(closedAtNode).message()).contains("does not read");
         assertEchoes(peer(false, 0));
+    }
+
+    @Test
+    @Timeout(Peer.PATIENCE_SECONDS)
+    void clientsThatDoNotReadShareABudgetAndAreCutOffUntilHalfOfItIsFree() throws Exception {
+        int budget = 16 << 20;
+        int answerBytes = 12 << 20;
+        listener = new Listener(node, options(0), budget);
+        AtomicLong leastLeft = new AtomicLong(budget);
+        AtomicInteger answered = new AtomicInteger();
+        Routes routes = routes().onFrame(FrameType.BATCHES, (session, body) -> {
+            Connection back = session.connection();
+            back.send(back.frame(FrameType.BYTES, answerBytes).writeZero(answerBytes));
+            leastLeft.accumulateAndGet(listener.backlogBudget().leftBytes(), Math::min);
+            answered.incrementAndGet();
+        });
+        listener.serve(Service.BROKER, List.of(new Listener.Lane(lanes.get(0), routes)));
+        List<Socket> deaf = new ArrayList<>();
+        for (int i = 0; i < 10; i++) {
+            deaf.add(socket());
+            DataOutputStream out = new DataOutputStream(deaf.get(i).getOutputStream());
+            out.write(hello(new Hello("", Service.BROKER, 0, "")));
+            out.writeInt(1);
+            out.write(FrameType.BATCHES.ordinal());
+        }
+        while (answered.get() < deaf.size()) {
+            Thread.sleep(1);
+        }
+        assertThat(leastLeft.get()).isBetween(0L, budget / 2L);
+        assertThat(Peer.await(closedAtNode).message()).contains("does not read");
+        assertEchoes(peer(false, 0));
+        while (listener.backlogBudget().leftBytes() < budget) {
+            Thread.sleep(1);
+        }
+        Peer listening = peer(false, 0);
+        listening.send(FrameType.BATCHES, new byte[0]);
+        assertThat(listening.next()).hasSize(answerBytes);
+        for (Socket socket : deaf) {
+            socket.close();
+        }
     }
 
     private Socket socket() throws IOException {

@@ -1,0 +1,80 @@
+package io.weft.protocol.net.netty;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.weft.protocol.net.Connection;
+import io.weft.protocol.net.Loop;
+
+/**
+ * The memory that waits to be sent to one client, charged to a budget that all of a node's clients share. Only what the
+ * socket will not take counts, so a client that reads is served even when others have spent the budget.
+ *
+ * <p>A client is cut off when its backlog passes its own limit, grows beyond the budget, or stands still for a second while
+ * over half of the budget is spent.
+ */
+final class Backlog {
+    /** Streams pause far below this. Only a client that asks and asks without reading the answers gets here. */
+    private static final long MAX_BYTES = 2L * Connection.MAX_FRAME_BYTES;
+
+    private static final long PATIENCE_NS = 1_000_000_000;
+
+    private final Loop loop;
+    private final Channel channel;
+    private final FrameBudget budget;
+    private final Runnable cutOff;
+    private long fileBytes;
+    private int chargedBytes;
+    private boolean shrank;
+    private boolean watching;
+
+    Backlog(Loop loop, Channel channel, FrameBudget budget, Runnable cutOff) {
+        this.loop = loop;
+        this.channel = channel;
+        this.budget = budget;
+        this.cutOff = cutOff;
+        channel.closeFuture().addListener(closed -> settle());
+    }
+
+    /** Netty counts the file ranges that wait, but they take no memory. */
+    void addFileBytes(long change) {
+        fileBytes += change;
+    }
+
+    void afterWrite() {
+        if (!settle() || chargedBytes > MAX_BYTES) {
+            channel.flush();
+            settle();
+            if (chargedBytes > (budget.leftBytes() < 0 ? FrameBudget.FREE_BYTES : MAX_BYTES)) {
+                cutOff.run();
+            }
+        }
+    }
+
+    /** Netty does not tell when it sends the rest, so a backlog is looked at until it is gone. */
+    void afterFlush() {
+        settle();
+        if (chargedBytes > FrameBudget.FREE_BYTES && !watching) {
+            watching = true;
+            shrank = false;
+            loop.schedule(PATIENCE_NS, this::look);
+        }
+    }
+
+    private void look() {
+        watching = false;
+        settle();
+        if (!shrank && budget.isHalfSpent()) {
+            cutOff.run();
+        } else {
+            afterFlush();
+        }
+    }
+
+    private boolean settle() {
+        ChannelOutboundBuffer waiting = channel.unsafe().outboundBuffer();
+        int before = chargedBytes;
+        chargedBytes = waiting == null ? 0 : (int) Math.max(0, waiting.totalPendingWriteBytes() - fileBytes);
+        shrank |= chargedBytes < before;
+        return budget.change(before, chargedBytes);
+    }
+}
