@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class FeedFollower implements ChunkSource {
     private static final int MIN_LEGS = 2;
-    private static final int MAX_LEGS = 64;
+    private static final int MANY_LEGS = 64;
+    private static final int MAX_LEGS = 1024;
+    private static final int LEGS_FOR_A_SERVER = 4;
 
     /** This many always fit the buffer. */
     private static final int USUAL_LEGS = 10;
@@ -39,6 +41,7 @@ final class FeedFollower implements ChunkSource {
     private final ArrayDeque<Leg> legs = new ArrayDeque<>();
     private final Loop.Timer ticker;
     private final Laggard laggard;
+    private final Spread spread;
     private ReadPlan plan;
     private long plannedPosition;
     private long heldBytes;
@@ -71,6 +74,7 @@ final class FeedFollower implements ChunkSource {
         this.plannedPosition = from;
         this.stripeBytes = creditOfOneIn(USUAL_LEGS);
         this.laggard = new Laggard(creditOfOneIn(USUAL_LEGS));
+        this.spread = new Spread(loop.random().nextDouble(), filter.isAll() ? 1 : 0, loop.nowNs());
         this.ticker = loop.every(TICK_NS, this::tick);
         openLegs();
     }
@@ -102,7 +106,7 @@ final class FeedFollower implements ChunkSource {
     }
 
     private void openLegs() {
-        int creditBytes = (int) Math.max(creditOfOneIn(MAX_LEGS), stripeBytes);
+        int creditBytes = (int) Math.max(creditOfOneIn(mostLegs()), stripeBytes);
         long roomBytes = Math.max(creditOfOneIn(1), creditBytes) - creditBytes;
         while (hasRoom() && legs.size() < wantedLegs && grantedBytes <= roomBytes && plannedPosition < to) {
             long end = Math.min(to, new Stripes(plan.stripePositions()).endOf(plannedPosition));
@@ -162,21 +166,32 @@ final class FeedFollower implements ChunkSource {
         grantedBytes -= head.creditBytes;
         stripeBytes = Math.min(creditOfOneIn(USUAL_LEGS), Math.max(head.deliveredBytes, stripeBytes - stripeBytes / 8));
         laggard.onStripeDone(head.server);
+        spread.onStripeDone(loop.nowNs());
         boolean quick = head.ticks <= 1;
         boolean behind = legs.stream().anyMatch(Leg::isFull);
         worker = quick ? (worker + 1) % workers.size() : 0;
-        int aim = behind ? MAX_LEGS : quick ? quickLegs() : MIN_LEGS;
+        int aim = behind ? mostLegs() : quick ? quickLegs() : MIN_LEGS;
         wantedLegs += Integer.signum(aim - wantedLegs);
     }
 
     /** A filtered reader passes the log faster than one link carries it, so it needs many servers at work at once. */
+    private int legsForAllServers() {
+        return filter.isAll()
+                ? 0
+                : Math.min(MAX_LEGS, LEGS_FOR_A_SERVER * plan.ring().size());
+    }
+
+    private int mostLegs() {
+        return Math.max(MANY_LEGS, legsForAllServers());
+    }
+
     private int quickLegs() {
-        int forAllServers = Math.min(MAX_LEGS, 2 * plan.ring().size());
-        return filter.isAll() ? USUAL_LEGS : Math.max(USUAL_LEGS, forAllServers);
+        return Math.max(USUAL_LEGS, legsForAllServers() / 2);
     }
 
     private void handOver(Leg leg, Chunk chunk) {
         int cost = Chunks.cost(chunk.firstPosition(), chunk.endPosition(), chunk.bytes());
+        spread.onChunk(chunk);
         heldBytes += cost;
         leg.heldBytes += cost;
         leg.deliveredBytes += cost;
@@ -191,8 +206,12 @@ final class FeedFollower implements ChunkSource {
 
     private @Nullable String usableServer(long position) {
         Stripes stripes = new Stripes(plan.stripePositions());
-        String server = stripes.serverOf(position, plan.ring(), client::isUsable);
-        return server != null ? server : stripes.serverOf(position, plan.spares(), client::isUsable);
+        String server = stripes.serverOf(
+                position,
+                plan.ring(),
+                client::isUsable,
+                spread.place(plan.ring().size()));
+        return server != null ? server : stripes.serverOf(position, plan.spares(), client::isUsable, 0);
     }
 
     private @Nullable String anyServer() {

@@ -28,6 +28,7 @@ final class ChunkCache {
     private static final int MAX_FILLS = 64;
     private static final int MAX_FILL_BYTES = 8 << 20;
     private static final int ANSWER_BYTES = 1 << 20;
+    private static final int BEATS_FOR_AN_ANSWER = 10;
     private static final int IDLE_FILL_BEATS = 30;
     private static final int QUIET_FILL_BEATS = 5;
     private static final int IDLE_PIECE_BEATS = 300;
@@ -226,7 +227,9 @@ final class ChunkCache {
                 Failure failure = new Failure(Failure.Code.UNAVAILABLE, "this node cannot read the log just now");
                 drain(waiting).forEach(demand -> demand.onFailure().accept(failure));
             }
-            putOff.addAll(beats - askedBeat > IDLE_FILL_BEATS ? close() : drain(waiting));
+            if (beats % BEATS_FOR_AN_ANSWER == 0) {
+                putOff.addAll(beats - askedBeat > IDLE_FILL_BEATS ? close() : drain(waiting));
+            }
         }
 
         /** Returns the demands that it leaves unanswered. */

@@ -6,6 +6,6 @@ import java.util.function.Consumer;
 
 /**
  * A pull's request to a cache, for what follows a position. One callback runs, on the cache's loop and within a
- * heartbeat. {@code onPieces} takes over pieces that begin at the position and follow one another, or none.
+ * second. {@code onPieces} takes over pieces that begin at the position and follow one another, or none.
  */
 record Demand(long from, long to, Consumer<List<Piece>> onPieces, Consumer<Failure> onFailure) {}

@@ -88,8 +88,7 @@ public final class Feed {
     }
 
     private ChunkSource openUpstream(long from, long to, int bufferBytes, ChunkSource.Listener listener) {
-        List<String> relays = rings.upstream(cluster.view(), cluster.self());
-        String relay = stripes.serverOf(from, relays, address -> context.feeds().isUsable(address));
+        String relay = rings.upstream(cluster.view(), cluster.self(), from, context.feeds()::isUsable);
         return relay == null
                 ? new Assembler(List.of(context), from, to, bufferBytes, listener)
                 : new Pull(context.feeds(), relay, from, to, Filter.ALL, bufferBytes, listener);

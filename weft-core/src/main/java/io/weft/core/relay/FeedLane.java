@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A pull with no credit, or on a connection that is not writable, holds no bytes here and makes no demand. When the
  * connection drains, the pull that has waited longest goes first.
+ *
+ * <p>A range in which a pull wants nothing gets no frame of its own. It joins the pull's next frame, which the session's
+ * next heartbeat brings at the latest.
  */
 final class FeedLane {
     /** What the open pulls of all connections may take, with their filters. More are refused as unavailable. */
@@ -94,7 +97,28 @@ final class FeedLane {
         }
         pullBytes += pull.bytes();
         peer.pulls.put(open.pull(), pull);
+        keepBeating(session, peer);
         pull.pump();
+    }
+
+    private void keepBeating(Session session, Peer peer) {
+        if (!peer.beating && !peer.pulls.isEmpty()) {
+            peer.beating = true;
+            loop.schedule(FeedMessages.HEARTBEAT_NS, () -> beat(session, peer));
+        }
+    }
+
+    private void beat(Session session, Peer peer) {
+        boolean spoken = false;
+        for (Served pull : peer.pulls.values()) {
+            boolean due = pull.sentPosition < pull.position || (!spoken && pull.creditBytes > 0);
+            if (due && session.connection().isWritable()) {
+                pull.sendRange();
+                spoken = true;
+            }
+        }
+        peer.beating = false;
+        keepBeating(session, peer);
     }
 
     private static void with(Session session, int id, Consumer<Served> action) {
@@ -119,6 +143,7 @@ final class FeedLane {
     private static final class Peer {
         final Map<Integer, Served> pulls = new HashMap<>();
         final TreeSet<Served> blocked = new TreeSet<>(Comparator.comparingLong(pull -> pull.lastTurn));
+        boolean beating;
     }
 
     /** One open pull. */
@@ -127,6 +152,7 @@ final class FeedLane {
         private final OpenPull open;
         private final @Nullable Predicate<String> topics;
         private long position;
+        private long sentPosition;
         private long creditBytes;
         private long lastTurn = ++turns;
         private boolean demanding;
@@ -136,6 +162,7 @@ final class FeedLane {
             this.open = open;
             this.topics = topicsOf(open.filter(), session.connection().principal());
             this.position = open.from();
+            this.sentPosition = open.from();
             this.creditBytes = open.creditBytes();
         }
 
@@ -189,7 +216,7 @@ final class FeedLane {
             demanding = false;
             Connection connection = session.connection();
             if (pieces.isEmpty() && isOpen()) {
-                connection.send(header(position, 0));
+                sendRange();
             }
             for (Piece piece : pieces) {
                 if (!isOpen() || piece.first() != position || creditBytes <= 0 || !connection.isWritable()) {
@@ -200,7 +227,8 @@ final class FeedLane {
                     send(selector.select(
                             piece,
                             topics == null ? topic -> true : topics,
-                            open.filter().slots()));
+                            open.filter().slots(),
+                            creditBytes));
                     piece.release();
                 }
             }
@@ -211,17 +239,26 @@ final class FeedLane {
         }
 
         private void send(Piece piece) {
-            int bytes = piece.items().readableBytes();
-            session.connection().send(header(piece.end(), piece.count()), piece.items());
-            sentBytes.increment(bytes + Chunks.HEADER_BYTES);
-            creditBytes -= Chunks.cost(position, piece.end(), bytes);
             position = piece.end();
-            lastTurn = ++turns;
+            if (piece.count() == 0 && position < open.to()) {
+                piece.release();
+            } else {
+                session.connection().send(header(piece.count(), piece.items().readableBytes()), piece.items());
+                lastTurn = ++turns;
+            }
         }
 
-        private ByteBuf header(long end, int items) {
+        private void sendRange() {
+            session.connection().send(header(0, 0));
+        }
+
+        /** Begins the frame that covers all up to the pull's position, and charges for it. */
+        private ByteBuf header(int items, int itemBytes) {
             ByteBuf frame = session.connection().frame(FrameType.CHUNK, Chunks.HEADER_BYTES);
-            Chunks.writeHeader(frame, new Chunks.Header(open.pull(), position, end, items));
+            Chunks.writeHeader(frame, new Chunks.Header(open.pull(), sentPosition, position, items));
+            sentBytes.increment(itemBytes + Chunks.HEADER_BYTES);
+            creditBytes -= Chunks.cost(sentPosition, position, itemBytes);
+            sentPosition = position;
             return frame;
         }
     }

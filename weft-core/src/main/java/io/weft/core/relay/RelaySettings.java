@@ -25,10 +25,10 @@ public final class RelaySettings {
             "How many positions in a row one relay serves. The same on every node");
     public static final Setting<Integer> RING_SIZE = Setting.number(
             "relay.ring.size",
-            16,
+            64,
             1,
             1024,
-            "How many relays share one copy of the log. More relays form more rings. The same on every node");
+            "How many relays one reader spreads over. Twice as many form two rings, and so on. The same on every node");
     public static final List<Setting<?>> ALL = List.of(CACHE_BYTES, THREADS, STRIPE_POSITIONS, RING_SIZE);
 
     private RelaySettings() {}

@@ -4,13 +4,18 @@ import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Member;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
+import io.weft.protocol.feed.Stripes;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Arranges the relays that are up into rings, in the order of their ids. A ring's relays share the stripes among them,
- * and each reader keeps to one ring. The rings form a tree: the first pulls from the brokers, and every other one from
- * an earlier ring. So a byte leaves the brokers once, however many relays there are. A relay pulls only from lower ids,
- * so nodes with different views cannot wait for each other.
+ * Says where readers and relays should pull from. The relays that are up form rings, in the order of their ids, and each
+ * reader keeps to one ring.
+ *
+ * <p>For each stripe, all relays form a tree by their rank: the first pulls from the brokers, and every other one from
+ * a relay above it. So a byte leaves the brokers once, each relay has its turn near the top, and nodes with different
+ * views cannot wait for each other.
  */
 record Rings(int stripePositions, int ringSize) {
     private static final int FAN_OUT = 4;
@@ -31,16 +36,13 @@ record Rings(int stripePositions, int ringSize) {
         return new ReadPlan(mayFetch, true, stripePositions, ring, spares);
     }
 
-    /** The relays that a node should pull from. With none, it reads from the brokers. */
-    List<String> upstream(ClusterView view, Member self) {
-        List<String> relays = serving(view, Role.RELAY);
-        int place = relays.indexOf(self.address());
-        for (int ring = 1; ring < rings(relays); ring++) {
-            if (place >= first(relays, ring) && place < first(relays, ring + 1)) {
-                return ring(relays, (ring - 1) / FAN_OUT);
-            }
-        }
-        return List.of();
+    /** The relay from which a node should pull a position's stripe. With none, it reads from the brokers. */
+    @Nullable
+    String upstream(ClusterView view, Member self, long position, Predicate<String> usable) {
+        Stripes stripes = new Stripes(stripePositions);
+        List<String> relays = self.has(Role.RELAY) ? serving(view, Role.RELAY) : List.of();
+        List<String> above = stripes.above(position, relays, self.address());
+        return stripes.serverOf(position, above, usable, (above.size() - 1) / FAN_OUT);
     }
 
     /** A ring has at least the set size, so that no lone relay is left to carry the whole log. */

@@ -14,6 +14,9 @@ final class Selector {
     /** Compressed batches grow when they are filtered, so one call may cover only a part of its piece. */
     private static final int ENOUGH_BYTES = 1 << 20;
 
+    /** A pull may overdraw its credit by this much, since waiting for more would cost it a round trip. */
+    private static final int LEAST_BYTES = 128 << 10;
+
     private final ByteBufAllocator allocator;
     private final BatchReader batch = new BatchReader();
     private final BatchReader selection = new BatchReader();
@@ -27,14 +30,15 @@ final class Selector {
     }
 
     /** Returns new items, for a range that begins where the piece's does and is not empty. */
-    Piece select(Piece piece, Predicate<String> topics, Slots slots) {
+    Piece select(Piece piece, Predicate<String> topics, Slots slots, long creditBytes) {
+        long enoughBytes = Math.max(LEAST_BYTES, Math.min(creditBytes, ENOUGH_BYTES));
         ByteBuf items = piece.items();
         ByteBuf out = allocator.buffer(0);
         wantedSlots = slots;
         int count = 0;
         int item = 0;
-        for (; item < items.writerIndex() && out.writerIndex() < ENOUGH_BYTES; item = Chunks.nextItem(items, item)) {
-            batch.wrap(items, item + Chunks.ITEM_HEADER_BYTES, Chunks.batchBytes(items, item));
+        for (; item < items.writerIndex() && out.writerIndex() < enoughBytes; item = Chunks.nextItem(items, item)) {
+            batch.wrapChecked(items, item + Chunks.ITEM_HEADER_BYTES, Chunks.batchBytes(items, item));
             int matches = markTopics(topics) ? countWanted() : 0;
             if (matches == batch.messages()) {
                 out.writeBytes(items, item, Chunks.nextItem(items, item) - item);

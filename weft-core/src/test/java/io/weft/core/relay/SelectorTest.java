@@ -27,8 +27,8 @@ class SelectorTest {
     void aChecksumThatThePublisherGotWrongIsCorrected() {
         ByteBuf forged = batch(50, Compression.NONE).setByte(IN_FIRST_VALUE, 7);
 
-        ByteBuf items =
-                selector.select(piece(forged), "wanted"::equals, Slots.ALL).items();
+        ByteBuf items = selector.select(piece(forged), "wanted"::equals, Slots.ALL, Long.MAX_VALUE)
+                .items();
 
         BatchReader selection = new BatchReader().wrap(items, Chunks.ITEM_HEADER_BYTES, Chunks.batchBytes(items, 0));
         assertThat(selection.messages()).isEqualTo(1);
@@ -41,7 +41,7 @@ class SelectorTest {
         Piece piece = piece(batch(50, Compression.NONE));
         piece.items().setByte(Chunks.ITEM_HEADER_BYTES + IN_FIRST_VALUE, 7);
 
-        assertThatThrownBy(() -> selector.select(piece, "wanted"::equals, Slots.ALL))
+        assertThatThrownBy(() -> selector.select(piece, "wanted"::equals, Slots.ALL, Long.MAX_VALUE))
                 .hasMessageContaining("has changed in this node's memory");
     }
 
@@ -49,7 +49,8 @@ class SelectorTest {
     void batchesThatExpandAreCoveredAFewAtATime() {
         ByteBuf small = batch(600_000, Compression.LZ4);
 
-        Piece selected = selector.select(piece(small, small, small, small), "wanted"::equals, Slots.ALL);
+        Piece selected =
+                selector.select(piece(small, small, small, small), "wanted"::equals, Slots.ALL, Long.MAX_VALUE);
 
         assertThat(selected.count()).isEqualTo(2);
         assertThat(selected.end()).isEqualTo(4);

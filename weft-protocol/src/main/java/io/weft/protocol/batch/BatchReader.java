@@ -39,6 +39,16 @@ public final class BatchReader {
 
     /** Looks at {@code length} bytes from an index, or throws {@link MalformedException}. */
     public BatchReader wrap(ByteBuf buffer, int at, int length) {
+        wrapChecked(buffer, at, length);
+        int bodyBytes = checkRows();
+        require(
+                compression() != Compression.NONE || bodyBytes == rowsIndex - bodiesIndex(),
+                "a batch's rows miss its bodies");
+        return this;
+    }
+
+    /** The same for a batch that has passed {@link #wrap} somewhere, and its checksum since. It looks at no row. */
+    public BatchReader wrapChecked(ByteBuf buffer, int at, int length) {
         require(length >= Batches.HEADER_BYTES && length <= buffer.writerIndex() - at, "truncated batch");
         int first = buffer.getInt(at);
         require(first >>> 24 == Batches.VERSION, "unknown batch version");
@@ -58,8 +68,6 @@ public final class BatchReader {
                 "truncated batch");
         rowsIndex = at + Batches.HEADER_BYTES + storedBytes;
         readTopics(rowsIndex + messages * rowBytes, at + length);
-        int bodyBytes = checkRows();
-        require(compression() != Compression.NONE || bodyBytes == storedBytes, "a batch's rows miss its bodies");
         return this;
     }
 

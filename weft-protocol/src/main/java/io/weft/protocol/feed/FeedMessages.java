@@ -6,7 +6,7 @@ import java.util.List;
 
 /** What readers and feed servers say to each other, besides {@link Chunks}. Every broker and relay is a feed server. */
 public final class FeedMessages {
-    /** How often a server answers a pull that has credit, even if it has nothing new. */
+    /** How often a server speaks on a session whose pulls have credit. Each such pull hears a tenth as often. */
     public static final long HEARTBEAT_NS = 100_000_000;
 
     /** The most pulls that one session may have open. */

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts the log into stripes of equally many positions, and gives each a server that all readers agree on. */
+/** Cuts the log into stripes of equally many positions, and ranks the servers for each in a way that all agree on. */
 public record Stripes(int positions) {
     public Stripes {
         if (positions < 1) {
@@ -18,23 +18,42 @@ public record Stripes(int positions) {
         return Math.min(position, Long.MAX_VALUE - left) + left;
     }
 
-    /** The usable server that ranks highest for a position's stripe. Losing a server moves only its own stripes. */
-    public @Nullable String serverOf(long position, List<String> servers, Predicate<String> usable) {
-        String best = null;
-        long bestRank = Long.MIN_VALUE;
-        for (String server : servers) {
-            long rank = mix(mix(position / positions) + server.hashCode());
-            if (rank >= bestRank && usable.test(server)) {
-                best = server;
-                bestRank = rank;
+    /**
+     * The usable server at a place in the ranking for a position's stripe, from 0, or the last if there are fewer. Losing
+     * a server moves only its own stripes.
+     */
+    public @Nullable String serverOf(long position, List<String> servers, Predicate<String> usable, int place) {
+        String found = null;
+        long ceiling = Long.MAX_VALUE;
+        for (int passed = 0; passed <= place; passed++) {
+            long best = Long.MIN_VALUE;
+            for (String server : servers) {
+                long rank = rank(position, server);
+                if (rank > best && rank < ceiling && usable.test(server)) {
+                    found = server;
+                    best = rank;
+                }
             }
+            ceiling = best;
         }
-        return best;
+        return found;
+    }
+
+    /** The servers that rank above a given one for a position's stripe. Every node agrees on each such pair. */
+    public List<String> above(long position, List<String> servers, String own) {
+        long ownRank = rank(position, own);
+        return servers.stream()
+                .filter(server -> rank(position, server) > ownRank)
+                .toList();
     }
 
     /** Which of a server's loops caches a position's stripe. */
     public int laneOf(long position, int lanes) {
         return (int) (position / positions % lanes);
+    }
+
+    private long rank(long position, String server) {
+        return mix(mix(position / positions) + server.hashCode());
     }
 
     private static long mix(long value) {

@@ -16,6 +16,7 @@ import io.weft.testing.sim.SimMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +47,60 @@ class FeedTest {
     }
 
     @Test
+    void aFilteredReaderKeepsUpWithMoreStripesUnderWayIfThereAreMoreServers() {
+        Scene scene = new Scene(9, 48);
+        scene.cluster.set("relay.stripe.positions", "5");
+        scene.start();
+        scene.cluster.world().network().slow(scene.cluster.clientMachine("app"), Duration.ofMillis(60));
+        App app = scene.app("app", reader -> reader.topics("topic-7"));
+
+        // 1,100 stripes a second, of which 130 pass in a round trip.
+        scene.publish(40_000);
+        long behind = scene.end() - app.reader.position();
+
+        assertThat(behind).isLessThan(5_000);
+        scene.assertRead(app, 0, sent -> sent.topic().equals("topic-7"));
+    }
+
+    @Test
+    void allRelaysShareTheReadersOfASlowStripe() {
+        Scene scene = new Scene(4, 6).valueBytes(1024);
+        scene.cluster.set("relay.stripe.positions", "4096");
+        scene.start();
+        List<App> apps = IntStream.range(0, 60)
+                .mapToObj(i -> scene.app("app-" + i, reader -> reader))
+                .toList();
+
+        scene.publish(500);
+
+        apps.forEach(scene::assertReadAll);
+        long logBytes = apps.get(0).bytesReceived();
+        assertThat(scene.bytesFromBrokers()).isLessThan(logBytes * 11 / 10);
+        assertThat(scene.relays)
+                .allSatisfy(relay -> assertThat(
+                                scene.cluster.machine(relay).traffic().bytesSent(Service.FEED))
+                        .isBetween(3 * logBytes, 25 * logBytes));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void relaysDoNotCopyStripesThatPassQuicklyOrAreMostlyUnwanted(boolean filtered) {
+        Scene scene = new Scene(4, 6).start();
+        UnaryOperator<ReaderBuilder> settings = reader -> filtered ? reader.topics("topic-7") : reader;
+        List<App> apps = IntStream.range(0, filtered ? 6 : 0)
+                .mapToObj(i -> scene.app("tail-" + i, settings))
+                .collect(Collectors.toList());
+        scene.publish(40_000);
+        if (!filtered) {
+            apps.add(scene.app("replay", settings));
+        }
+
+        apps.forEach(scene::awaitEnd);
+
+        assertThat(scene.cluster.metric("weft.relay.pulled.bytes")).isLessThan(scene.bytesFromBrokers() * 1.2);
+    }
+
+    @Test
     void aReaderThatHasCaughtUpClosesItsExtraPulls() {
         Scene scene = new Scene(9, 1).start();
         scene.publish(20_000);
@@ -57,7 +112,7 @@ class FeedTest {
         long heartbeats = (app.bytesReceived() - before) / (Connection.HEADER_BYTES + Chunks.HEADER_BYTES);
         scene.publish(5_000);
 
-        assertThat(heartbeats).isBetween(10L, 110L);
+        assertThat(heartbeats).isBetween(10L, 45L);
         scene.assertRead(app, 0, sent -> Routing.ofKey(sent.key()) % 8 == 0);
     }
 
