@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers that wait to be sent, already laid out as one frame for each broker. */
 final class AnswerFrames {
-    private static final int EXPECTED_BYTES = 60 * Answers.BYTES;
+    private static final int LEAST_BYTES = 60 * Answers.BYTES;
 
     private final Map<Session, ByteBuf> frames = new LinkedHashMap<>();
     private final SessionNumbers brokers;
@@ -20,9 +20,18 @@ final class AnswerFrames {
     private @Nullable Session[] cachedSessions = {};
     private ByteBuf[] cachedFrames = {};
     private int size;
+    /** Frames start at the size that the last ones came to, since growing one copies it. */
+    private int expectedBytes = LEAST_BYTES;
 
     AnswerFrames(SessionNumbers brokers) {
         this.brokers = brokers;
+    }
+
+    /** An empty one for the answers after these. */
+    AnswerFrames successor() {
+        AnswerFrames next = new AnswerFrames(brokers);
+        next.expectedBytes = usualBytes();
+        return next;
     }
 
     int size() {
@@ -67,6 +76,7 @@ final class AnswerFrames {
 
     void send() {
         if (size > 0) {
+            expectedBytes = usualBytes();
             frames.forEach((session, frame) -> session.connection().send(frame));
             frames.clear();
             Arrays.fill(cachedSessions, null);
@@ -81,10 +91,14 @@ final class AnswerFrames {
         }
         Session session = brokers.get(broker);
         cachedSessions[broker] = session;
-        cachedFrames[broker] = frames.computeIfAbsent(session, AnswerFrames::newFrame);
+        cachedFrames[broker] = frames.computeIfAbsent(session, this::newFrame);
     }
 
-    private static ByteBuf newFrame(Session session) {
-        return session.connection().frame(FrameType.ANSWERS, EXPECTED_BYTES);
+    private int usualBytes() {
+        return Math.max(LEAST_BYTES, 2 * size / Math.max(1, frames.size()) * Answers.BYTES);
+    }
+
+    private ByteBuf newFrame(Session session) {
+        return session.connection().frame(FrameType.ANSWERS, expectedBytes);
     }
 }

@@ -1,6 +1,7 @@
 package io.weft.core.shard;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.front.Buckets;
 import io.weft.protocol.publish.OpenPublisher.Outcome;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.wire.Wire;
@@ -18,12 +19,13 @@ import org.jspecify.annotations.Nullable;
  * checkpointed and moved. An owner and a replay change it through the same methods, so they cannot drift apart.
  */
 final class Bucket {
-    final Publishers publishers = new Publishers();
+    final int number;
 
+    private final Publishers publishers;
     private final Tenant<?> tenant;
     private final NameHistory history = new NameHistory();
     private final Map<String, Name> names = new LinkedHashMap<>();
-    private final Int2ObjectMap<Name> namesByRow = new Int2ObjectOpenHashMap<>(0);
+    private final Int2ObjectMap<Name> namesBySlot = new Int2ObjectOpenHashMap<>(0);
     private Tenant.@Nullable State<?> tenantState;
 
     /**
@@ -34,14 +36,16 @@ final class Bucket {
      * @param skipped how many messages the current identity has lost
      * @param term above 0 for a temporary name
      */
-    record Name(String text, long firstId, long nonce, long orderedBefore, long skipped, int term) {
-        int row() {
-            return Publishers.rowOf(firstId);
-        }
+    record Name(String text, long firstId, long nonce, long orderedBefore, long skipped, int term) {}
+
+    Bucket(int number, Publishers publishers, Tenant<?> tenant) {
+        this.number = number;
+        this.publishers = publishers;
+        this.tenant = tenant;
     }
 
-    Bucket(Tenant<?> tenant) {
-        this.tenant = tenant;
+    int row(Name name) {
+        return publishers.rowOf(name.firstId);
     }
 
     @Nullable
@@ -51,7 +55,7 @@ final class Bucket {
 
     @Nullable
     Name name(int row) {
-        return namesByRow.get(row);
+        return namesBySlot.get(Buckets.slot(publishers.id(row)));
     }
 
     int names() {
@@ -60,13 +64,13 @@ final class Bucket {
 
     /** Whether an identity belonged to a name that has been opened again since. */
     boolean wasFenced(long id) {
-        Name name = namesByRow.get(Publishers.rowOf(id));
-        return name != null && id >= name.firstId && id < publishers.id(name.row());
+        Name name = namesBySlot.get(Buckets.slot(id));
+        return name != null && id >= name.firstId && id < publishers.id(row(name));
     }
 
     /** The outcomes that are known of a name's earlier identities, oldest first. A position may be provisional. */
     List<Outcome> earlierOutcomes(Name name) {
-        List<Outcome> unconfirmed = outcomes(name.row(), name.orderedBefore, Long.MIN_VALUE, 0);
+        List<Outcome> unconfirmed = outcomes(row(name), name.orderedBefore, Long.MIN_VALUE, 0);
         long first = unconfirmed.isEmpty() ? Long.MAX_VALUE : unconfirmed.get(0).orderedBefore();
         List<Outcome> all = new ArrayList<>(history.outcomes(name.text));
         all.removeIf(outcome -> outcome.orderedBefore() >= first);
@@ -80,7 +84,7 @@ final class Bucket {
 
     /** Makes real every provisional position that has a grant. */
     void tidy(Grants grants) {
-        publishers.tidy(grants);
+        publishers.tidy(number, grants);
         history.tidy(grants);
     }
 
@@ -102,7 +106,7 @@ final class Bucket {
             return;
         }
         publishers.append(row, messages, Grants.LOST);
-        Name name = namesByRow.get(row);
+        Name name = name(row);
         if (name != null) {
             put(new Name(name.text, name.firstId, name.nonce, name.orderedBefore, name.skipped + messages, name.term));
         }
@@ -112,31 +116,22 @@ final class Bucket {
         if (change instanceof Change.PublisherOpened opened) {
             open(opened);
         } else if (change instanceof Change.PublisherEnded ended) {
-            end(row(ended.publisher()), ended.confirmed());
+            end(publishers.require(ended.publisher()), ended.confirmed());
         } else if (change instanceof Change.NameDeleted deleted) {
             Name name = names.remove(deleted.name());
             if (name == null) {
                 throw new IllegalStateException("a record deletes the unknown name " + deleted.name());
             }
             history.onDeleted(name.text, name.term);
-            namesByRow.remove(name.row());
-            publishers.remove(name.row());
+            namesBySlot.remove(Buckets.slot(name.firstId));
+            publishers.remove(row(name));
         } else {
             tenantState().apply(((Change.TenantChanged) change).record());
         }
     }
 
-    /** The row of a publisher that a record refers to, which must exist. */
-    int row(long publisher) {
-        int row = publishers.find(publisher);
-        if (row < 0) {
-            throw new IllegalStateException("a record refers to the unknown publisher " + publisher);
-        }
-        return row;
-    }
-
     void save(ByteBuf out) {
-        publishers.save(out);
+        publishers.save(number, out);
         out.writeInt(names.size());
         names.values().forEach(name -> Wire.write(out, Name.class, name));
         history.save(out);
@@ -147,7 +142,7 @@ final class Bucket {
     }
 
     void load(ByteBuf in) {
-        publishers.load(in);
+        publishers.load(number, in);
         for (int left = in.readInt(); left > 0; left--) {
             put(Wire.read(in, Name.class));
         }
@@ -166,15 +161,15 @@ final class Bucket {
                 put(new Name(opened.name(), opened.publisher(), opened.nonce(), 0, 0, opened.term()));
             } else if (opened.term() > old.term) {
                 put(new Name(old.text, old.firstId, opened.nonce(), 0, 0, opened.term()));
-                publishers.keepNewest(old.row(), 0);
+                publishers.keepNewest(row(old), 0);
                 history.dropOutcomes(old.text);
             } else {
-                long ordered = old.orderedBefore + publishers.next(old.row()) - old.skipped;
+                long ordered = old.orderedBefore + publishers.next(row(old)) - old.skipped;
                 if (old.term > 0) {
-                    history.add(old.text, outcomes(old.row(), ordered, 0, Long.MAX_VALUE));
+                    history.add(old.text, outcomes(row(old), ordered, 0, Long.MAX_VALUE));
                 }
                 put(new Name(old.text, old.firstId, opened.nonce(), ordered, 0, old.term));
-                publishers.keepNewest(old.row(), Outcomes.WINDOW_BATCHES);
+                publishers.keepNewest(row(old), Outcomes.WINDOW_BATCHES);
             }
         }
         publishers.open(opened.publisher(), opened.principal(), flags);
@@ -206,6 +201,6 @@ final class Bucket {
 
     private void put(Name name) {
         names.put(name.text, name);
-        namesByRow.put(name.row(), name);
+        namesBySlot.put(Buckets.slot(name.firstId), name);
     }
 }

@@ -5,17 +5,17 @@ import java.util.Arrays;
 
 /** The buckets of one shard, by their numbers. */
 final class BucketRange {
+    final Publishers publishers;
+
     private final int first;
     private final Bucket[] buckets;
-    /** The buckets' own tables again, one cache miss nearer. */
-    private final Publishers[] tables;
 
     /** A range of empty buckets. */
     BucketRange(int first, int end, Tenant<?> tenant) {
+        this.publishers = new Publishers(first, end);
         this.first = first;
         this.buckets = new Bucket[end - first];
-        Arrays.setAll(buckets, i -> new Bucket(tenant));
-        this.tables = Arrays.stream(buckets).map(bucket -> bucket.publishers).toArray(Publishers[]::new);
+        Arrays.setAll(buckets, i -> new Bucket(first + i, publishers, tenant));
     }
 
     int first() {
@@ -36,10 +36,6 @@ final class BucketRange {
 
     Bucket get(int bucket) {
         return buckets[bucket - first];
-    }
-
-    Publishers tableOf(long publisher) {
-        return tables[Buckets.ofPublisher(publisher) - first];
     }
 
     Bucket ofPublisher(long publisher) {

@@ -136,7 +136,7 @@ final class Follower {
             for (Epoch.Granted slice : epoch.slices()) {
                 if (slice.firstBucket() < endBucket && slice.endBucket() > firstBucket) {
                     ByteBuf bytes = Unpooled.wrappedBuffer(((SliceBody.Inline) slice.body()).bytes());
-                    SliceRecords.replay(bytes, position, prefetcher, bucket -> lacking(bucket, slice));
+                    SliceRecords.replay(bytes, position, buckets, prefetcher, bucket -> lacks(bucket, slice));
                 }
                 position += slice.messages();
             }
@@ -144,13 +144,12 @@ final class Follower {
             onProgress.run();
         }
 
-        private @Nullable Bucket lacking(int bucket, Epoch.Granted slice) {
+        private boolean lacks(int bucket, Epoch.Granted slice) {
             if (!buckets.has(bucket)) {
-                return null;
+                return false;
             }
             Checkpoints.Checkpoint checkpoint = loaded[bucket - firstBucket];
-            boolean has = checkpoint != null && checkpoint.covers(slice.generation(), slice.sliceNumber());
-            return has ? null : buckets.get(bucket);
+            return checkpoint == null || !checkpoint.covers(slice.generation(), slice.sliceNumber());
         }
 
         @Override

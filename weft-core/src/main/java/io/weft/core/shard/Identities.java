@@ -19,6 +19,7 @@ final class Identities {
     private final Loop loop;
     private final ShardSettings settings;
     private final BucketRange buckets;
+    private final Publishers table;
     private final Slices slices;
     private final long startNs;
     private int publishers;
@@ -28,6 +29,7 @@ final class Identities {
         this.loop = context.loop();
         this.settings = context.settings();
         this.buckets = buckets;
+        this.table = buckets.publishers;
         this.slices = slices;
         this.startNs = startNs;
         for (int bucket = buckets.first(); bucket < buckets.end(); bucket++) {
@@ -41,11 +43,10 @@ final class Identities {
 
     void open(long principal, OpenPublisher request, Reply<OpenPublisher.Result> reply) {
         Bucket bucket = buckets.get(request.bucket());
-        Publishers table = bucket.publishers;
         boolean named = !request.name().isEmpty();
         Bucket.Name name = bucket.name(request.name());
-        long current = name == null ? 0 : table.id(name.row());
-        if (name != null && table.principal(name.row()) != principal) {
+        long current = name == null ? 0 : table.id(bucket.row(name));
+        if (name != null && table.principal(bucket.row(name)) != principal) {
             refuse(reply, Failure.Code.DENIED, "the name '" + name.text() + "' belongs to another principal");
         } else if (name != null && name.nonce() == request.nonce()) {
             replyOpened(bucket, name, reply);
@@ -53,15 +54,16 @@ final class Identities {
             refuse(reply, Failure.Code.FENCED, "the name '" + name.text() + "' has been opened in a later term");
         } else if (named && request.replaces() != current) {
             slices.reply(reply, () -> new OpenPublisher.Conflict(current));
-        } else if (name == null && (publishers >= settings.maxPublishers() || table.size() == Publishers.MAX_SLOTS)) {
+        } else if (name == null
+                && (publishers >= settings.maxPublishers() || table.size(bucket.number) == Publishers.MAX_SLOTS)) {
             refuse(reply, Failure.Code.FULL, "too many publishers: close some, add shards or raise shard.publishers");
         } else if (name == null && named && (names >= settings.maxNames() || bucket.names() == MAX_NAMES_IN_BUCKET)) {
             refuse(reply, Failure.Code.FULL, "too many publisher names: delete some, add shards or raise shard.names");
         } else {
-            long id = table.newId(request.bucket(), name == null ? -1 : name.row());
+            long id = table.newId(request.bucket(), name == null ? -1 : bucket.row(name));
             change(new Change.PublisherOpened(
                     id, principal, request.stopAtLoss(), request.name(), request.nonce(), request.term()));
-            table.setActiveNs(bucket.row(id), loop.nowNs() - startNs);
+            table.setActiveNs(table.require(id), loop.nowNs() - startNs);
             Bucket.Name opened = bucket.name(request.name());
             if (opened == null) {
                 slices.reply(reply, () -> new OpenPublisher.Opened(id, settings.expiryNs(), 0, List.of(), false));
@@ -72,7 +74,6 @@ final class Identities {
     }
 
     void close(long principal, long publisher, long confirmed, Reply<Done> reply) {
-        Publishers table = buckets.tableOf(publisher);
         int row = table.find(publisher);
         if (row >= 0 && table.principal(row) != principal) {
             refuse(reply, Failure.Code.DENIED, "publisher " + publisher + " belongs to another principal");
@@ -87,11 +88,11 @@ final class Identities {
     void delete(ShardRequests.Delete request, Reply<DeleteName.Remaining> reply) {
         Bucket bucket = buckets.get(request.request().bucket());
         Bucket.Name name = bucket.name(request.request().name());
-        if (name != null && !request.admin() && bucket.publishers.principal(name.row()) != request.principal()) {
+        if (name != null && !request.admin() && table.principal(bucket.row(name)) != request.principal()) {
             refuse(reply, Failure.Code.DENIED, "the name '" + name.text() + "' belongs to another principal");
             return;
         }
-        long current = name == null ? 0 : bucket.publishers.id(name.row());
+        long current = name == null ? 0 : table.id(bucket.row(name));
         boolean meant = current == request.request().identity();
         if (name != null && meant) {
             change(new Change.NameDeleted(name.text()));
@@ -102,8 +103,7 @@ final class Identities {
     /** Ends the publishers without a name, and deletes the temporary names, that this generation has long not heard from. */
     void expireIdle(Bucket bucket) {
         long idleBeforeNs = loop.nowNs() - startNs - settings.expiryNs();
-        Publishers table = bucket.publishers;
-        for (int row = table.after(-1); row >= 0; row = table.after(row)) {
+        table.forEach(bucket.number, row -> {
             if (table.activeNs(row) < idleBeforeNs && !table.has(row, Publishers.NAMED)) {
                 change(new Change.PublisherEnded(table.id(row), 0));
             } else if (table.activeNs(row) < loop.nowNs() - startNs - settings.nameExpiryNs()) {
@@ -112,11 +112,11 @@ final class Identities {
                     change(new Change.NameDeleted(name.text()));
                 }
             }
-        }
+        });
     }
 
     private void replyOpened(Bucket bucket, Bucket.Name name, Reply<OpenPublisher.Result> reply) {
-        long id = bucket.publishers.id(name.row());
+        long id = table.id(bucket.row(name));
         long expiryNs = name.term() > 0 ? settings.nameExpiryNs() : settings.expiryNs();
         List<OpenPublisher.Outcome> earlier = bucket.earlierOutcomes(name);
         boolean mayHaveExpired = bucket.mayHaveBeenDeleted(name);
@@ -139,7 +139,7 @@ final class Identities {
     }
 
     private void count(Bucket bucket, int sign) {
-        publishers += sign * bucket.publishers.size();
+        publishers += sign * table.size(bucket.number);
         names += sign * bucket.names();
     }
 }

@@ -9,6 +9,8 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 final class OpenSegments {
     private final LongSet seenOpen = new LongOpenHashSet();
     private ClusterView view;
+    /** Descriptors come in runs from one segment. */
+    private long lastOpen = -1;
 
     OpenSegments(ClusterView view) {
         this.view = view;
@@ -24,6 +26,7 @@ final class OpenSegments {
         view = newer;
         if (changed) {
             seenOpen.clear();
+            lastOpen = -1;
         }
         return changed && isAnyClosing();
     }
@@ -38,7 +41,8 @@ final class OpenSegments {
     }
 
     boolean isOpen(long segment) {
-        if (seenOpen.contains(segment)) {
+        if ((segment == lastOpen && segment >= 0) || seenOpen.contains(segment)) {
+            lastOpen = segment;
             return true;
         }
         SegmentInfo info = view.unclosedSegments().get(segment);

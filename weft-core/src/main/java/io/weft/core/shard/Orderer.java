@@ -1,6 +1,7 @@
 package io.weft.core.shard;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.publish.Outcomes;
 import java.util.function.LongPredicate;
@@ -28,6 +29,7 @@ final class Orderer {
     private final ShardSettings settings;
     private final ShardMetrics metrics;
     private final BucketRange buckets;
+    private final Publishers table;
     private final Slices slices;
     private final OpenSegments segments;
     private final Holds holds;
@@ -49,6 +51,7 @@ final class Orderer {
         this.settings = context.settings();
         this.metrics = context.metrics();
         this.buckets = buckets;
+        this.table = buckets.publishers;
         this.slices = slices;
         this.segments = segments;
         this.holds = new Holds(context.brokers());
@@ -116,20 +119,19 @@ final class Orderer {
 
     /** Decides the descriptor at hand, and then every hold that is no longer early. */
     private void decideWithFollowers() {
-        Publishers table = buckets.tableOf(descriptor.publisher);
         int row = table.find(descriptor.publisher);
-        decide(table, row);
+        decide(row);
         while (row >= 0
                 && table.holds(row) != Holds.NONE
                 && holds.lowestSequence(table.holds(row)) <= table.next(row)) {
             holds.readLowest(table.holds(row), descriptor);
-            decide(table, row);
+            decide(row);
             table.setHolds(row, holds.removeLowest(table.holds(row)));
         }
     }
 
     /** Answers or holds the descriptor at hand. */
-    private void decide(Publishers table, int row) {
+    private void decide(int row) {
         if (row < 0 || table.has(row, Publishers.CLOSED)) {
             boolean fenced = buckets.ofPublisher(descriptor.publisher).wasFenced(descriptor.publisher);
             slices.answer(descriptor, fenced ? Outcomes.FENCED : Outcomes.UNKNOWN, 0);
@@ -143,7 +145,7 @@ final class Orderer {
         table.confirm(row, descriptor.confirmed);
         long next = table.next(row);
         if (descriptor.sequence < next) {
-            repeat(table, row);
+            repeat(row);
         } else if (table.has(row, Publishers.STOPPED)) {
             slices.answer(descriptor, Outcomes.LOST, 0);
         } else if (descriptor.kind == Descriptors.ASK) {
@@ -152,15 +154,15 @@ final class Orderer {
         } else if (!isSegmentOpen()) {
             hints.add(descriptor, segments.isKnown(descriptor.segment) ? Outcomes.RESEND : Answers.NOT_NOW, next);
         } else if (descriptor.sequence > next) {
-            hold(table, row);
-        } else if (!hasRoomForOutcome(table, row)) {
+            hold(row);
+        } else if (!hasRoomForOutcome(row)) {
             hints.add(descriptor, Outcomes.RETRY, next);
         } else {
-            release(table, row);
+            release(row);
         }
     }
 
-    private void release(Publishers table, int row) {
+    private void release(int row) {
         if (descriptor.kind == Descriptors.ORDER) {
             table.append(row, descriptor.messages, slices.order(descriptor, table.kept(row)));
         } else {
@@ -170,7 +172,7 @@ final class Orderer {
         }
     }
 
-    private void repeat(Publishers table, int row) {
+    private void repeat(int row) {
         repeatedInFrame++;
         if (descriptor.sequence < table.sequence(row, 0)) {
             hints.add(descriptor, Outcomes.STALE, 0);
@@ -186,7 +188,7 @@ final class Orderer {
         }
     }
 
-    private void hold(Publishers table, int row) {
+    private void hold(int row) {
         int held = holds.count(table.holds(row));
         int max = settings.maxHolds();
         if (held >= Outcomes.WINDOW_BATCHES || holds.size() >= (held < FEW ? max : max - max / 4)) {
@@ -202,14 +204,14 @@ final class Orderer {
         return descriptor.kind != Descriptors.ORDER || segments.isOpen(descriptor.segment);
     }
 
-    private static boolean hasRoomForOutcome(Publishers table, int row) {
+    private boolean hasRoomForOutcome(int row) {
         int kept = table.kept(row);
         if (kept < FEW || table.next(row) == 0) {
             return true;
         }
         // A name also keeps up to a window of its earlier identities' outcomes.
         int window = Outcomes.WINDOW_BATCHES * (table.has(row, Publishers.NAMED) ? 2 : 1);
-        return kept < window && table.outcomes() < MAX_OUTCOMES_IN_BUCKET;
+        return kept < window && table.outcomes(Buckets.ofPublisher(descriptor.publisher)) < MAX_OUTCOMES_IN_BUCKET;
     }
 
     private void scheduleSweep() {
@@ -230,7 +232,6 @@ final class Orderer {
             if (holds.count(sweepCursor) > 0) {
                 left -= holds.count(sweepCursor);
                 long publisher = holds.publisher(sweepCursor);
-                Publishers table = buckets.tableOf(publisher);
                 int queue = holds.filter(sweepCursor, descriptor, keepHolding);
                 int row = table.find(publisher);
                 if (row >= 0) {
@@ -247,10 +248,9 @@ final class Orderer {
 
     /** Whether the hold at hand should go on waiting. If not, it has been answered. */
     private boolean keepHolding(long sinceNs) {
-        Publishers table = buckets.tableOf(descriptor.publisher);
         int row = table.find(descriptor.publisher);
         if (row < 0 || table.has(row, Publishers.CLOSED | Publishers.STOPPED) || !isSegmentOpen()) {
-            decide(table, row);
+            decide(row);
             return false;
         }
         if (ageNs - sinceNs >= settings.holdNs()) {

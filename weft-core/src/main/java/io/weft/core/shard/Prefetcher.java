@@ -8,15 +8,16 @@ import io.weft.protocol.front.Buckets;
  */
 final class Prefetcher {
     private final BucketRange buckets;
-    private final long[] upcoming = new long[128];
+    private final Publishers table;
+    private final int[] rows = new int[128];
     private int count;
-
     /** Keeps the compiler from dropping the reads. */
     @SuppressWarnings("UnusedVariable")
     private long sink;
 
     Prefetcher(BucketRange buckets) {
         this.buckets = buckets;
+        this.table = buckets.publishers;
     }
 
     void clear() {
@@ -24,28 +25,33 @@ final class Prefetcher {
     }
 
     boolean hasRoom() {
-        return count < upcoming.length;
+        return count < rows.length;
     }
 
     /** Returns false, and adds nothing, for a publisher outside the range. */
     boolean add(long publisher) {
         boolean inRange = buckets.has(Buckets.ofPublisher(publisher));
-        if (inRange) {
-            upcoming[count++] = publisher;
+        int row = inRange ? table.rowOf(publisher) : -1;
+        if (row >= 0) {
+            rows[count++] = row;
         }
         return inRange;
     }
 
+    /** Reads the rows, and the rings of the publishers that have several outcomes, which are the ones that it keeps. */
     void readRowsAndOutcomes() {
         long sum = 0;
         for (int i = 0; i < count; i++) {
-            sum += buckets.tableOf(upcoming[i]).touch();
+            sum += table.touchRow(rows[i]);
         }
+        int busy = 0;
         for (int i = 0; i < count; i++) {
-            sum += buckets.tableOf(upcoming[i]).touchRow(upcoming[i]);
+            rows[busy] = rows[i];
+            busy += (1 - table.kept(rows[i]) | -table.holds(rows[i])) >>> 31;
         }
+        count = busy;
         for (int i = 0; i < count; i++) {
-            sum += buckets.tableOf(upcoming[i]).touchOutcomes(upcoming[i]);
+            sum += table.touchRing(rows[i]);
         }
         sink = sum;
     }
@@ -53,9 +59,7 @@ final class Prefetcher {
     void readHolds(Holds holds) {
         long sum = 0;
         for (int i = 0; i < count; i++) {
-            Publishers table = buckets.tableOf(upcoming[i]);
-            int row = table.find(upcoming[i]);
-            sum += row < 0 ? 0 : holds.touch(table.holds(row));
+            sum += holds.touch(table.holds(rows[i]));
         }
         sink = sum;
     }

@@ -4,20 +4,20 @@ import io.netty.buffer.ByteBuf;
 import io.weft.protocol.front.Buckets;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntConsumer;
 
 /**
- * One bucket's publishers and their unconfirmed outcomes, in two arrays.
+ * One shard's publishers and their unconfirmed outcomes.
  *
- * <p>An identity contains the number of its slot, so finding a publisher is one read and no hashing. Methods name a
- * publisher by its <em>row</em>, which is the index of that slot's first word.
+ * <p>An identity contains the numbers of its bucket and its slot, so finding a publisher takes no hashing. Methods name a
+ * publisher by its place in the {@link Rows}.
  *
- * <p>A publisher's outcomes are a ring of (sequence, position) pairs, oldest first, that cover its sequences without a
- * gap up to the next expected one. Rings are cut from one array. A ring that outgrows its place is moved, and when the
- * array is used up, the live rings are copied to a new one. That is the only allocation, and it follows the live size.
+ * <p>A publisher's outcomes cover its sequences without a gap, up to the next expected one. The newest is in its row, so a
+ * quiet publisher costs one cache miss. The others are a ring of (sequence, position) pairs, oldest first, which it has
+ * only while it needs one. Nothing is allocated unless the number of publishers or of outcomes reaches a new height.
  */
 final class Publishers {
-    static final int SLOT_BITS = Buckets.SLOT_BITS;
-    static final int MAX_SLOTS = 1 << SLOT_BITS;
+    static final int MAX_SLOTS = 1 << Buckets.SLOT_BITS;
 
     static final int STOP_AT_LOSS = 1;
     /** It stops at a loss and has had one, at its next sequence. */
@@ -30,133 +30,165 @@ final class Publishers {
     private static final int ID = 0;
     private static final int PRINCIPAL = 1;
     private static final int NEXT = 2;
-    private static final int FLAGS = 3;
+    private static final int NEWEST_POSITION = 3;
     /** The ring's index in the high half, and how many outcomes it has room for, a power of two, in the low half. */
     private static final int RING = 4;
-    /** The oldest outcome's place in the ring in the high half, and how many there are in the low half. */
+    /** The oldest outcome's place in the ring in the high half, and how many outcomes there are in the low half. */
     private static final int KEPT = 5;
-    // Soft state, which starts from zero with each owner.
-    private static final int ACTIVE_NS = 6;
-    private static final int HOLDS = 7;
-    private static final int ROW_WORDS = 8;
+    /** From the top: the queue of holds (32 bits), the newest outcome's messages (28) and the flags (4). */
+    private static final int PACKED = 6;
+    /** Like the holds, it is soft state, which starts from zero with each owner. */
+    private static final int ACTIVE_NS = 7;
 
-    private static final long[] NONE = {};
+    private static final int FLAG_BITS = 4;
+    private static final long FLAGS = (1 << FLAG_BITS) - 1;
+    private static final long LOW_HALF = 0xFFFF_FFFFL;
 
-    private final BitSet usedSlots = new BitSet(0);
-    private long[] rows = NONE;
-    private long[] rings = NONE;
-    private int ringsEnd;
-    private int size;
-    private int outcomes;
-    private long lastSerial;
+    private final Rows rows;
+    private final int firstBucket;
+    /** Where each bucket has its rings, or will have once it has been tidied. */
+    private Rings newestRings = new Rings();
 
-    int size() {
-        return size;
+    // For each bucket.
+    private final BitSet[] usedSlots;
+    private final Rings[] rings;
+    private final int[] sizes;
+    private final int[] outcomes;
+    private final long[] lastSerials;
+
+    Publishers(int firstBucket, int endBucket) {
+        int buckets = endBucket - firstBucket;
+        this.rows = new Rows(firstBucket, endBucket);
+        this.firstBucket = firstBucket;
+        this.usedSlots = new BitSet[buckets];
+        this.rings = new Rings[buckets];
+        this.sizes = new int[buckets];
+        this.outcomes = new int[buckets];
+        this.lastSerials = new long[buckets];
+        Arrays.setAll(usedSlots, i -> new BitSet(0));
+        Arrays.fill(rings, newestRings);
     }
 
-    /** How many outcomes are kept for all publishers together. */
-    int outcomes() {
-        return outcomes;
+    int size(int bucket) {
+        return sizes[bucket - firstBucket];
     }
 
-    static int rowOf(long id) {
-        return Buckets.slot(id) * ROW_WORDS;
+    /** How many outcomes are kept for all publishers of a bucket together. */
+    int outcomes(int bucket) {
+        return outcomes[bucket - firstBucket];
+    }
+
+    /** The row that an identity has or had, whoever is in it now, or a negative number. */
+    int rowOf(long id) {
+        return rows.at(Buckets.ofPublisher(id), Buckets.slot(id));
     }
 
     /** The row of an identity, or -1. */
     int find(long id) {
         int row = rowOf(id);
-        return row < rows.length && rows[row + ID] == id && id != 0 ? row : -1;
+        return row >= 0 && id(row) == id && id != 0 ? row : -1;
     }
 
-    /** The first used row after the given one, or -1. Start from -1. */
-    int after(int row) {
-        int slot = usedSlots.nextSetBit(row < 0 ? 0 : row / ROW_WORDS + 1);
-        return slot < 0 ? -1 : slot * ROW_WORDS;
+    /** The row of a publisher that a record refers to, which must exist. */
+    int require(long id) {
+        int row = find(id);
+        if (row < 0) {
+            throw new IllegalStateException("a record refers to the unknown publisher " + id);
+        }
+        return row;
+    }
+
+    /** Visits the used rows of a bucket. The action may remove the one that it is given. */
+    void forEach(int bucket, IntConsumer action) {
+        BitSet used = usedSlots[bucket - firstBucket];
+        for (int slot = used.nextSetBit(0); slot >= 0; slot = used.nextSetBit(slot + 1)) {
+            action.accept(rows.at(bucket, slot));
+        }
     }
 
     /** An identity that has never been used, in the given row, or in a free one for -1. */
     long newId(int bucket, int row) {
-        int slot = row < 0 ? usedSlots.nextClearBit(0) : row / ROW_WORDS;
-        return Buckets.publisher(bucket, (lastSerial + 1) << SLOT_BITS | slot);
+        int slot = row < 0 ? usedSlots[bucket - firstBucket].nextClearBit(0) : Buckets.slot(id(row));
+        return Buckets.publisher(bucket, (lastSerials[bucket - firstBucket] + 1) << Buckets.SLOT_BITS | slot);
     }
 
     /** Starts an identity. If its row is in use, the outcomes there stay, renumbered to end at sequence 0. */
     int open(long id, long principal, int flags) {
-        int row = rowOf(id);
-        if (row >= rows.length) {
-            rows = Arrays.copyOf(rows, (row / ROW_WORDS * 3 / 2 + 1) * ROW_WORDS);
+        int row = rows.make(Buckets.ofPublisher(id), Buckets.slot(id));
+        int part = Buckets.ofPublisher(id) - firstBucket;
+        if (id(row) == 0) {
+            usedSlots[part].set(Buckets.slot(id));
+            sizes[part]++;
         }
-        if (rows[row + ID] == 0) {
-            usedSlots.set(row / ROW_WORDS);
-            size++;
+        for (int i = 0; i < inRing(row); i++) {
+            cells(row)[cell(row, i)] -= next(row);
         }
-        for (int i = 0; i < kept(row); i++) {
-            rings[cell(row, i)] -= next(row);
-        }
-        rows[row + ID] = id;
-        rows[row + PRINCIPAL] = principal;
-        rows[row + NEXT] = 0;
-        rows[row + FLAGS] = flags;
-        rows[row + HOLDS] = Holds.NONE;
-        lastSerial = Math.max(lastSerial, id >>> (Buckets.BITS + SLOT_BITS));
+        rows.set(row, ID, id);
+        rows.set(row, PRINCIPAL, principal);
+        rows.set(row, NEXT, 0);
+        rows.set(row, PACKED, (long) newestMessages(row) << FLAG_BITS | flags);
+        lastSerials[part] = Math.max(lastSerials[part], id >>> (Buckets.BITS + Buckets.SLOT_BITS));
         return row;
     }
 
     void remove(int row) {
-        outcomes -= kept(row);
-        Arrays.fill(rows, row, row + ROW_WORDS, 0);
-        usedSlots.clear(row / ROW_WORDS);
-        size--;
+        int part = part(row);
+        keepNewest(row, 0);
+        usedSlots[part].clear(Buckets.slot(id(row)));
+        sizes[part]--;
+        for (int word = 0; word < Rows.WORDS; word++) {
+            rows.set(row, word, 0);
+        }
     }
 
     long id(int row) {
-        return rows[row + ID];
+        return rows.get(row, ID);
     }
 
     long principal(int row) {
-        return rows[row + PRINCIPAL];
+        return rows.get(row, PRINCIPAL);
     }
 
     /** The sequence that is expected next. */
     long next(int row) {
-        return rows[row + NEXT];
+        return rows.get(row, NEXT);
     }
 
     boolean has(int row, int flag) {
-        return (rows[row + FLAGS] & flag) != 0;
+        return (rows.get(row, PACKED) & flag) != 0;
     }
 
     void set(int row, int flag) {
-        rows[row + FLAGS] |= flag;
+        rows.set(row, PACKED, rows.get(row, PACKED) | flag);
     }
 
     /** When the publisher was last heard from, counted from the start of this generation. */
     long activeNs(int row) {
-        return rows[row + ACTIVE_NS];
+        return rows.get(row, ACTIVE_NS);
     }
 
     void setActiveNs(int row, long activeNs) {
-        rows[row + ACTIVE_NS] = activeNs;
+        rows.set(row, ACTIVE_NS, activeNs);
     }
 
     /** The number of the publisher's queue in the {@link Holds}. */
     int holds(int row) {
-        return (int) rows[row + HOLDS];
+        return (int) (rows.get(row, PACKED) >>> 32);
     }
 
     void setHolds(int row, int queue) {
-        rows[row + HOLDS] = queue;
+        rows.set(row, PACKED, (long) queue << 32 | (rows.get(row, PACKED) & LOW_HALF));
     }
 
     /** How many outcomes the publisher has. They are indexed from 0, the oldest. */
     int kept(int row) {
-        return (int) rows[row + KEPT];
+        return (int) rows.get(row, KEPT);
     }
 
     /** An outcome's sequence. For the index after the last, this is the next expected sequence. */
     long sequence(int row, int index) {
-        return index == kept(row) ? next(row) : rings[cell(row, index)];
+        int later = kept(row) - index;
+        return later > 1 ? cells(row)[cell(row, index)] : next(row) - (long) later * newestMessages(row);
     }
 
     int messages(int row, int index) {
@@ -165,7 +197,7 @@ final class Publishers {
 
     /** An outcome's position, which may be lost or provisional: see {@link Grants}. */
     long position(int row, int index) {
-        return rings[cell(row, index) + 1];
+        return index < inRing(row) ? cells(row)[cell(row, index) + 1] : rows.get(row, NEWEST_POSITION);
     }
 
     /** The index of the outcome that starts at a sequence, or -1. */
@@ -189,15 +221,20 @@ final class Publishers {
     /** Gives the next expected batch its outcome. */
     void append(int row, int messages, long position) {
         int kept = kept(row);
-        if (kept == capacity(row)) {
-            grow(row);
+        if (kept > 0) {
+            if (kept > capacity(row)) {
+                move(row, Math.max(2, 2 * capacity(row)), rings[part(row)]);
+            }
+            long[] cells = cells(row);
+            int cell = cell(row, kept - 1);
+            cells[cell] = next(row) - newestMessages(row);
+            cells[cell + 1] = rows.get(row, NEWEST_POSITION);
         }
-        int cell = cell(row, kept);
-        rings[cell] = next(row);
-        rings[cell + 1] = position;
-        rows[row + KEPT]++;
-        rows[row + NEXT] += messages;
-        outcomes++;
+        rows.set(row, NEWEST_POSITION, position);
+        rows.set(row, PACKED, (rows.get(row, PACKED) & (~LOW_HALF | FLAGS)) | (long) messages << FLAG_BITS);
+        rows.set(row, KEPT, rows.get(row, KEPT) + 1);
+        rows.set(row, NEXT, next(row) + messages);
+        outcomes[part(row)]++;
     }
 
     /** Forgets the outcomes that lie wholly below a mark. A mark of 0 says nothing about those of earlier identities. */
@@ -217,112 +254,110 @@ final class Publishers {
     void keepNewest(int row, int count) {
         int dropped = kept(row) - count;
         if (dropped > 0) {
-            long oldest = ((rows[row + KEPT] >>> 32) + dropped) & (capacity(row) - 1);
-            rows[row + KEPT] = oldest << 32 | count;
-            outcomes -= dropped;
+            long oldest = ((rows.get(row, KEPT) >>> 32) + dropped) & (capacity(row) - 1);
+            rows.set(row, KEPT, oldest << 32 | count);
+            outcomes[part(row)] -= dropped;
+            if (count < 2) {
+                dropRing(row);
+            }
         }
     }
 
     /** Makes real every provisional position that has a grant, and gives back memory that a burst left behind. */
-    void tidy(Grants grants) {
-        for (int row = after(-1); row >= 0; row = after(row)) {
-            for (int i = 0; i < kept(row); i++) {
+    void tidy(int bucket, Grants grants) {
+        if (newestRings.isMostlyFree()) {
+            newestRings = new Rings();
+        }
+        forEach(bucket, row -> {
+            for (int i = 0; i < inRing(row); i++) {
                 int cell = cell(row, i) + 1;
-                rings[cell] = grants.resolve(rings[cell]);
+                cells(row)[cell] = grants.resolve(cells(row)[cell]);
             }
-        }
-        if (rings.length > 8 * (outcomes + size)) {
-            compact(0);
-        }
+            if (kept(row) > 0) {
+                rows.set(row, NEWEST_POSITION, grants.resolve(rows.get(row, NEWEST_POSITION)));
+            }
+            if (capacity(row) > 0) {
+                move(row, Math.min(capacity(row), 2 * Integer.highestOneBit(inRing(row))), newestRings);
+            }
+        });
+        rings[bucket - firstBucket] = newestRings;
     }
 
-    /** Reads this table, so that it is in the cache when it is needed. The result only keeps the reads alive. */
-    long touch() {
-        return (long) rows.length + rings.length;
+    /** Reads a row, so that it is in the cache when it is needed. The result only keeps the reads alive. */
+    long touchRow(int row) {
+        return rows.get(row, ID) + rows.get(row, ACTIVE_NS);
     }
 
-    /** The same for an identity's row. */
-    long touchRow(long id) {
-        int row = rowOf(id);
-        return row < rows.length ? rows[row + ID] + rows[row + HOLDS] : 0;
+    /** The same for the oldest outcome in a row's ring and the place of the next, if it has a ring. */
+    long touchRing(int row) {
+        return capacity(row) == 0 ? 0 : cells(row)[cell(row, 0)] + cells(row)[cell(row, inRing(row))];
     }
 
-    /** The same for its oldest outcome and the place of its next. */
-    long touchOutcomes(long id) {
-        int row = rowOf(id);
-        if (row >= rows.length || capacity(row) == 0) {
-            return 0;
-        }
-        return rings[cell(row, 0)] + rings[cell(row, kept(row))];
-    }
-
-    void save(ByteBuf out) {
-        out.writeLong(lastSerial).writeInt(size);
-        for (int row = after(-1); row >= 0; row = after(row)) {
-            out.writeLong(id(row)).writeLong(principal(row)).writeByte((int) rows[row + FLAGS]);
+    void save(int bucket, ByteBuf out) {
+        out.writeLong(lastSerials[bucket - firstBucket]).writeInt(size(bucket));
+        forEach(bucket, row -> {
+            out.writeLong(id(row)).writeLong(principal(row)).writeByte((int) (rows.get(row, PACKED) & FLAGS));
             out.writeLong(sequence(row, 0)).writeShort(kept(row));
             for (int i = 0; i < kept(row); i++) {
                 out.writeInt(messages(row, i)).writeLong(position(row, i));
             }
-        }
+        });
     }
 
-    void load(ByteBuf in) {
-        lastSerial = in.readLong();
+    void load(int bucket, ByteBuf in) {
+        lastSerials[bucket - firstBucket] = in.readLong();
         for (int left = in.readInt(); left > 0; left--) {
             int row = open(in.readLong(), in.readLong(), in.readByte());
-            rows[row + NEXT] = in.readLong();
+            rows.set(row, NEXT, in.readLong());
             for (int kept = in.readUnsignedShort(); kept > 0; kept--) {
                 append(row, in.readInt(), in.readLong());
             }
         }
     }
 
+    /** The index of a used row's bucket in this shard. */
+    private int part(int row) {
+        return Buckets.ofPublisher(id(row)) - firstBucket;
+    }
+
+    private int newestMessages(int row) {
+        return (int) rows.get(row, PACKED) >>> FLAG_BITS;
+    }
+
+    private int inRing(int row) {
+        return Math.max(0, kept(row) - 1);
+    }
+
     private int capacity(int row) {
-        return (int) rows[row + RING];
+        return (int) rows.get(row, RING);
     }
 
     private int cell(int row, int index) {
-        int place = ((int) (rows[row + KEPT] >>> 32) + index) & (capacity(row) - 1);
-        return (int) (rows[row + RING] >>> 32) + 2 * place;
+        int place = ((int) (rows.get(row, KEPT) >>> 32) + index) & (capacity(row) - 1);
+        return (int) (rows.get(row, RING) >>> 32) + 2 * place;
     }
 
-    private void grow(int row) {
-        int capacity = Math.max(1, 2 * capacity(row));
-        if (ringsEnd + 2 * capacity > rings.length) {
-            compact(2 * capacity);
-        }
-        move(row, capacity, rings);
+    private long[] cells(int row) {
+        return rings[part(row)].words;
     }
 
-    private void compact(int spareWords) {
-        int words = spareWords;
-        for (int row = after(-1); row >= 0; row = after(row)) {
-            words += 2 * fittingCapacity(row);
-        }
-        long[] target = new long[words + words / 2];
-        ringsEnd = 0;
-        for (int row = after(-1); row >= 0; row = after(row)) {
-            move(row, fittingCapacity(row), target);
-        }
-        rings = target;
-    }
-
-    /** Halves a ring that is mostly empty, and no more, so that a busy publisher's ring is not grown again at once. */
-    private int fittingCapacity(int row) {
-        int capacity = capacity(row);
-        return capacity <= 1 ? 1 : 4 * kept(row) <= capacity ? capacity / 2 : capacity;
-    }
-
-    private void move(int row, int capacity, long[] target) {
-        int kept = kept(row);
-        for (int i = 0; i < kept; i++) {
+    private void move(int row, int capacity, Rings target) {
+        int start = target.take(capacity);
+        long[] cells = cells(row);
+        for (int i = 0; i < inRing(row); i++) {
             int cell = cell(row, i);
-            target[ringsEnd + 2 * i] = rings[cell];
-            target[ringsEnd + 2 * i + 1] = rings[cell + 1];
+            target.words[start + 2 * i] = cells[cell];
+            target.words[start + 2 * i + 1] = cells[cell + 1];
         }
-        rows[row + RING] = (long) ringsEnd << 32 | capacity;
-        rows[row + KEPT] = kept;
-        ringsEnd += 2 * capacity;
+        dropRing(row);
+        rows.set(row, RING, (long) start << 32 | capacity);
+    }
+
+    private void dropRing(int row) {
+        if (capacity(row) > 0) {
+            rings[part(row)].giveBack((int) (rows.get(row, RING) >>> 32), capacity(row));
+        }
+        rows.set(row, RING, 0);
+        rows.set(row, KEPT, kept(row));
     }
 }

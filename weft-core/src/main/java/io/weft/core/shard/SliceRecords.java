@@ -6,8 +6,7 @@ import io.weft.protocol.front.Buckets;
 import io.weft.protocol.index.Entries;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntPredicate;
 
 /**
  * The shard's own part of a {@link Slice}: how each record is written, and how it is replayed.
@@ -36,11 +35,12 @@ final class SliceRecords {
         Wire.write(out.writeByte(CHANGE), Change.class, change);
     }
 
-    /** Applies a granted slice. {@code buckets} gives null for a bucket that is not wanted, or has the slice already. */
+    /** Applies a granted slice to the buckets that are wanted and do not have it already. */
     static void replay(
-            ByteBuf slice, long firstPosition, Prefetcher prefetcher, IntFunction<@Nullable Bucket> buckets) {
+            ByteBuf slice, long firstPosition, BucketRange buckets, Prefetcher prefetcher, IntPredicate lacks) {
         ByteBuf entries = Slice.entries(slice);
         ByteBuf in = Slice.shardRecords(slice);
+        Publishers table = buckets.publishers;
         long position = firstPosition;
         int entry = 0;
         int prefetched = 0;
@@ -51,9 +51,8 @@ final class SliceRecords {
             int type = in.readByte();
             if (type == CHANGE) {
                 Change change = Wire.read(in, Change.class);
-                Bucket bucket = buckets.apply(change.bucket());
-                if (bucket != null) {
-                    bucket.apply(change);
+                if (lacks.test(change.bucket())) {
+                    buckets.get(change.bucket()).apply(change);
                 }
                 continue;
             }
@@ -61,14 +60,13 @@ final class SliceRecords {
             long publisher = in.readLong();
             int kept = in.readUnsignedShort();
             int messages = type == SKIP ? in.readInt() : Entries.messages(entries, Entries.BYTES * entry++);
-            Bucket bucket = buckets.apply(Buckets.ofPublisher(publisher));
-            if (bucket != null) {
-                int row = bucket.row(publisher);
-                bucket.publishers.keepNewest(row, kept);
+            if (lacks.test(Buckets.ofPublisher(publisher))) {
+                int row = table.require(publisher);
+                table.keepNewest(row, kept);
                 if (type == SKIP) {
-                    bucket.skip(row, messages);
+                    buckets.ofPublisher(publisher).skip(row, messages);
                 } else {
-                    bucket.publishers.append(row, messages, position);
+                    table.append(row, messages, position);
                 }
             }
             position += type == SKIP ? 0 : messages;

@@ -36,7 +36,6 @@ final class Slices {
 
     private final Loop loop;
     private final ShardMetrics metrics;
-    private final SessionNumbers brokers;
     private final OpenSegments segments;
     private final Proposer proposer;
     private final OncePerTurn sealIfRoom;
@@ -57,8 +56,7 @@ final class Slices {
     Slices(SequencerContext context, ShardInfo shard, OpenSegments segments) {
         this.loop = context.loop();
         this.metrics = context.metrics();
-        this.brokers = context.brokers();
-        this.answers = new AnswerFrames(brokers);
+        this.answers = new AnswerFrames(context.brokers());
         this.segments = segments;
         this.proposer = new Proposer(context, shard, this::onGranted);
         this.sealIfRoom = new OncePerTurn(loop, this::sealIfRoom);
@@ -177,7 +175,7 @@ final class Slices {
         entries.clear();
         records.clear();
         segmentEnds.clear();
-        answers = new AnswerFrames(brokers);
+        answers = answers.successor();
         waiters = new ArrayList<>();
         messages = 0;
         wanted = false;

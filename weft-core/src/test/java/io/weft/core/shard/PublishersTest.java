@@ -25,7 +25,7 @@ class PublishersTest {
     @Property(tries = 100)
     void keepsWhatPlainListsKeep(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        Publishers table = new Publishers();
+        Publishers table = new Publishers(4, 7);
         Grants grants = new Grants();
         List<Model> models = new ArrayList<>();
         Set<Long> used = new HashSet<>();
@@ -56,17 +56,17 @@ class PublishersTest {
                 models.remove(model);
                 assertThat(table.find(model.id)).isNegative();
             } else if (draw < 99) {
-                table.tidy(grants);
+                table.tidy(5, grants);
                 grants.forgetBefore(grants.endOffset());
             } else {
                 ByteBuf saved = Unpooled.buffer();
-                table.save(saved);
-                table = new Publishers();
-                table.load(saved);
+                table.save(5, saved);
+                table = new Publishers(4, 7);
+                table.load(5, saved);
             }
         }
-        assertThat(table.size()).isEqualTo(models.size());
-        assertThat(table.outcomes())
+        assertThat(table.size(5)).isEqualTo(models.size());
+        assertThat(table.outcomes(5))
                 .isEqualTo(models.stream().mapToInt(m -> m.outcomes.size()).sum());
         for (Model model : models) {
             int row = table.find(model.id);

@@ -28,13 +28,13 @@ public final class ShardStateTarget implements Target {
 
     @Override
     public List<byte[]> seeds() {
-        Bucket bucket = new BucketRange(0, 1, new Coordinator()).get(0);
+        BucketRange buckets = new BucketRange(0, 1, new Coordinator());
         for (int serial = 1; serial <= 3; serial++) {
-            int row = bucket.publishers.open(Buckets.publisher(0, serial), 7, 0);
-            bucket.publishers.append(row, 5, 10 * serial);
+            int row = buckets.publishers.open(Buckets.publisher(0, serial), 7, 0);
+            buckets.publishers.append(row, 5, 10 * serial);
         }
         ByteBuf out = Unpooled.buffer();
-        bucket.save(out);
+        buckets.get(0).save(out);
         new Grants().save(out, 0);
         return List.of(ByteBufUtil.getBytes(out));
     }
