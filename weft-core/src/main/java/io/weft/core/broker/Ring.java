@@ -3,7 +3,6 @@ package io.weft.core.broker;
 import io.weft.core.broker.Slot.State;
 import io.weft.protocol.publish.Reports;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,11 +34,12 @@ final class Ring {
     private final int parkedCapacity;
     private final int parkedForOne;
     private final Share share;
+    /** Slots are taken in turn, so that batches which travel together lie together in memory. */
     private final List<Slot> slots = new ArrayList<>();
-    private final ArrayDeque<Slot> free = new ArrayDeque<>();
     /** For each publisher that has any: its parked slots in the high half, and its units in the low half. */
     private final Long2LongOpenHashMap byPublisher;
 
+    private int cursor;
     private long uses;
     private int usedSlots;
     private int usedUnits;
@@ -80,8 +80,8 @@ final class Ring {
             return false;
         }
         int spareUnits = freeUnits - capacity / 16;
-        int ownUnits = (int) byPublisher.get(key(principal, publisher));
-        return oldest || ownUnits < spareUnits * PUBLISHER_MULTIPLE;
+        int mostUnits = spareUnits * PUBLISHER_MULTIPLE;
+        return oldest || usedUnits < mostUnits || (int) byPublisher.get(key(principal, publisher)) < mostUnits;
     }
 
     boolean admitsQuestion(ShardLink shard) {
@@ -90,11 +90,7 @@ final class Ring {
 
     /** Takes a slot for a batch, or with no bytes for a question. The caller fills in the rest of the descriptor. */
     Slot take(Client client, ShardLink shard, long principal, long publisher, int batchBytes) {
-        if (free.isEmpty()) {
-            slots.add(new Slot(slots.size()));
-            free.add(slots.get(slots.size() - 1));
-        }
-        Slot slot = free.pop();
+        Slot slot = nextFree();
         if (slot.state != State.FREE || usedSlots++ >= capacity) {
             throw new IllegalStateException("a ring slot would be reused while an unordered batch is in it");
         }
@@ -112,6 +108,12 @@ final class Ring {
         int index = (int) token & ((1 << INDEX_BITS) - 1);
         Slot slot = index < slots.size() ? slots.get(index) : null;
         return slot != null && slot.token == token && slot.state != State.FREE ? slot : null;
+    }
+
+    /** Reads a token's slot, so that it is in the cache when it is needed. The result only keeps the reads alive. */
+    long touch(long token) {
+        int index = (int) token & ((1 << INDEX_BITS) - 1);
+        return index < slots.size() ? slots.get(index).touch() : 0;
     }
 
     /** The slot of a batch that has just been synced, whose bytes no longer count. */
@@ -141,7 +143,6 @@ final class Ring {
         usedSlots -= slot.state == State.PARKED ? 0 : 1;
         change(slot, State.FREE, 0);
         slot.attach(null, null);
-        free.push(slot);
     }
 
     /** Counts a slot against its bucket's new owner. */
@@ -157,6 +158,17 @@ final class Ring {
                 .filter(slot -> slot.state != State.FREE)
                 .sorted(Comparator.comparingLong(slot -> slot.token))
                 .toList();
+    }
+
+    /** A quarter of the slots are kept free, so the search is short. */
+    private Slot nextFree() {
+        while (3 * slots.size() <= 4 * (usedSlots + parked)) {
+            slots.add(new Slot(slots.size()));
+        }
+        do {
+            cursor = cursor + 1 == slots.size() ? 0 : cursor + 1;
+        } while (slots.get(cursor).state != State.FREE);
+        return slots.get(cursor);
     }
 
     private static boolean admits(ShardLink shard, int freeUnits) {

@@ -23,6 +23,8 @@ final class ShardLink implements Receiver {
     private static final long MAX_PAUSE_NS = 16 * MS;
     private static final long STALLED_NS = 100 * MS;
     private static final long SILENT_NS = 2_000 * MS;
+    /** The slots of this many answers are read ahead of their use, so that their cache misses overlap. */
+    private static final int RUN_BYTES = 64 * Answers.BYTES;
 
     /** Gets what the shard says about a descriptor that is still in the ring or parked. */
     interface Listener {
@@ -47,6 +49,9 @@ final class ShardLink implements Receiver {
     private long waitingSinceNs = Long.MAX_VALUE;
     private long connectedNs = Long.MIN_VALUE;
     private boolean stalled;
+    /** Keeps the compiler from dropping the reads ahead. */
+    @SuppressWarnings("UnusedVariable")
+    private long sink;
 
     /** With no endpoint, it only keeps count of descriptors until their buckets have an owner. */
     ShardLink(Loop loop, Ring ring, Listener listener, @Nullable Endpoint endpoint) {
@@ -132,7 +137,16 @@ final class ShardLink implements Receiver {
     public void onFrame(FrameType type, ByteBuf body) {
         MalformedException.require(
                 type == FrameType.ANSWERS && body.readableBytes() % Answers.BYTES == 0, "bad answers");
-        for (int at = body.readerIndex(); at < body.writerIndex(); at += Answers.BYTES) {
+        for (int at = body.readerIndex(); at < body.writerIndex(); at += RUN_BYTES) {
+            onAnswers(body, at, Math.min(at + RUN_BYTES, body.writerIndex()));
+        }
+    }
+
+    private void onAnswers(ByteBuf body, int from, int to) {
+        for (int at = from; at < to; at += Answers.BYTES) {
+            sink += ring.touch(Answers.token(body, at));
+        }
+        for (int at = from; at < to; at += Answers.BYTES) {
             Slot slot = ring.find(Answers.token(body, at));
             byte code = Answers.code(body, at);
             if (slot == null) {

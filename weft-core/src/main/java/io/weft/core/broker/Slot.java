@@ -57,6 +57,10 @@ final class Slot {
         timed = false;
     }
 
+    long touch() {
+        return token + (shard == null ? 0 : 1);
+    }
+
     Client client() {
         return Objects.requireNonNull(client);
     }
