@@ -100,16 +100,15 @@ public final class BenchCommand implements Callable<Integer> {
             UsageException.require(kafka.producers > 0, "--kafka-producers must be above zero");
             return run(new Bench(each -> new KafkaDriver(kafka, each)), workload);
         }
-        try (Weft weft = connect(workload)) {
-            return run(Bench.of(weft), workload);
+        try (Weft publishing = connect(workload.get(Workload.PUBLISHERS) / PUBLISHERS_FOR_A_THREAD);
+                Weft reading = connect(workload.get(Workload.READERS))) {
+            return run(new Bench(each -> new WeftDriver(publishing, reading, each)), workload);
         }
     }
 
-    /** Many readers or publishers stand for many processes, so they are not held to the few threads of one client. */
-    private Weft connect(Workload workload) {
-        int wanted =
-                Math.max(workload.get(Workload.READERS), workload.get(Workload.PUBLISHERS) / PUBLISHERS_FOR_A_THREAD);
-        int threads = Math.min(wanted, Runtime.getRuntime().availableProcessors() * 3 / 8);
+    /** Readers and publishers stand for other processes, so they share no threads, and many get more than a few. */
+    private Weft connect(int wantedThreads) {
+        int threads = Math.min(wantedThreads, Runtime.getRuntime().availableProcessors() * 3 / 8);
         return threads > 4 ? server.builder().threads(threads).connect() : server.connect();
     }
 

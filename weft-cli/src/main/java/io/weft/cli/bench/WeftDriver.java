@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class WeftDriver implements Driver {
     private static final long COMMIT_EVERY_NS = 200_000_000;
 
+    private final Weft publishing;
     private final Weft weft;
     private final List<String> topics;
     private final Workload.Api api;
@@ -42,16 +43,19 @@ final class WeftDriver implements Driver {
     private final long from;
     private final Set<String> groups = ConcurrentHashMap.newKeySet();
 
-    WeftDriver(Weft weft, Workload workload) {
+    /** The first client publishes, and the second does all else. */
+    WeftDriver(Weft publishing, Weft weft, Workload workload) {
+        this.publishing = publishing;
         this.weft = weft;
         topics = Mix.topics(workload);
         api = workload.get(Workload.API);
-        publishers = weft.publisher()
+        publishers = publishing
+                .publisher()
                 .ownConnections(workload.get(Workload.OWN_CONNECTIONS))
                 .compression(
                         Compression.valueOf(workload.get(Workload.COMPRESSION).toUpperCase(Locale.ROOT)))
                 .maxMessageBytes(Math.max(1 << 20, workload.largestBytes() + Integer.BYTES));
-        before = weft.publishStats();
+        before = publishing.publishStats();
         var bounds = weft.log().bounds();
         from = workload.get(Workload.REPLAY) ? bounds.start() : bounds.end();
     }
@@ -101,7 +105,7 @@ final class WeftDriver implements Driver {
 
     @Override
     public OptionalDouble heldShare() {
-        PublishStats now = weft.publishStats();
+        PublishStats now = publishing.publishStats();
         double batches = Math.max(1, now.batches() - before.batches());
         return OptionalDouble.of((now.heldBatches() - before.heldBatches()) / batches);
     }

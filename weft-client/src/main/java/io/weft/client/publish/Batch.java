@@ -28,7 +28,9 @@ final class Batch {
 
     State state = State.QUEUED;
     long sequence;
+    /** Of the bytes after the header until it is numbered, and then of all. */
     int crc;
+
     long position;
     /** When it was last sent or asked about. */
     long actedNs;

@@ -217,6 +217,8 @@ public final class Outbox {
     private void accept(BatchBuilder builder, long createdNs, Receipt receipt) {
         expectedBytes = builder.bytes();
         Batch batch = new Batch(builder.finish(options.compression()), builder.messages(), createdNs, receipt);
+        // Here the bytes are still in the cache, and the loop has no time to spare when one publisher fills it.
+        batch.crc = builder.crcAfterHeader();
         if (lastFinished == null) {
             firstFinished = batch;
         } else {

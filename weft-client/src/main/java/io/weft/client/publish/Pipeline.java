@@ -76,6 +76,10 @@ public final class Pipeline {
         this.deadlines = new Deadlines(home, options, window);
         this.deadline = new Alarm(home.timers(), this::onDeadline);
         this.resume = new Alarm(home.timers(), this::run);
+        if (options.ownConnections()) {
+            // Left to the first batch, a crowd that starts together would wait for all of its connections at once.
+            placement.connect(id(), loop.nowNs());
+        }
     }
 
     public Outbox outbox() {
@@ -283,7 +287,7 @@ public final class Pipeline {
         batch.sequence = nextSequence;
         nextSequence += batch.messages;
         Batches.stamp(batch.bytes, 0, id(), batch.sequence);
-        batch.crc = home.crc(batch.bytes);
+        batch.crc = home.crc(batch.bytes, batch.crc);
     }
 
     private void send(Batch batch, Link link, long nowNs) {

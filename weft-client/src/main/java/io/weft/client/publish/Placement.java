@@ -36,6 +36,14 @@ final class Placement {
         return turn;
     }
 
+    /** Connects to a publisher's first few brokers. */
+    void connect(long publisher, long nowNs) {
+        int brokers = links.count();
+        for (int rank = 0; rank < Math.min(brokers, leastSpread); rank++) {
+            links.want(brokerAt(publisher, rank, brokers), nowNs);
+        }
+    }
+
     /** A link that is up: a free and quick one if possible, else the one to wait for. Null if none is up. */
     @Nullable
     Link choose(long publisher, Window window, @Nullable Link avoid, long nowNs) {

@@ -3,6 +3,8 @@ package io.weft.client.publish;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import io.weft.client.context.ClientContext;
+import io.weft.protocol.batch.Batches;
+import io.weft.protocol.batch.Crcs;
 import io.weft.protocol.front.Describe.Server;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
@@ -174,8 +176,9 @@ public final class PublishLoop {
         return prefetcher;
     }
 
-    int crc(ByteBuf batch) {
-        return checksums.crc(batch, 0, batch.readableBytes());
+    int crc(ByteBuf batch, int crcAfterHeader) {
+        int headerCrc = checksums.crc(batch, 0, Batches.HEADER_BYTES);
+        return Crcs.join(headerCrc, crcAfterHeader, batch.readableBytes() - Batches.HEADER_BYTES);
     }
 
     void checkMayBlock() {

@@ -118,6 +118,11 @@ public final class BatchBuilder {
         return out;
     }
 
+    /** The CRC-32C of the finished batch from the end of its header on, which stamping does not change. */
+    public int crcAfterHeader() {
+        return checksums.crc(out, Batches.HEADER_BYTES, out.writerIndex() - Batches.HEADER_BYTES);
+    }
+
     public void discard() {
         out.release();
     }

@@ -8,8 +8,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.weft.protocol.segment.Records;
 import io.weft.protocol.wire.MalformedException;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -45,6 +47,21 @@ class BatchFormatTest {
                 .list()
                 .ofMinSize(1)
                 .ofMaxSize(12);
+    }
+
+    @Property(tries = 100)
+    void joinedChecksumsAreThatOfTheWhole(@ForAll long seed, @ForAll @IntRange(max = 24) int sizeBits) {
+        Random random = new Random(seed);
+        int rest = (1 << sizeBits) + random.nextInt(300) - 1;
+        byte[] bytes = new byte[Batches.HEADER_BYTES + rest];
+        random.nextBytes(bytes);
+        ByteBuf all = Unpooled.wrappedBuffer(bytes);
+        Records checksums = new Records();
+
+        int joined = Crcs.join(
+                checksums.crc(all, 0, Batches.HEADER_BYTES), checksums.crc(all, Batches.HEADER_BYTES, rest), rest);
+
+        assertThat(joined).isEqualTo(checksums.crc(all, 0, bytes.length));
     }
 
     @Property(tries = 300)
