@@ -61,6 +61,11 @@ final class Ledger {
         return end;
     }
 
+    /** Reads a publisher, so that it is in the cache when it is needed. The result only keeps the reads alive. */
+    long touch(int publisher) {
+        return publishers[publisher * WORDS + ID] + publishers[publisher * WORDS + END_AND_COUNT];
+    }
+
     boolean hasRoomFor(int batches) {
         return end - first + batches <= mask;
     }

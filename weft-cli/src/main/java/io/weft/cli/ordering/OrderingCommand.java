@@ -47,7 +47,7 @@ public final class OrderingCommand implements Callable<Integer> {
     private int seconds = 10;
 
     @Option(names = "--warmup", paramLabel = "N", description = "Seconds before that. Default: ${DEFAULT-VALUE}")
-    private int warmupSeconds = 3;
+    private int warmupSeconds = 8;
 
     @Option(names = "--rate", paramLabel = "N", description = "Descriptors a second, open loop. Default: the most")
     private long ratePerS;
@@ -63,6 +63,9 @@ public final class OrderingCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "Descriptors in flight for each shard. Default: ${DEFAULT-VALUE}")
     private int window = 65_536;
+
+    @Option(names = "--gap", paramLabel = "MS", description = "How late a missing batch is. Default: ${DEFAULT-VALUE}")
+    private int gapMs = 5;
 
     @Option(names = "--nodes", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}")
     private int nodes = 5;
@@ -87,13 +90,14 @@ public final class OrderingCommand implements Callable<Integer> {
             double repeatedShare,
             long lost,
             long sentBack,
+            Servers.Cost servers,
             long violations) {}
 
     record Latency(double p50, double p99, double p999, double max) {}
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
-        if (shards < 1 || threads < 1 || seconds < 1 || warmupSeconds < 0 || ratePerS < 0) {
+        if (shards < 1 || threads < 1 || seconds < 1 || warmupSeconds < 0 || ratePerS < 0 || gapMs < 0) {
             throw new UsageException("--shards, --threads and --seconds must be above 0, and no number below 0");
         }
         if (publishers < (long) shards * threads || window < threads || window > 1 << 22) {
@@ -111,13 +115,14 @@ public final class OrderingCommand implements Callable<Integer> {
                 ProcessHost host = new ProcessHost(
                         cluster.add(Map.of(NodeSettings.ROLES.key(), "")).configuration())) {
             host.listen(Gate.OPEN);
-            result = measure(host);
+            result = measure(host, new Servers(cluster.nodes().subList(0, nodes)));
         }
         print(result);
         return result.violations == 0 ? 0 : 1;
     }
 
-    private Result measure(ProcessHost host) throws IOException, InterruptedException, ExecutionException {
+    private Result measure(ProcessHost host, Servers servers)
+            throws IOException, InterruptedException, ExecutionException {
         NodeAgent agent = new NodeAgent(host);
         agent.start();
         int senders = shards * threads;
@@ -128,7 +133,8 @@ public final class OrderingCommand implements Callable<Integer> {
                 ShardInfo shard = cluster.view().shards().get(sender / threads);
                 int own = (publishers + sender) / senders;
                 long rate = ratePerS == 0 ? 0 : Math.max(1, ratePerS / senders);
-                return new SyntheticBroker(host, cluster, new Load(shard.id(), own, rate, window / threads, !uniform));
+                return new SyntheticBroker(
+                        host, cluster, new Load(shard.id(), own, rate, window / threads, !uniform, gapMs * 1_000_000L));
             })));
         }
         System.err.println("Opening " + publishers + " publishers");
@@ -138,7 +144,9 @@ public final class OrderingCommand implements Callable<Integer> {
         System.err.println("Sending for " + warmupSeconds + " + " + seconds + " s");
         long fromNs = System.nanoTime() + SECONDS.toNanos(warmupSeconds);
         brokers.forEach(broker -> broker.run(fromNs, fromNs + SECONDS.toNanos(seconds)));
-        SECONDS.sleep((long) warmupSeconds + seconds);
+        // The first look at the metrics is slow, so it falls in the warm-up.
+        servers.watch(fromNs);
+        Servers.Cost cost = servers.watch(fromNs + SECONDS.toNanos(seconds));
         Tally total = new Tally();
         for (SyntheticBroker broker : brokers) {
             total.add(await("waiting for the last answers", broker.finished));
@@ -155,6 +163,7 @@ public final class OrderingCommand implements Callable<Integer> {
                 (double) total.repeats / total.batches,
                 total.lost,
                 total.sentBack,
+                cost,
                 total.totalViolations());
     }
 
@@ -179,11 +188,14 @@ public final class OrderingCommand implements Callable<Integer> {
             return;
         }
         Latency ms = result.grantMs;
+        Servers.Cost cost = result.servers;
         System.out.printf(
                 Locale.ROOT,
                 "%,d descriptors/s (ordering only)%n"
                         + "grant p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms%n"
                         + "%.1f%% held, %.1f%% repeated, %,d lost on purpose, %,d sent back%n"
+                        + "busiest shard %.2f cores, root %.2f cores for %,d commits/s and %,d slices/s%n"
+                        + "at most %,d holds in a shard, and %,d MiB of old heap in a node%n"
                         + "%d violations%n",
                 result.descriptorsPerS,
                 ms.p50,
@@ -194,6 +206,12 @@ public final class OrderingCommand implements Callable<Integer> {
                 100 * result.repeatedShare,
                 result.lost,
                 result.sentBack,
+                cost.shardCores(),
+                cost.rootCores(),
+                cost.rootCommitsPerS(),
+                cost.slicesPerS(),
+                cost.mostHolds(),
+                cost.mostOldHeapMib(),
                 result.violations);
     }
 }

@@ -32,13 +32,13 @@ import org.jspecify.annotations.Nullable;
  * of them refer to one small record, which is really stored, in a segment that is really open.
  *
  * <p>Frames take turns on three connections, so they overtake each other. Besides, one batch in eight is sent before its
- * predecessor, one in a hundred is sent twice, and one in 10,000 leaves a gap of 5 ms, half of which end in a loss.
+ * predecessor, one in a hundred is sent twice, and one in 10,000 leaves a gap for a while, half of which end in a loss.
  */
 final class SyntheticBroker {
     private static final int CONNECTIONS = 3;
     private static final int FRAME_DESCRIPTORS = 512;
     private static final int OPENS_IN_FLIGHT = 2048;
-    private static final long GAP_NS = 5_000_000;
+    private static final long RETRY_NS = 5_000_000;
     private static final long TICK_NS = 250_000;
     private static final long OPEN_TIMEOUT_NS = 10_000_000_000L;
     private static final long NEW_RECORD_NS = 100_000_000;
@@ -60,7 +60,15 @@ final class SyntheticBroker {
     private final List<Session> sessions = new ArrayList<>();
     private final LongArrayFIFOQueue nextFrame = new LongArrayFIFOQueue();
     /** Pairs of a time and a batch. */
-    private final LongArrayFIFOQueue delayed = new LongArrayFIFOQueue();
+    private final LongArrayFIFOQueue gaps = new LongArrayFIFOQueue();
+    /** The same. */
+    private final LongArrayFIFOQueue sentBack = new LongArrayFIFOQueue();
+
+    private final int[] drawn = new int[128];
+    private int nextDrawn = drawn.length;
+    /** Keeps the compiler from dropping the reads ahead. */
+    @SuppressWarnings("UnusedVariable")
+    private long sink;
 
     private @Nullable RecordRef record;
     private long generation;
@@ -127,7 +135,8 @@ final class SyntheticBroker {
             sessions.add(Session.connect(loop, new Endpoint(address, Service.SHARD, shard.id()), routes));
         }
         nextFrame.clear();
-        delayed.clear();
+        gaps.clear();
+        sentBack.clear();
         for (long batch = ledger.first(); batch < ledger.end(); batch++) {
             if (ledger.restart(batch)) {
                 nextFrame.enqueue(batch);
@@ -142,7 +151,7 @@ final class SyntheticBroker {
         ShardRequests.Open request = new ShardRequests.Open(0, new OpenPublisher("", bucket, 0, false));
         sessions.get(0).call(request, OPEN_TIMEOUT_NS, result -> onOpened(publisher, result), failure -> {
             if (failure.isPassing()) {
-                loop.schedule(10 * GAP_NS, () -> open(publisher));
+                loop.schedule(10 * RETRY_NS, () -> open(publisher));
             } else {
                 ready.completeExceptionally(new IllegalStateException(failure.message()));
             }
@@ -167,10 +176,8 @@ final class SyntheticBroker {
     private void pump() {
         ledger.retire();
         long nowNs = loop.nowNs();
-        while (!delayed.isEmpty() && delayed.firstLong() - nowNs <= 0) {
-            delayed.dequeueLong();
-            nextFrame.enqueue(delayed.dequeueLong());
-        }
+        takeDue(gaps, nowNs);
+        takeDue(sentBack, nowNs);
         for (int frames = 0; !nextFrame.isEmpty() || mayAdd(nowNs); frames++) {
             if (frames == CONNECTIONS) {
                 loop.execute(pump::request);
@@ -213,7 +220,21 @@ final class SyntheticBroker {
         session.connection().send(frame);
     }
 
+    /** Publishers are drawn and read a run ahead of their use, so that their cache misses overlap. */
     private int pickPublisher() {
+        if (nextDrawn == drawn.length) {
+            nextDrawn = 0;
+            for (int i = 0; i < drawn.length; i++) {
+                drawn[i] = drawPublisher();
+            }
+            for (int publisher : drawn) {
+                sink += ledger.touch(publisher);
+            }
+        }
+        return drawn[nextDrawn++];
+    }
+
+    private int drawPublisher() {
         return load.skewed()
                 ? Math.min(load.publishers(), (int) Math.exp(random.nextDouble() * logPublishers)) - 1
                 : random.nextInt(load.publishers());
@@ -225,7 +246,7 @@ final class SyntheticBroker {
         int draw = random.nextInt(20_000);
         boolean twice = draw >= 19_780;
         if (draw < 2) {
-            delay(add(publisher, dueNs, 1, draw == 0), nowNs);
+            delay(gaps, add(publisher, dueNs, 1, draw == 0), nowNs + load.gapNs());
         } else if (draw < 2860) {
             nextFrame.enqueue(add(publisher, dueNs, 1, false));
         }
@@ -242,9 +263,16 @@ final class SyntheticBroker {
         return ledger.add(publisher, dueNs, copies, giveUp);
     }
 
-    private void delay(long batch, long nowNs) {
-        delayed.enqueue(nowNs + GAP_NS);
-        delayed.enqueue(batch);
+    private static void delay(LongArrayFIFOQueue queue, long batch, long untilNs) {
+        queue.enqueue(untilNs);
+        queue.enqueue(batch);
+    }
+
+    private void takeDue(LongArrayFIFOQueue queue, long nowNs) {
+        while (!queue.isEmpty() && queue.firstLong() - nowNs <= 0) {
+            queue.dequeueLong();
+            nextFrame.enqueue(queue.dequeueLong());
+        }
     }
 
     private void onAnswers(Session from, ByteBuf frame) {
@@ -257,7 +285,7 @@ final class SyntheticBroker {
                 tally.held++;
             } else if (code == Answers.NOT_NOW || code == Outcomes.RETRY || code == Outcomes.RESEND) {
                 tally.sentBack++;
-                delay(batch, nowNs);
+                delay(sentBack, batch, nowNs + RETRY_NS);
             } else {
                 boolean first = ledger.isOpen(batch);
                 long dueNs = ledger.onFinal(batch, code, Answers.value(frame, at));
