@@ -22,7 +22,8 @@ final class LogFile {
     private static final int VERSION = 1;
     private static final String PREFIX = "log-";
     private static final String SPARE = "spare";
-    private static final int ZERO_BYTES = 64 << 10;
+    private static final int GROWTH_BYTES = 256 << 10;
+    private static final byte[] ZEROS = new byte[64 << 10];
 
     /** What a folder held. A damaged log gives the part before the damage, if that is an image at all. */
     record Found(@Nullable Image image, boolean damaged) {}
@@ -39,6 +40,7 @@ final class LogFile {
     private final Records records = new Records();
     private final ByteBuf buffer = Unpooled.buffer();
     private long end;
+    private long size;
 
     /** Writes an image to the spare, and fills it with zeros up to {@code leastBytes}. {@link #publish} follows. */
     LogFile(Disk folder, String cluster, long salt, Image image, long leastBytes) throws IOException {
@@ -48,10 +50,8 @@ final class LogFile {
         this.file = folder.open(SPARE);
         end = writeHeader();
         writePages(image.changes());
-        ByteBuf zeros = Unpooled.wrappedBuffer(new byte[(int) Math.min(ZERO_BYTES, leastBytes)]);
-        for (long size = file.size(); size < leastBytes; size += zeros.readableBytes()) {
-            file.write(size, zeros);
-        }
+        size = file.size();
+        fillTo(leastBytes);
         file.sync();
     }
 
@@ -72,7 +72,20 @@ final class LogFile {
 
     void append(List<Change> changes) throws IOException {
         end += write(salt, end, new Page(salt, changes));
+        if (end > size) {
+            size = end;
+            fillTo(end + Math.min(end / 8, GROWTH_BYTES));
+        }
         file.sync();
+    }
+
+    /** A sync that grows the file must also commit the file system's own records, so it grows seldom. */
+    private void fillTo(long leastBytes) throws IOException {
+        while (size < leastBytes) {
+            int length = (int) Math.min(ZEROS.length, leastBytes - size);
+            file.write(size, Unpooled.wrappedBuffer(ZEROS, 0, length));
+            size += length;
+        }
     }
 
     void close() throws IOException {
