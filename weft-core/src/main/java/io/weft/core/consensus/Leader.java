@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * are not used: they join a round that began earlier, so a deposed leader can answer one.
  */
 final class Leader {
-    private static final int BEAT_TICKS = 2;
     private static final int LOST_TICKS = 2 * TIMEOUT_TICKS;
     private static final int HAND_OVER_TICKS = 4 * TIMEOUT_TICKS;
 
@@ -37,6 +36,7 @@ final class Leader {
     private final Library library;
     private final Runnable onChange;
     private final Seats seats;
+    private final Quorum quorum;
     private final long firstIndex;
     private final OncePerTurn broadcast;
     private final OncePerTurn confirm;
@@ -55,6 +55,7 @@ final class Leader {
         this.library = library;
         this.onChange = onChange;
         this.seats = new Seats(library, this);
+        this.quorum = new Quorum(parts, library);
         this.firstIndex = library.lastIndex();
         this.broadcast = new OncePerTurn(parts.loop(), library::broadcast);
         this.confirm = new OncePerTurn(parts.loop(), this::beat);
@@ -73,12 +74,18 @@ final class Leader {
         long index = isReady() ? library.append(entry) : 0;
         if (index != 0) {
             entries.add(new Waiter(index, onDone));
+            quorum.onAppend();
             broadcast.request();
         }
         return index != 0;
     }
 
+    boolean isDue(Identity follower) {
+        return handOverTicksLeft > 0 || quorum.includes(follower);
+    }
+
     void onApply(long index) {
+        quorum.onCommit(index);
         Waiter first = entries.peek();
         if (first != null && first.mark == index) {
             entries.remove().onDone.accept(true);
@@ -168,11 +175,9 @@ final class Leader {
             library.stepDown(library.term());
             return;
         }
-        if (ticks % BEAT_TICKS == 0) {
-            heard.keySet().retainAll(members.all());
-            beat();
-        }
-        if (ticks % TIMEOUT_TICKS == 0 || announcedIndex < library.commitIndex()) {
+        heard.keySet().retainAll(members.all());
+        beat();
+        if (ticks % TIMEOUT_TICKS == 0 || announcedIndex < library.lastIndex()) {
             announcedIndex = library.commitIndex();
             library.announce();
         }
@@ -193,6 +198,7 @@ final class Leader {
         if (handOverTicksLeft == 0) {
             handOverTicksLeft = HAND_OVER_TICKS;
             parts.loop().execute(onChange);
+            library.announce();
             nudgeSuccessor();
         }
         return true;

@@ -10,6 +10,7 @@ import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.RaftMessage;
 import io.weft.core.consensus.Change.Entry;
 import io.weft.core.consensus.Messages.Append;
@@ -20,6 +21,7 @@ import io.weft.core.consensus.Messages.Envelope;
 import io.weft.core.consensus.Messages.Mismatch;
 import io.weft.core.consensus.Messages.Vote;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,9 @@ final class Library {
 
         /** The leader no longer has the entries that this log lacks. */
         void onLeftBehind(Identity leader);
+
+        /** Whether this follower is to get entries now, and not with the next {@link #announce}. */
+        boolean isDue(Identity follower);
     }
 
     private final Parts parts;
@@ -193,6 +198,10 @@ final class Library {
         if (to.isVacant()) {
             return;
         }
+        if (message instanceof AppendEntriesRequest && !announcing && !listener.isDue(to)) {
+            Objects.requireNonNull(follower(to)).resetRequestBackoff();
+            return;
+        }
         Body body = Model.body(message);
         if (body instanceof Append append && append.flow() == 0 && !announcing) {
             // It only tells of a commit, which the next append or announcement will. This halves the messages.
@@ -268,7 +277,7 @@ final class Library {
         }
     }
 
-    /** Also tells the followers that lack no entry how far the log has committed. */
+    /** Sends every follower what it lacks, if only how far the log has committed. */
     void announce() {
         announcing = true;
         broadcast();
@@ -311,9 +320,20 @@ final class Library {
         plugs.tick();
     }
 
-    /** Lets this voter vote for another leader without waiting for the present one to time out. */
-    void endLoyalty() {
-        plugs.endLoyalty();
+    /** For how many more ticks this voter refuses to vote against its leader. */
+    void setLoyalty(int ticks) {
+        plugs.setLoyalty(ticks);
+    }
+
+    boolean isLoyal() {
+        return !node.isLeaderHeartbeatTimeoutElapsed();
+    }
+
+    /** Whether this log is better than the candidate's, which therefore cannot have its vote. */
+    boolean isAheadOf(AskVote candidate) {
+        int lastTerm = log.lastLogOrSnapshotTerm();
+        return lastTerm > candidate.lastTerm()
+                || (lastTerm == candidate.lastTerm() && lastIndex() > candidate.lastIndex());
     }
 
     Image image() {

@@ -109,7 +109,8 @@ final class LogStore {
         });
     }
 
-    private void flush() {
+    /** Starts a write now, and not at the end of the turn, unless one is in flight. */
+    void flush() {
         if (writing != null || (unwritten.isEmpty() && prepared == null)) {
             return;
         }

@@ -37,6 +37,7 @@ final class Plugs extends Clock implements RaftNodeExecutor, Transport, RaftStor
     private final Parts parts;
     private final Library library;
     private long nowMs = SECOND_MS;
+    private long loyalTicks;
     private int storedTerm;
     private boolean snapshotTaken;
     private @Nullable Throwable failure;
@@ -48,11 +49,13 @@ final class Plugs extends Clock implements RaftNodeExecutor, Transport, RaftStor
     }
 
     void tick() {
-        nowMs += SECOND_MS / TICKS_A_SECOND;
+        nowMs += --loyalTicks == 0 ? SECOND_MS : SECOND_MS / TICKS_A_SECOND;
     }
 
-    void endLoyalty() {
-        nowMs += SECOND_MS;
+    /** Loyalty is cut short by a leap of the library's clock. */
+    void setLoyalty(int ticks) {
+        loyalTicks = ticks;
+        nowMs += ticks == 0 ? SECOND_MS : 0;
     }
 
     /** Whether a snapshot has been taken since the last call. */
@@ -143,6 +146,8 @@ final class Plugs extends Clock implements RaftNodeExecutor, Transport, RaftStor
         guarded(() -> {
             entries.forEach(entry -> parts.store().append(Model.entry(entry)));
             library.onAppend(entries.get(entries.size() - 1).getIndex());
+            // The disk can start while the library goes on to apply the entries before these.
+            parts.store().flush();
         });
     }
 

@@ -35,7 +35,9 @@ final class Replica implements Library.Listener {
     private final Owner owner;
     private final Library library;
     private final Loop.Timer ticker;
+    private final Silence silence = new Silence();
     private @Nullable Leader leader;
+    private Loop.@Nullable Timer earlyStand;
     private int ticksLeft;
     private int term;
     private int leaderlessTerms;
@@ -56,6 +58,7 @@ final class Replica implements Library.Listener {
 
     void stop() {
         ticker.cancel();
+        cancelEarlyStand();
         library.stop();
         resign();
     }
@@ -89,7 +92,11 @@ final class Replica implements Library.Listener {
         } else {
             library.receive(from, envelope.term(), body);
             if (body instanceof Append && from.equals(library.leader())) {
-                ticksLeft = patience(from, TIMEOUT_TICKS);
+                onLeaderHeard(from);
+            } else if (body instanceof AskVote ask && library.isAheadOf(ask)) {
+                standEarly();
+            } else if (body instanceof AskVote) {
+                cancelEarlyStand();
             }
         }
     }
@@ -101,27 +108,57 @@ final class Replica implements Library.Listener {
         }
         if (beatTerm == library.term()) {
             library.follow(from);
-            ticksLeft = patience(from, TIMEOUT_TICKS);
+            onLeaderHeard(from);
             parts.links().send(new Envelope(library.self(), from, beatTerm, new Echo(beat.round())));
         } else {
+            silence.onHeard(from, false);
             parts.links().send(new Envelope(library.self(), from, library.term(), new Echo(0)));
         }
+    }
+
+    private void onLeaderHeard(Identity from) {
+        silence.onHeard(from, true);
+        library.setLoyalty(silence.allowedTicks() - 2);
+        ticksLeft = library.isVoter() ? silence.allowedTicks() + 2 * rank(from) : LEARNER_PATIENCE_TICKS;
+        cancelEarlyStand();
     }
 
     /** A leader that was killed need not time out. If only this connection broke, the others refuse the pre-vote. */
     void onHangUp(int node) {
         Identity current = library.leader();
         if (current != null && current.node() == node && library.isVoter()) {
-            library.endLoyalty();
-            ticksLeft = Math.min(ticksLeft, patience(current, 2));
+            library.setLoyalty(0);
+            ticksLeft = Math.min(ticksLeft, 2 + 2 * rank(current));
+            standEarly();
         }
     }
 
-    /** Voters stand in the order of their seats, two ticks apart, so that votes seldom split. */
-    private int patience(Identity lostLeader, int ticks) {
-        if (!library.isVoter()) {
-            return LEARNER_PATIENCE_TICKS;
+    /**
+     * Stands within a tick or so, unless a voter with as good a log asks first. It happens once for each leader that is
+     * lost, so a voter that keeps asking and cannot win does not upset an election.
+     */
+    private void standEarly() {
+        Identity lost = library.leader();
+        if (earlyStand == null && lost != null && leader == null && library.isVoter() && !library.isLoyal()) {
+            earlyStand = parts.loop().schedule((1 + 3 * rank(lost)) * parts.tickNs() / 8, this::stand);
         }
+    }
+
+    private void cancelEarlyStand() {
+        if (earlyStand != null) {
+            earlyStand.cancel();
+            earlyStand = null;
+        }
+    }
+
+    private void stand() {
+        cancelEarlyStand();
+        ticksLeft = 2 + parts.loop().random().nextInt(4);
+        library.preVote();
+    }
+
+    /** Voters stand in the order of their seats, so that votes seldom split. */
+    private int rank(Identity lostLeader) {
         int rank = 0;
         for (Identity seat : library.members().seats()) {
             if (seat.equals(library.self())) {
@@ -129,17 +166,17 @@ final class Replica implements Library.Listener {
             }
             rank += seat.equals(lostLeader) || seat.isVacant() ? 0 : 1;
         }
-        return ticks + 2 * rank;
+        return rank;
     }
 
     private void tick() {
         library.tick();
+        silence.tick();
         if (leader != null) {
             leader.tick();
         } else if (--ticksLeft <= 0) {
             if (library.isVoter()) {
-                ticksLeft = 2 + parts.loop().random().nextInt(4);
-                library.preVote();
+                stand();
             } else {
                 owner.onUnwanted(this);
             }
@@ -151,6 +188,7 @@ final class Replica implements Library.Listener {
         if (library.term() != term) {
             term = library.term();
             resign();
+            cancelEarlyStand();
             // An election takes two syncs. Each one that fails doubles the time allowed, in case the disks are slow.
             int ticks = Math.min(MAX_ELECTION_TICKS, 4 << Math.min(leaderlessTerms++, 8));
             ticksLeft = library.isVoter() ? ticks + parts.loop().random().nextInt(ticks) : LEARNER_PATIENCE_TICKS;
@@ -179,6 +217,11 @@ final class Replica implements Library.Listener {
         if (leader != null && library.leads() && library.term() == term) {
             leader.onApply(index);
         }
+    }
+
+    @Override
+    public boolean isDue(Identity follower) {
+        return leader == null || leader.isDue(follower);
     }
 
     @Override

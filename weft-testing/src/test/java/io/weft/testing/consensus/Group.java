@@ -39,6 +39,7 @@ final class Group {
     private String seeds;
     private boolean lossAllowed;
     private int snapshotPadding;
+    private int snapshotEntries = 64;
     private long nextValue;
     private long acknowledged;
     private long barriersPassed;
@@ -54,7 +55,13 @@ final class Group {
 
     /** A new cluster that has committed some entries. */
     static Group running(long seed, int voters, int spares) {
+        return running(seed, voters, spares, 64);
+    }
+
+    /** Followers are let lag only where snapshots are far apart. */
+    static Group running(long seed, int voters, int spares, int snapshotEntries) {
         Group group = new Group(seed, voters, spares);
+        group.snapshotEntries = snapshotEntries;
         group.nodes.forEach(Node::init);
         group.nodes.forEach(Node::start);
         group.awaitHealth();
@@ -163,7 +170,7 @@ final class Group {
                     "seeds",
                     seeds,
                     "root.snapshot.entries",
-                    "64"));
+                    String.valueOf(snapshotEntries)));
         }
 
         void init() {
@@ -186,6 +193,13 @@ final class Group {
             return isRunning()
                     && consensus().leader() != 0
                     && consensus().waitingFor().isEmpty();
+        }
+
+        long syncs() {
+            return Objects.requireNonNull(machine.host())
+                    .metrics()
+                    .timer("weft.root.sync")
+                    .count();
         }
 
         int applied() {

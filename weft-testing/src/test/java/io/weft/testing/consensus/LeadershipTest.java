@@ -49,6 +49,42 @@ class LeadershipTest {
         group.awaitHealth();
     }
 
+    @RepeatedTest(5)
+    void twoFollowersOfABusyLogSyncSeldomAndStepInForSlowOnes(RepetitionInfo info) {
+        Group group = Group.running(info.getCurrentRepetition(), 5, 0, 2048);
+        group.nodes.forEach(node -> node.machine.disk().setSyncTime(Duration.ofMillis(4)));
+        group.world.run(Duration.ofSeconds(1));
+        List<Node> followers = group.followers();
+        long before = followers.stream().mapToLong(Node::syncs).sum();
+        long leadersBefore = group.leader().syncs();
+        group.world.run(Duration.ofSeconds(2));
+        long leaders = group.leader().syncs() - leadersBefore;
+        assertThat(followers.stream().mapToLong(Node::syncs).sum() - before).isLessThan(leaders * 7 / 2);
+
+        for (int first = 0; first < 3; first++) {
+            List<Node> stopped = followers.subList(first, first + 2);
+            stopped.forEach(node -> node.machine.pause());
+            long wanted = group.committed() + 8;
+            group.world.runUntil("entries commit", Duration.ofMillis(100), () -> group.committed() >= wanted);
+            stopped.forEach(node -> node.machine.resume());
+            group.world.run(Duration.ofMillis(500));
+        }
+    }
+
+    @Test
+    void aLeaderThatWasLateOnceIsAllowedTheWholeTimeout() {
+        Group group = Group.running(1, 5, 0);
+        SimMachine leader = group.leader().machine;
+        assertLeaderStays(group, () -> {
+            for (int pauseMs : new int[] {80, 115, 165, 200}) {
+                leader.pause();
+                group.world.run(Duration.ofMillis(pauseMs));
+                leader.resume();
+                group.world.run(Duration.ofSeconds(1));
+            }
+        });
+    }
+
     @Test
     void slowDisksCauseNoElection() {
         Group group = Group.running(1, 5, 0);

@@ -1,0 +1,72 @@
+package io.weft.core.consensus;
+
+import io.weft.protocol.net.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The followers that get each entry at once while the log is busy: those that made up the last commit. The rest get many
+ * entries at a time, with the leader's ticks, which spares them most of their syncs. An entry that is late, or that follows
+ * a lull, goes to all, and the quickest form the next quorum. This only delays messages, so it does not bear on safety.
+ */
+final class Quorum {
+    private final Loop loop;
+    private final Library library;
+    /** A follower this far behind does not wait for a tick, or a snapshot might leave it behind. */
+    private final int mostLagEntries;
+
+    private final List<Identity> followers = new ArrayList<>();
+    private Loop.@Nullable Timer lateness;
+    private boolean toAll = true;
+    private long sentNs;
+    private long committedNs;
+    /** A moving average of the time that a commit takes. */
+    private long usualNs;
+
+    Quorum(Parts parts, Library library) {
+        this.loop = parts.loop();
+        this.mostLagEntries = Math.min(128, parts.snapshotEntries() / 16);
+        this.library = library;
+    }
+
+    boolean includes(Identity follower) {
+        if (toAll || followers.contains(follower)) {
+            return true;
+        }
+        long matchIndex = library.matchIndex(follower);
+        return matchIndex == 0 || library.lastIndex() - matchIndex >= mostLagEntries;
+    }
+
+    void onAppend() {
+        if (lateness == null) {
+            sentNs = loop.nowNs();
+            toAll |= sentNs - committedNs > 2 * usualNs;
+            lateness = loop.schedule(2 * usualNs, () -> {
+                toAll = true;
+                library.broadcast();
+            });
+        }
+    }
+
+    void onCommit(long index) {
+        if (lateness != null) {
+            lateness.cancel();
+            lateness = null;
+            // One very slow commit must not make the next ones wait long for their other followers.
+            long tookNs = loop.nowNs() - sentNs;
+            usualNs = usualNs == 0 ? tookNs : usualNs + (Math.min(tookNs, 3 * usualNs) - usualNs) / 8;
+        }
+        toAll = false;
+        committedNs = loop.nowNs();
+        followers.clear();
+        for (Identity seat : library.members().seats()) {
+            if (library.matchIndex(seat) >= index) {
+                followers.add(seat);
+            }
+        }
+        if (index < library.lastIndex()) {
+            onAppend();
+        }
+    }
+}
