@@ -103,6 +103,6 @@ final class Deadlines {
         int tries = oldest.sends + oldest.asksSinceSend;
         return oldest.sequence == missingSequence && tries == 1
                 ? home.latency().gapNs()
-                : home.latency().overdueNs(tries);
+                : home.latency().overdueNs(Math.max(1 + oldest.asksSinceSend, tries - 2));
     }
 }

@@ -18,6 +18,11 @@ final class Latency {
         return Math.min(usualNs / 8, 2 * MS);
     }
 
+    /** How long a broker may say nothing, not even to a ping. */
+    long silenceNs() {
+        return Math.min(90 * MS + 2 * usualNs, 150 * MS);
+    }
+
     /** How long to wait before asking about a batch that later ones are known to wait for. */
     long gapNs() {
         return Math.max(60 * MS, 4 * smoothedNs);

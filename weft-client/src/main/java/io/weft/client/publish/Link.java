@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Link implements Receiver {
     private static final long MS = 1_000_000L;
-    private static final long PING_NS = 50 * MS;
-    private static final long SILENCE_NS = 150 * MS;
+    private static final long PING_NS = 40 * MS;
+    private static final long STUCK_NS = 100 * MS;
     private static final long CONNECT_NS = 2_000 * MS;
     private static final long IDLE_NS = 60_000 * MS;
     /** How long a broker's passing silence is allowed for afterwards, and how long a lost one is tried unwanted. */
@@ -62,6 +62,9 @@ final class Link implements Receiver {
     private int usedUnits;
     private long wantedNs;
     private long quietSinceNs;
+    /** When it last brought an outcome, or began to owe one. */
+    private long progressNs;
+
     private boolean everHeard;
     private long allowanceNs;
     private long allowanceUntilNs = Long.MIN_VALUE;
@@ -97,8 +100,9 @@ final class Link implements Receiver {
         return state == State.DOWN;
     }
 
+    /** A broker that is cut off from the others answers pings, and orders nothing while they do. */
     boolean isSlow(long nowNs) {
-        return nowNs < slowUntilNs;
+        return nowNs < slowUntilNs || (usedUnits > 0 && group.progressNs() > progressNs + STUCK_NS);
     }
 
     /** Whether a batch may go now, with nobody passed over. */
@@ -141,6 +145,7 @@ final class Link implements Receiver {
         batch.link = this;
         batch.pipeline = pipeline;
         batch.units = Reports.units(length, unitBytes);
+        progressNs = usedUnits == 0 ? nowNs : progressNs;
         usedUnits += batch.units;
     }
 
@@ -176,6 +181,8 @@ final class Link implements Receiver {
     void observe(long sampleNs, long nowNs) {
         if (!sampled) {
             sampled = true;
+            progressNs = nowNs;
+            group.onProgress(nowNs);
             home.latency().add(sampleNs);
             latencyNs += (sampleNs - latencyNs) / 4;
             if (home.latency().isSlow(Math.min(latencyNs, sampleNs))) {
@@ -322,7 +329,7 @@ final class Link implements Receiver {
     }
 
     private void watch(long nowNs, long quietNs) {
-        long patienceNs = SILENCE_NS + (nowNs < allowanceUntilNs ? allowanceNs : 0);
+        long patienceNs = home.latency().silenceNs() + (nowNs < allowanceUntilNs ? allowanceNs : 0);
         if (newest == null) {
             alarm.ringBy(wantedNs + IDLE_NS);
         } else if (quietNs >= patienceNs) {

@@ -15,6 +15,7 @@ final class Links {
     private final Waiters stranded = new Waiters();
     private List<String> brokers = List.of();
     private @Nullable Link[] byIndex = new Link[0];
+    private long progressNs = Long.MIN_VALUE;
 
     Links(PublishLoop home, int lane) {
         this.home = home;
@@ -44,6 +45,15 @@ final class Links {
     /** The publishers that have no link that is up. */
     Waiters stranded() {
         return stranded;
+    }
+
+    /** When any link last brought an outcome. */
+    long progressNs() {
+        return progressNs;
+    }
+
+    void onProgress(long nowNs) {
+        progressNs = nowNs;
     }
 
     void onLinkChange() {
