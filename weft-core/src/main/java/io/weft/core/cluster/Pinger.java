@@ -83,6 +83,18 @@ public final class Pinger {
         return select(target -> target.missed >= LONG_TICKS);
     }
 
+    /** Whether a member that is watched has answered the latest ping. */
+    public boolean hasAnswered(long incarnation) {
+        Target target = targets.get(incarnation);
+        return target != null && target.hasAnswered && target.missed == 0;
+    }
+
+    /** Whether a member that used to answer has left the last two pings unanswered, or more on a busy machine. */
+    public boolean isSuspect(long incarnation) {
+        Target target = targets.get(incarnation);
+        return target != null && target.hasAnswered && target.missed >= 2 + target.extraTicks;
+    }
+
     private boolean isCutOff() {
         int others = 0;
         for (Target target : targets.values()) {

@@ -7,7 +7,6 @@ import io.weft.core.cluster.MemberMessages.Accuse;
 import io.weft.core.cluster.MemberMessages.DeclareDead;
 import io.weft.core.cluster.MemberMessages.Heard;
 import io.weft.core.cluster.Pinger;
-import io.weft.core.cluster.ShardInfo;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.Consensus.Voter;
 import io.weft.protocol.net.Loop;
@@ -46,6 +45,7 @@ final class Coroner {
     private final Counter deaths;
     private final Pinger pinger;
     private final OncePerTurn judge;
+    private final Relief relief;
 
     /** The latest report of each watcher that has something to report. */
     private final Map<Integer, Accuse> reports = new TreeMap<>();
@@ -63,9 +63,11 @@ final class Coroner {
         this.deaths = deaths;
         this.judge = new OncePerTurn(loop, this::judge);
         this.pinger = new Pinger(loop, consensus.leader(), timeoutNs, judge::request, (member, spell) -> {});
+        this.relief = new Relief(leadership, state, pinger);
     }
 
     void start() {
+        relief.relieveLastLeader(consensus.leader());
         leadership.every(timeoutNs / Pinger.TICKS, this::tick);
         leadership.onEnd(() -> pinger.watch(List.of()));
     }
@@ -88,9 +90,8 @@ final class Coroner {
 
     private void tick() {
         ClusterView view = state.view();
-        Stream<Integer> important = Stream.concat(
-                view.shards().stream().map(ShardInfo::node),
-                consensus.voters().stream().map(Voter::node));
+        Stream<Integer> important =
+                Stream.concat(relief.nodesToWatch(), consensus.voters().stream().map(Voter::node));
         Stream<Member> accused = reports.values().stream()
                 .flatMap(report -> report.silent().stream())
                 .map(up()::get);
@@ -98,6 +99,7 @@ final class Coroner {
                 .filter(member -> member != null && member.up())
                 .toList());
         pinger.tick();
+        relief.onPinged(timeoutNs / Pinger.TICKS / 2);
         judge();
     }
 

@@ -185,11 +185,7 @@ class FailoverTest {
     void aNodeThatWakesAfterItWasReplacedIsNotBelieved(Victim victim, int seed) {
         start(seed);
         Status.Report before = cluster.status();
-        int node = switch (victim) {
-            case SHARD -> before.rootLeader() == 1 ? 2 : 1;
-            case LEADER_WITH_A_SHARD -> before.rootLeader();
-            case BROKER -> cluster.ids().size();
-        };
+        int node = node(victim, before);
 
         cluster.machine(node).pause();
         world.run(ofSeconds(2));
@@ -206,6 +202,44 @@ class FailoverTest {
                 .isGreaterThan(before.nodes().get(node - 1).incarnation());
         finish();
         assertThat(stall).isLessThanOrEqualTo(victim == Victim.BROKER ? ofMillis(300) : ofSeconds(1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("victims")
+    void noPublisherWaitsForAVerdictOnASilentNode(Victim victim, int seed) {
+        start(seed);
+
+        cluster.machine(node(victim, cluster.status())).pause();
+        world.run(ofSeconds(2));
+
+        assertThat(load.takeLongestWait()).isLessThan(ofMillis(190));
+    }
+
+    @ParameterizedTest
+    @MethodSource("victims")
+    void aWrongSuspicionCostsTheNodeNeitherItsIncarnationNorItsShareOfShards(Victim victim, int seed) {
+        start(seed);
+        Status.Report before = cluster.status();
+        int node = node(victim, before);
+
+        cluster.machine(node).pause();
+        world.run(ofMillis(170));
+        cluster.machine(node).resume();
+        world.run(ofSeconds(3));
+
+        Status.Report after = cluster.status();
+        assertThat(after.nodes()).isEqualTo(before.nodes());
+        assertThat(after.shards()).extracting(Status.Shard::node).doesNotHaveDuplicates();
+        assertThat(load.takeLongestWait()).isLessThan(ofMillis(190));
+        finish();
+    }
+
+    private int node(Victim victim, Status.Report report) {
+        return switch (victim) {
+            case SHARD -> report.rootLeader() == 1 ? 2 : 1;
+            case LEADER_WITH_A_SHARD -> report.rootLeader();
+            case BROKER -> cluster.ids().size();
+        };
     }
 
     /** A node that gave every source the same short time would reconnect for ever, and its shards would never start. */

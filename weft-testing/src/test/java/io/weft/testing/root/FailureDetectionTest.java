@@ -38,8 +38,11 @@ class FailureDetectionTest {
         List<Long> others = cluster.incarnations(id -> id != node);
 
         cluster.machine(node).pause();
-        assertThat(cluster.longestStall(ofSeconds(2))).isBetween(ofMillis(190), ofMillis(300));
+        assertThat(cluster.longestStall(ofMillis(190))).isBetween(ofMillis(70), ofMillis(150));
+        assertThat(cluster.member(node).up()).isTrue();
+        assertThat(cluster.longestStall(ofMillis(110))).isLessThan(ofMillis(100));
         assertThat(cluster.member(node).up()).isFalse();
+        assertThat(cluster.longestStall(ofMillis(1700))).isLessThan(ofMillis(100));
         cluster.machine(node).resume();
         cluster.awaitAllUp();
 
