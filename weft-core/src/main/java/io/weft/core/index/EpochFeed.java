@@ -38,6 +38,10 @@ final class EpochFeed {
                 .onClose((session, cause) -> followers.remove(session));
     }
 
+    boolean hasFollower() {
+        return !followers.isEmpty();
+    }
+
     boolean hasEagerFollower() {
         return followers.values().stream().anyMatch(follower -> follower.eager);
     }

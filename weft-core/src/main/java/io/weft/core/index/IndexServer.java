@@ -5,6 +5,7 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.Tree;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.host.Host;
+import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.index.EpochMessages.NewEpochs;
 import io.weft.protocol.index.IndexMessages.FollowEntries;
 import io.weft.protocol.index.IndexMessages.FollowFailed;
@@ -49,8 +50,7 @@ public final class IndexServer {
         this.epochs = new Epochs(cluster, window, host.settings().get(IndexSettings.CACHE_BYTES), this::onFetched);
         this.questions = new Questions(cluster, epochs, readerRoutes);
         this.pump = new OncePerTurn(cluster.loop(), this::pump);
-        this.upstream = new Upstream(
-                cluster, window::endEpoch, () -> !readers.isEmpty() || children.hasEagerFollower(), this::onEpochs);
+        this.upstream = new Upstream(cluster, window, this::demand, this::onEpochs);
     }
 
     /** Serves from the time the node has joined. Shards may follow the result from then on. */
@@ -84,6 +84,18 @@ public final class IndexServer {
         host.serve(Service.EPOCHS, List.of(new Host.Lane(cluster.loop(), nodeRoutes)));
         cluster.onChange(pump::request);
         upstream.start();
+    }
+
+    /** Sequencers and voters are always kept up to date, since a failover must not wait for them to catch up. */
+    private Upstream.Demand demand() {
+        if (!readers.isEmpty() || questions.awaitsEpochs() || children.hasEagerFollower()) {
+            return Upstream.Demand.AT_ONCE;
+        }
+        boolean wanted = children.hasFollower()
+                || cluster.self().has(Role.SEQUENCER)
+                || cluster.self().has(Role.ROOT)
+                || cluster.view().members().size() <= Tree.FANOUT;
+        return wanted ? Upstream.Demand.SOON : Upstream.Demand.NONE;
     }
 
     private void onEpochs(NewEpochs news) {

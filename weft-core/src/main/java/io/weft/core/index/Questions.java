@@ -49,6 +49,10 @@ final class Questions {
                 .onRequest(Locate.class, this::onLocate);
     }
 
+    boolean awaitsEpochs() {
+        return !seeks.isEmpty();
+    }
+
     /** Answers the seeks that waited for epochs. */
     void pump() {
         seeks.removeIf(this::answer);

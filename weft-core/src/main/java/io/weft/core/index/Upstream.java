@@ -12,36 +12,44 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a node's epochs coming. The leader's node follows the root itself, which so feeds one follower only. Every other
- * node follows its parent in the {@link Tree}, and when that is silent, the next node up.
+ * node follows its parent in the {@link Tree}, and when that is silent, the next node up. While nobody on a node or below it
+ * needs epochs, it follows no one, so what the tree carries grows with the readers and not with the cluster.
  */
 final class Upstream {
     private static final long CHECK_NS = 50_000_000;
     private static final int CHECKS_BEFORE_RETURN = 200;
     private static final int EAGER_CHECKS = 40;
+    private static final int AWAKE_CHECKS = 100;
+
+    /** How soon epochs are needed on this node or below it. */
+    enum Demand {
+        NONE,
+        SOON,
+        AT_ONCE
+    }
 
     private final Patience patience = new Patience(4, 128);
     private final Cluster cluster;
-    private final LongSupplier nextEpoch;
-    private final BooleanSupplier isAwaited;
+    private final EpochWindow window;
+    private final Supplier<Demand> demand;
     private final Routes routes;
     private List<Endpoint> sources = List.of();
     private @Nullable Session session;
     private int source;
     private int checks;
     private int eagerChecksLeft;
+    private int awakeChecksLeft;
 
-    /** {@code isAwaited} says whether a reader waits for epochs, on this node or below it. */
-    Upstream(Cluster cluster, LongSupplier nextEpoch, BooleanSupplier isAwaited, Consumer<NewEpochs> onEpochs) {
+    Upstream(Cluster cluster, EpochWindow window, Supplier<Demand> demand, Consumer<NewEpochs> onEpochs) {
         this.cluster = cluster;
-        this.nextEpoch = nextEpoch;
-        this.isAwaited = isAwaited;
+        this.window = window;
+        this.demand = demand;
         this.routes = new Routes().onNotice(NewEpochs.class, (from, epochs) -> {
             patience.onHeard();
             onEpochs.accept(epochs);
@@ -51,7 +59,7 @@ final class Upstream {
     void start() {
         cluster.onChange(this::findSources);
         cluster.loop().every(CHECK_NS, this::check);
-        findSources();
+        check();
     }
 
     /** Asks for each epoch at once, from now until nobody has waited for a while. */
@@ -61,9 +69,30 @@ final class Upstream {
         if (!wasEager) {
             ask();
         }
+        stayAwake();
+    }
+
+    private void stayAwake() {
+        boolean wasAsleep = awakeChecksLeft == 0;
+        awakeChecksLeft = AWAKE_CHECKS;
+        if (wasAsleep) {
+            findSources();
+        }
+    }
+
+    private void fallAsleep() {
+        if (session != null) {
+            session.close();
+            session = null;
+        }
+        sources = List.of();
+        window.clear();
     }
 
     private void findSources() {
+        if (awakeChecksLeft == 0) {
+            return;
+        }
         Endpoint leader = cluster.rootLeader();
         List<Endpoint> found = new ArrayList<>();
         if (leader != null && leader.address().equals(cluster.self().address())) {
@@ -90,17 +119,23 @@ final class Upstream {
 
     private void check() {
         checks++;
-        if (isAwaited.getAsBoolean()) {
+        Demand now = demand.get();
+        if (now == Demand.AT_ONCE) {
             hurry();
         } else if (eagerChecksLeft > 0 && --eagerChecksLeft == 0) {
             ask();
+        }
+        if (now != Demand.NONE) {
+            stayAwake();
+        } else if (awakeChecksLeft > 0 && --awakeChecksLeft == 0) {
+            fallAsleep();
         }
         if (session != null && (!session.isOpen() || patience.runsOut(sources.size()))) {
             if (session.isOpen()) {
                 patience.onLeft();
             }
             follow((source + 1) % sources.size());
-        } else if (source > 0 && checks > CHECKS_BEFORE_RETURN) {
+        } else if (session != null && source > 0 && checks > CHECKS_BEFORE_RETURN) {
             follow(0);
         }
     }
@@ -118,7 +153,7 @@ final class Upstream {
 
     private void ask() {
         if (session != null) {
-            session.tell(new FollowEpochs(nextEpoch.getAsLong(), eagerChecksLeft > 0));
+            session.tell(new FollowEpochs(window.endEpoch(), eagerChecksLeft > 0));
         }
     }
 }
