@@ -33,7 +33,12 @@ final class Latency {
         return Math.max(Math.min(200 * MS << Math.min(tries - 1, 3), 1_000 * MS), Math.min(6 * smoothedNs, 5_000 * MS));
     }
 
+    boolean isLate(long linkLatencyNs) {
+        return linkLatencyNs > usualNs + 2 * MS;
+    }
+
+    /** Leaving a broker out altogether throws its load on the others at once, so that is only for the extreme. */
     boolean isSlow(long linkLatencyNs) {
-        return linkLatencyNs > 3 * usualNs + 10 * MS;
+        return linkLatencyNs > 8 * usualNs + 10 * MS;
     }
 }

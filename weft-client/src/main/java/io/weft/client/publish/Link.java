@@ -37,6 +37,8 @@ final class Link implements Receiver {
 
     private static final int FRAME_BYTES = 64 << 10;
     private static final int CROWDED_UNITS = 64;
+    /** This much on its way counts as doubling a late broker's latency. */
+    private static final int DOUBLING_UNITS = 256;
 
     private enum State {
         IDLE,
@@ -103,6 +105,18 @@ final class Link implements Receiver {
     /** A broker that is cut off from the others answers pings, and orders nothing while they do. */
     boolean isSlow(long nowNs) {
         return nowNs < slowUntilNs || (usedUnits > 0 && group.progressNs() > progressNs + STUCK_NS);
+    }
+
+    /**
+     * 0 if outcomes come in the usual time, and otherwise their microseconds, scaled up by what is on its way. Each call
+     * forgets a little, so that a broker which is left out is tried again.
+     */
+    long weighLateness() {
+        if (!home.latency().isLate(latencyNs)) {
+            return 0;
+        }
+        latencyNs -= latencyNs / 32;
+        return latencyNs / 1000 * (DOUBLING_UNITS + usedUnits) / DOUBLING_UNITS;
     }
 
     /** Whether a batch may go now, with nobody passed over. */

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Buckets are laid evenly along the list of brokers, and a publisher starts somewhere among the {@link #NEIGHBOURS}
  * that follow its bucket. So a shard, which owns a range of buckets, hears from its share of the brokers and that many
  * more, and every broker gets the same share of publishers. A publisher takes its first few brokers in turn, with one more
- * for each that is down or slow, and more as its unanswered batches grow.
+ * for each that is down or very slow, and more as its unanswered batches grow. A broker whose outcomes come later than
+ * usual gives its turn to the least late, so that load follows speed.
  *
  * <p>A batch that overtakes an earlier one is held, which costs about as much again as a small batch itself. So on a
  * crowded link, a publisher with batches on their way stays for a run of {@link #RUN_BYTES} before it takes the next.
@@ -63,7 +64,7 @@ final class Placement {
         int limit = Math.min(brokers, spread + MAX_STAND_INS);
         turn = turn + 1 >= spread ? 0 : turn + 1;
         Link best = null;
-        int bestCost = Integer.MAX_VALUE;
+        long bestCost = Long.MAX_VALUE;
         for (int i = 0, tries = spread; i < tries && bestCost > 0; i++) {
             int rank = i < spread ? (turn + i) % spread : i;
             Link link = links.want(brokerAt(publisher, rank, brokers), nowNs);
@@ -71,7 +72,9 @@ final class Placement {
             if ((poor || link.isDown()) && tries < limit) {
                 tries++;
             }
-            int cost = (link.isFree() ? 0 : 2 + link.waiters().size()) + (link == avoid ? 1 << 24 : poor ? 1 << 16 : 0);
+            long cost = link.weighLateness()
+                    + (link.isFree() ? 0 : (1L + link.waiters().size()) << 36)
+                    + (link == avoid ? 1L << 61 : poor ? 1L << 60 : 0);
             if (link.isUp() && cost < bestCost) {
                 best = link;
                 bestCost = cost;

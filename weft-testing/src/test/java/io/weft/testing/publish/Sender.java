@@ -110,18 +110,22 @@ final class Sender implements BatchCallback {
 
     /** Sends at random times, at a mean rate, from now on. */
     void sendFor(Duration duration, double perSecond) {
-        sendUntil(world.nowNs() + duration.toNanos(), perSecond);
+        sendFor(duration, perSecond, 100);
+    }
+
+    void sendFor(Duration duration, double perSecond, int valueBytes) {
+        sendUntil(world.nowNs() + duration.toNanos(), perSecond, valueBytes);
     }
 
     int outstanding() {
         return sentNs.size();
     }
 
-    private void sendUntil(long endNs, double perSecond) {
+    private void sendUntil(long endNs, double perSecond, int valueBytes) {
         world.after(Duration.ofNanos((long) (world.random().nextExponential() * 1e9 / perSecond)), () -> {
             if (world.nowNs() < endNs) {
-                send();
-                sendUntil(endNs, perSecond);
+                send(valueBytes);
+                sendUntil(endNs, perSecond, valueBytes);
             }
         });
     }
