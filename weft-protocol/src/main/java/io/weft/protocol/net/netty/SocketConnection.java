@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultFileRegion;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FileRange;
@@ -53,8 +52,12 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         this.channel = channel;
         this.peer = peer;
         this.principal = principal;
-        tls = channel.pipeline().get(SslHandler.class) != null;
         reader = new FrameReader(loop.slab(), this);
+        TlsHandler handler = channel.pipeline().get(TlsHandler.class);
+        tls = handler != null;
+        if (handler != null) {
+            handler.decryptInto(reader::target);
+        }
         channel.config()
                 .<ReadPlan>getRecvByteBufAllocator()
                 .readInto(tls ? () -> Transport.ALLOCATOR.directBuffer(TLS_READ_BYTES) : reader::target);

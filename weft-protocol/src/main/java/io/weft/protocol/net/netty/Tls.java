@@ -1,11 +1,9 @@
 package io.weft.protocol.net.netty;
 
-import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -43,22 +41,11 @@ public final class Tls {
 
     /** The handler for an accepted socket. */
     public static SslHandler accepting(SslContext context) {
-        return tune(context.newHandler(Transport.ALLOCATOR));
+        return new TlsHandler(context.newHandler(Transport.ALLOCATOR));
     }
 
     static SslHandler connecting(SslContext context, InetSocketAddress peer) {
-        return tune(context.newHandler(Transport.ALLOCATOR, peer.getHostString(), peer.getPort()));
-    }
-
-    /** After a peer's close_notify Netty leaves the socket open, and keeps whatever else arrives, without a bound. */
-    private static SslHandler tune(SslHandler handler) {
-        Future<Channel> closed = handler.sslCloseFuture();
-        closed.addListener(done -> {
-            if (closed.isSuccess()) {
-                closed.getNow().close();
-            }
-        });
-        return handler;
+        return new TlsHandler(context.newHandler(Transport.ALLOCATOR, peer.getHostString(), peer.getPort()));
     }
 
     private static SslContext build(
