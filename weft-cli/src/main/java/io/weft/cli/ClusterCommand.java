@@ -75,13 +75,17 @@ final class ClusterCommand {
             try {
                 cluster.up();
             } catch (IOException e) {
-                if (wasDown) {
+                if (cluster.nodes().stream().allMatch(LocalNode::isRunning)) {
+                    // What it waits for may be `weft admin recover`, which needs the nodes.
+                    throw new IOException(e.getMessage() + ". They run on until `weft cluster down`", e);
+                } else if (wasDown) {
                     cluster.down();
                 }
                 throw e;
             }
-            System.out.println(cluster.nodes().size() + " nodes are up in " + folder.path + ". Connect to "
-                    + cluster.node(1).address());
+            System.out.println(
+                    cluster.nodes().size() + (cluster.nodes().size() == 1 ? " node is" : " nodes are") + " up in "
+                            + folder.path + ". Connect to " + cluster.node(1).address());
             return 0;
         }
 

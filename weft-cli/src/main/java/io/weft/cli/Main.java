@@ -19,6 +19,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /**
  * The {@code weft} command. A subcommand returns 0 or 1, throws {@link UsageException} for wrong usage, or throws
@@ -56,6 +57,12 @@ public final class Main {
     }
 
     public static void main(String[] arguments) {
+        // Two names that were both mangled in this way could become the same one.
+        if (String.join(" ", arguments).contains("\uFFFD")) {
+            System.err.println(
+                    "weft: an argument is not valid in this locale's encoding. Use UTF-8, and set LC_ALL=C.UTF-8");
+            System.exit(CommandLine.ExitCode.USAGE);
+        }
         System.exit(commandLine(arguments).execute(arguments));
     }
 
@@ -80,6 +87,7 @@ public final class Main {
         if (wrong.getMessage() != null && wrong.getMessage().contains("Missing required subcommand")) {
             command.usage(System.err);
         } else {
+            UnmatchedArgumentException.printSuggestions(wrong, System.err);
             System.err.println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
         }
         return CommandLine.ExitCode.USAGE;

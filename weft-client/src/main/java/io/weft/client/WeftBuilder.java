@@ -5,6 +5,7 @@ import io.weft.protocol.net.netty.Credentials;
 import io.weft.protocol.net.netty.NettyLoop;
 import io.weft.protocol.net.netty.Tls;
 import io.weft.protocol.net.netty.Transport;
+import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -87,7 +88,11 @@ public final class WeftBuilder {
         } catch (WeftException e) {
             weft.close();
             throw new WeftException(
-                    e.code(), "cannot use a cluster at " + String.join(",", seeds) + ": " + e.getMessage());
+                    e.code(),
+                    "cannot use a cluster at " + String.join(",", seeds) + ": " + e.getMessage()
+                            + (e.code() == Failure.Code.UNREACHABLE
+                                    ? ". Check the address, and that the cluster is up"
+                                    : ""));
         }
     }
 

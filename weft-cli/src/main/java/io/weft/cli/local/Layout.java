@@ -8,15 +8,19 @@ import io.weft.node.Configuration;
 import io.weft.node.ProcessSettings;
 import io.weft.protocol.net.netty.Addresses;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,6 +33,7 @@ public final class Layout {
     private static final int FIRST_FREE_PORT = 10_000;
 
     private static final int END_FREE_PORT = 19_000;
+    private static final Queue<DatagramSocket> RESERVED = new ConcurrentLinkedQueue<>();
     private static final int PORT_TRIES = 100;
     /** Room for nodes that are added later. */
     private static final int SPARE_PORTS = 4;
@@ -151,16 +156,26 @@ public final class Layout {
         return values.getOrDefault(setting.key(), setting.defaultText());
     }
 
-    /** The first of that many loopback ports in a row that are free now. */
+    /** The first of that many loopback ports in a row that are free now, and that no other process has found so. */
     public static int freePorts(int count) throws IOException {
         for (int tries = 0; tries < PORT_TRIES; tries++) {
             int first = ThreadLocalRandom.current().nextInt(FIRST_FREE_PORT, END_FREE_PORT);
             if (IntStream.range(first, first + count)
-                    .allMatch(port -> isFree(new InetSocketAddress(InetAddress.getLoopbackAddress(), port)))) {
+                    .mapToObj(port -> new InetSocketAddress(InetAddress.getLoopbackAddress(), port))
+                    .allMatch(address -> isFree(address) && reserve(address))) {
                 return first;
             }
         }
         throw new IOException("found no " + count + " free ports in a row from " + FIRST_FREE_PORT + " up");
+    }
+
+    /** Holds the UDP port of the same number, so that no other search takes it while its node has yet to start, or is down. */
+    private static boolean reserve(InetSocketAddress address) {
+        try {
+            return RESERVED.add(new DatagramSocket(address));
+        } catch (SocketException e) {
+            return false;
+        }
     }
 
     private static void requireFree(InetSocketAddress address) throws IOException {

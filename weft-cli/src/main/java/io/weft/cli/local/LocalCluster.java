@@ -54,6 +54,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private static final Duration READY_TIMEOUT = Duration.ofSeconds(90);
     private static final Duration READY_TIMEOUT_PER_NODE = Duration.ofSeconds(2);
+    private static final Duration QUIET_WAIT = Duration.ofSeconds(10);
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
     private static final long POLL_NS = 50_000_000;
@@ -232,6 +233,7 @@ public final class LocalCluster implements AutoCloseable {
     private void awaitReady(List<LocalNode> expected) throws IOException {
         Duration timeout = READY_TIMEOUT.plus(READY_TIMEOUT_PER_NODE.multipliedBy(expected.size()));
         long deadlineNs = System.nanoTime() + timeout.toNanos();
+        long tellNs = System.nanoTime() + QUIET_WAIT.toNanos();
         try (Caller caller = new Caller(credentials())) {
             for (LocalNode node : expected) {
                 for (String obstacle = obstacle(caller, node); obstacle != null; obstacle = obstacle(caller, node)) {
@@ -239,6 +241,10 @@ public final class LocalCluster implements AutoCloseable {
                     if (System.nanoTime() - deadlineNs > 0) {
                         throw new IOException("the cluster is not ready after " + timeout.toSeconds() + " s: "
                                 + obstacle + ". The nodes' logs are in " + folder);
+                    }
+                    if (!temporary && System.nanoTime() - tellNs > 0) {
+                        System.err.println("weft: not ready yet: " + obstacle);
+                        tellNs += 3 * QUIET_WAIT.toNanos();
                     }
                     LockSupport.parkNanos(POLL_NS);
                 }

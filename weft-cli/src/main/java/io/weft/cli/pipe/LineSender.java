@@ -58,6 +58,10 @@ final class LineSender implements Lines.Sink {
         refusing |= format.stopsAtLoss;
     }
 
+    long leftToSkip() {
+        return toSkip;
+    }
+
     boolean hasStopped() {
         return refusing || receipts.hasStopped();
     }

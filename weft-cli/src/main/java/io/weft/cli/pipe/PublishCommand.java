@@ -72,7 +72,13 @@ public final class PublishCommand implements Callable<Integer> {
             PrintWriter out = acks ? new PrintWriter(new FileOutputStream(FileDescriptor.out), false, UTF_8) : null;
             Receipts receipts = new Receipts(out, name != null, skipped);
             LineSender.Format format = new LineSender.Format(topic, separator.getBytes(UTF_8), maxBytes, name != null);
-            boolean readAll = pump(new LineSender(publisher, receipts, format, skipped), format);
+            LineSender sender = new LineSender(publisher, receipts, format, skipped);
+            boolean readAll = pump(sender, format);
+            if (sender.leftToSkip() > 0) {
+                System.err.println("weft: nothing was published: the name has had " + skipped
+                        + " lines ordered, and the input has only " + (skipped - sender.leftToSkip())
+                        + ". Give other input a name of its own");
+            }
             String failure = receipts.finish();
             if (failure != null) {
                 throw new IOException(failure + (readAll ? "" : ". The rest of the input was not read"));

@@ -2,6 +2,7 @@ package io.weft.cli.pipe;
 
 import io.weft.cli.ServerOptions;
 import io.weft.cli.UsageException;
+import io.weft.client.GroupInfo;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
 import io.weft.client.Weft;
@@ -13,6 +14,8 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +38,7 @@ public final class ReadCommand implements Callable<Integer> {
             names = "--from",
             paramLabel = Place.LABEL,
             description = "Where to start, unless the group has a position. A time is like 2027-01-05T12:00:00Z.")
-    private String from = "start";
+    private @Nullable String from;
 
     @Option(names = "--count", paramLabel = "N", description = "Stops after this many messages.")
     private long count = Long.MAX_VALUE;
@@ -69,7 +72,7 @@ public final class ReadCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         UsageException.require(count >= 0, "--count cannot be negative");
         UsageException.require(group != null || !shared, "--shared needs --group");
-        Place start = Place.parse("--from", from);
+        Place start = Place.parse("--from", Objects.requireNonNullElse(from, "start"));
         FileOutputStream out = new FileOutputStream(FileDescriptor.out);
         CompletableFuture<Boolean> left = new CompletableFuture<>();
         try (Weft weft = server.connect();
@@ -94,11 +97,26 @@ public final class ReadCommand implements Callable<Integer> {
         ReaderBuilder builder = weft.reader().topics(topics);
         if (group != null) {
             builder.group(group);
+            weft.groups()
+                    .describeAsync(group)
+                    .thenAccept(this::noteSurprises)
+                    .exceptionally(isNew -> null)
+                    .join();
         }
         if (shared) {
             builder.sharedByKey();
         }
         return follow ? builder : builder.untilEnd().stallTimeout(STALL_TIMEOUT);
+    }
+
+    private void noteSurprises(GroupInfo known) {
+        if (known.position().isPresent() && from != null) {
+            System.err.println("weft: --from is ignored, since the group has a position. `weft groups reset` moves it");
+        }
+        if (known.position().isPresent() && !Set.copyOf(known.topics()).equals(Set.copyOf(topics))) {
+            System.err.println("weft: the group last read other topics. It has one position for all, and goes on from "
+                    + known.position().getAsLong());
+        }
     }
 
     private void print(Reader reader, Printer printer) throws IOException {
