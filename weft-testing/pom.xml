@@ -9,6 +9,12 @@
   <artifactId>weft-testing</artifactId>
   <description>The simulator, and fault tests on real processes</description>
 
+  <properties>
+    <!-- Each fork runs three simulations at once, or one cluster of real nodes. -->
+    <forkCount>0.25C</forkCount>
+    <argLine>-XX:+UseParallelGC -XX:ParallelGCThreads=3 -Xms1g</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.weft</groupId>
@@ -22,6 +28,20 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <environmentVariables>
+            <!-- Nodes and commands in tests end before the optimizing compiler pays off. -->
+            <WEFT_JAVA_OPTS>-XX:TieredStopAtLevel=1</WEFT_JAVA_OPTS>
+          </environmentVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 
   <profiles>
     <profile>

@@ -58,7 +58,7 @@ public record Cli(Map<String, String> environment) {
                     argument instanceof String text ? Arrays.asList(text.split(" ")) : List.of(argument.toString()));
         }
         ProcessBuilder builder = new ProcessBuilder(Jvm.weft(List.of("-XX:TieredStopAtLevel=1"), words));
-        builder.environment().keySet().removeIf(name -> name.startsWith("WEFT_"));
+        builder.environment().keySet().removeIf(name -> name.startsWith("WEFT_") && !name.equals("WEFT_JAVA_OPTS"));
         builder.environment().putAll(environment);
         Process process = builder.start();
         CompletableFuture.delayedExecutor(PATIENCE_SECONDS, TimeUnit.SECONDS).execute(process::destroyForcibly);

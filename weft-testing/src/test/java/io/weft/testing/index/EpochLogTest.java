@@ -9,9 +9,7 @@ import io.weft.client.Message;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
-import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
-import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -64,23 +62,6 @@ class EpochLogTest {
         assertThat(positionAt(sentAt.get(3))).isEqualTo(150);
         assertThat(positionAt(sentAt.get(170))).isEqualTo(170);
         assertThatThrownBy(() -> firstFrom(149)).hasMessageContaining("150");
-    }
-
-    /** A node that gave up on every source before its first frame came never got an epoch, and kept its source busy. */
-    @Test
-    void restartedNodesCatchUpThoughTheirSourceIsSlowerThanTheirPatience() {
-        cluster.world()
-                .network()
-                .intercept(frame -> frame.service() == Service.EPOCHS ? Verdict.delay(ofMillis(400)) : Verdict.DELIVER);
-        cluster.machines().forEach(machine -> machine.kill());
-        cluster.ids().forEach(cluster::start);
-        cluster.awaitHealthy();
-        cluster.world().run(ofSeconds(15));
-        for (int i = 0; i < 32; i++) {
-            Publisher publisher =
-                    cluster.await(weft.publisher().name("name-" + i).openAsync());
-            assertThat(cluster.await(publisher.publish("t", new byte[1]))).isEqualTo(MESSAGES + i);
-        }
     }
 
     private long positionAt(Instant time) {

@@ -15,9 +15,11 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** A cluster that has deleted so many names that any new one may be among them. */
 @Timeout(180)
+@Isolated
 class KafkaAgedClusterTest {
     @Test
     void aNewProducerOfOldRecordsIsAskedForItsFirstBatchAgainAndCarriesOnInOrder(@TempDir Path folder)

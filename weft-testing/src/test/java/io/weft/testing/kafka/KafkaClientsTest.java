@@ -42,25 +42,23 @@ import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.header.internals.RecordHeader;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Kafka's Java clients against three real nodes. */
 @Timeout(180)
+@Isolated
 class KafkaClientsTest {
+    @AutoClose
     private static KafkaCluster cluster;
 
     @BeforeAll
     static void start(@TempDir Path folder) throws IOException {
         cluster = new KafkaCluster(folder, 3, false);
-    }
-
-    @AfterAll
-    static void stop() throws IOException {
-        cluster.close();
     }
 
     @Test

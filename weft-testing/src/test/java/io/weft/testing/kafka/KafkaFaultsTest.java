@@ -59,25 +59,23 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Listeners that are switched, paused, killed and sent nonsense, on three real nodes. */
 @Timeout(180)
+@Isolated
 class KafkaFaultsTest {
+    @AutoClose
     private static KafkaCluster cluster;
 
     @BeforeAll
     static void start(@TempDir Path folder) throws IOException {
         cluster = new KafkaCluster(folder, 3, false);
-    }
-
-    @AfterAll
-    static void stop() throws IOException {
-        cluster.close();
     }
 
     @Test

@@ -25,25 +25,23 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** What clients are told when the cluster has let go of a producer, or of the start of the log. */
 @Timeout(180)
+@Isolated
 class KafkaForgettingTest {
+    @AutoClose
     private static KafkaCluster cluster;
 
     @BeforeAll
     static void start(@TempDir Path folder) throws IOException {
         cluster = new KafkaCluster(folder, 1, false, "name.expiry=1s", "shard.checkpoint.time=500ms");
-    }
-
-    @AfterAll
-    static void stop() throws IOException {
-        cluster.close();
     }
 
     @Test

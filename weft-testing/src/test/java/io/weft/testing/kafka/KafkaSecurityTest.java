@@ -30,16 +30,20 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Kafka's clients get the rights of their Weft tokens, and no more. */
 @Timeout(180)
+@Isolated
 class KafkaSecurityTest {
+    @AutoClose
     private static KafkaCluster cluster;
+
     private static Cli admin;
     private static String shop;
 
@@ -53,11 +57,6 @@ class KafkaSecurityTest {
         try (Publisher publisher = cluster.weft.publisher().open()) {
             publisher.publish("payroll", "secret".getBytes(UTF_8)).join();
         }
-    }
-
-    @AfterAll
-    static void stop() throws IOException {
-        cluster.close();
     }
 
     @Test

@@ -13,8 +13,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** {@code weft admin} against three real nodes. */
+@Isolated
 class AdminCommandsTest {
     private static final String LINES = "a\nb\nc\n";
 

@@ -17,8 +17,10 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** The commands that create, start and stop nodes. */
+@Isolated
 class ClusterCommandsTest {
     private final int port = Layout.freePorts(4);
     private final Cli weft = Cli.at("127.0.0.1:" + port);

@@ -25,9 +25,11 @@ import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Clients ask small nodes for gigabytes of answers at once, and read none of them. */
 @Timeout(300)
+@Isolated
 class LargeAnswersTest {
     private static final int NODES = 3;
     private static final int TOPICS = 2000;

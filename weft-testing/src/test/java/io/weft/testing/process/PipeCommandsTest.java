@@ -16,27 +16,26 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** {@code weft publish} and {@code weft read} against three real nodes. */
+@Isolated
 class PipeCommandsTest {
     private static final int LIMIT = 1 << 20;
 
+    @AutoClose
     private static LocalCluster cluster;
+
     private static Cli weft;
 
     @BeforeAll
     static void start(@TempDir Path folder) throws IOException {
         cluster = LocalCluster.temporary(folder, new Layout().nodes(3).faults(1));
         weft = Cli.at(cluster.node(1).address());
-    }
-
-    @AfterAll
-    static void stop() throws IOException {
-        cluster.close();
     }
 
     @Test
@@ -74,6 +73,7 @@ class PipeCommandsTest {
         assertThat(weft.feed(text, publish).expect(1).lines()).hasSize(3).endsWith("lost", "lost");
         assertThat(weft.feed("a\nx\nb\n", publish).expect(0).lines()).hasSize(2);
         assertThat(weft.feed("a\nx\nb\n", publish).expect(0).lines()).isEmpty();
+        assertThat(weft.feed("other\n", publish).expect(0).err()).contains("nothing was published", "only 1");
         assertThat(weft.run("read --topic resumed").expect(0).out()).isEqualTo("a\nx\nb\n");
     }
 
@@ -122,7 +122,9 @@ class PipeCommandsTest {
         String read = "read --topic grouped --group billing";
         assertThat(weft.run(read, "--count 3").expect(0).lines()).isEqualTo(numbers.subList(0, 3));
         assertThat(weft.run(read).expect(0).lines()).isEqualTo(numbers.subList(3, 10));
-        assertThat(weft.run(read).expect(0).lines()).isEmpty();
+        Cli.Ran again = weft.run(read, "--from start").expect(0);
+        assertThat(again.lines()).isEmpty();
+        assertThat(again.err()).contains("--from is ignored");
     }
 
     @Test
@@ -140,6 +142,7 @@ class PipeCommandsTest {
                 .contains("HOST:PORT")
                 .hasLineCount(1);
         assertThat(weft.run("raed").expect(2).err()).contains("weft --help");
+        assertThat(weft.run("read --folow").expect(2).err()).contains("--follow");
     }
 
     /** Empty lines, CRLF, non-ASCII, any bytes at all, and lines up to the limit. */

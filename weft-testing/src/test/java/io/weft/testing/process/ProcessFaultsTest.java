@@ -16,11 +16,13 @@ import java.util.List;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each fault hits the root's leader and f-1 other nodes, under load. Nothing may be lost, and no promise broken. */
 @EnabledOnOs(OS.LINUX)
+@Isolated
 class ProcessFaultsTest {
     private static final Workload LOAD = Workload.defaults()
             .with("rate", 1000)

@@ -57,9 +57,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Each way into a secure cluster of three real nodes and a relay. */
 @Timeout(300)
+@Isolated
 class SecurityTest {
     private static final byte[] VALUE = "value".getBytes(UTF_8);
 

@@ -19,9 +19,11 @@ import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Who gets what over HTTP from real nodes. */
 @Timeout(300)
+@Isolated
 class WebTest {
     private static final SocketFactory PLAIN = SocketFactory.getDefault();
 

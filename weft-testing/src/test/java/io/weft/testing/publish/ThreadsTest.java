@@ -24,11 +24,13 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The parts of a publisher that the simulator cannot reach: real threads, blocking and pooled memory. */
 @Timeout(120)
+@Isolated
 class ThreadsTest {
     private static final int THREADS = 4;
     private static final int MESSAGES_EACH = 5_000;

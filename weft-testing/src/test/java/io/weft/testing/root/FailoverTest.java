@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -244,24 +245,27 @@ class FailoverTest {
 
     /** A node that gave every source the same short time would reconnect for ever, and its shards would never start. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aNodeGetsItsEpochsFromASourceThatIsSlowToBegin(int seed) {
+    @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+    void restartedNodesGetTheirEpochsFromSourcesThatAreSlowToBegin(int seed, boolean everyNode) {
         start(seed);
         int node = cluster.status().rootLeader() == 1 ? 2 : 1;
-        cluster.machine(node).kill();
+        List<Integer> restarted = everyNode ? cluster.ids() : List.of(node);
+        restarted.forEach(id -> cluster.machine(id).kill());
         world.network()
-                .intercept(frame -> frame.service() == Service.EPOCHS && frame.from() == cluster.machine(node)
-                        ? SimNetwork.Verdict.delay(ofMillis(600))
-                        : SimNetwork.Verdict.DELIVER);
-        cluster.start(node);
+                .intercept(frame ->
+                        frame.service() == Service.EPOCHS && (everyNode || frame.from() == cluster.machine(node))
+                                ? SimNetwork.Verdict.delay(ofMillis(everyNode ? 400 : 600))
+                                : SimNetwork.Verdict.DELIVER);
+        restarted.forEach(cluster::start);
 
         cluster.awaitStatus(
                 "it has rejoined",
                 report -> report.ready() && report.nodes().get(node - 1).up());
         world.run(ofSeconds(15));
-        assertThat(cluster.status().shards()).anyMatch(shard -> shard.node() == node);
+        // Shards are not balanced onto a node that stays behind, as all do if every link is slow.
+        assertThat(cluster.status().shards()).anyMatch(shard -> restarted.contains(shard.node()));
         load.takeLongestWait();
-        world.run(ofSeconds(1));
+        assertProgress();
 
         assertThat(load.takeLongestWait()).isLessThan(ofMillis(100));
         finish();
