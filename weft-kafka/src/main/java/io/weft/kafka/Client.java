@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.weft.client.WeftException;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
@@ -74,6 +75,10 @@ final class Client extends ChannelInboundHandlerAdapter {
     private @Nullable CompletableFuture<?> inControl;
     private @Nullable Exchange holding;
     private long usedNs;
+    /** Whether it produces with acks=0. Such a client closes as soon as it has written, and still wants that published. */
+    private boolean waitsForNothing;
+
+    private boolean inputEnded;
     private boolean closed;
 
     /** A request that has not been answered on the wire yet. */
@@ -117,6 +122,12 @@ final class Client extends ChannelInboundHandlerAdapter {
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         framer.resume();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        inputEnded |= event instanceof ChannelInputShutdownEvent;
+        closeIfEnded();
     }
 
     @Override
@@ -192,6 +203,7 @@ final class Client extends ChannelInboundHandlerAdapter {
         AbstractRequest request = AbstractRequest.parseRequest(
                         header.apiKey(), header.apiVersion(), new ByteBufferAccessor(body))
                 .request;
+        waitsForNothing |= request.data() instanceof ProduceRequestData produce && produce.acks() == 0;
         return completedFuture(request)
                 .thenCompose(parsed -> admit(exchange, parsed))
                 .exceptionally(thrown -> refusal(exchange, request, Futures.cause(thrown)));
@@ -280,6 +292,13 @@ final class Client extends ChannelInboundHandlerAdapter {
         }
         send();
         framer.resume();
+        closeIfEnded();
+    }
+
+    private void closeIfEnded() {
+        if (inputEnded && (!waitsForNothing || (isIdle() && !framer.hasUnread()))) {
+            channel.close();
+        }
     }
 
     private void send() {
@@ -297,6 +316,7 @@ final class Client extends ChannelInboundHandlerAdapter {
     }
 
     private void closeIfUnused() {
+        closeIfEnded();
         long unusedNs = lane.loop().nowNs() - usedNs;
         boolean waitsForUs = !exchanges.isEmpty() && channel.isWritable();
         if (framer.isStalled() || (login.mayBeTrusted() ? unusedNs > IDLE_NS && !waitsForUs : unusedNs > LOGIN_NS)) {

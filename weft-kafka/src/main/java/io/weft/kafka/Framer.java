@@ -59,6 +59,10 @@ final class Framer {
         }
     }
 
+    boolean hasUnread() {
+        return !unread.isEmpty();
+    }
+
     boolean isStalled() {
         return frame != null && lane.loop().nowNs() - beganNs > ARRIVAL_NS;
     }

@@ -8,6 +8,7 @@ import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Groups;
 import io.weft.client.Message;
 import io.weft.client.Publisher;
+import io.weft.client.Reader;
 import io.weft.client.WeftException;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
@@ -176,6 +177,27 @@ class KafkaFaultsTest {
             }
         }
         assertThat(cluster.readAll("forgotten")).hasSize(200_040);
+    }
+
+    @Test
+    void whatIsSentWithoutAcknowledgementsIsPublishedThoughItsSenderClosesAtOnce() throws Exception {
+        cluster.create("hasty", 1);
+        List<String> values = IntStream.range(0, 200).mapToObj(i -> "" + i).toList();
+        try (Reader reader = cluster.weft.reader().topics("hasty").open()) {
+            try (Line line = line(2)) {
+                for (String value : values) {
+                    MemoryRecords one =
+                            MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(value.getBytes(UTF_8)));
+                    line.send(Line.produce("hasty", one).setAcks((short) 0), 9);
+                }
+            }
+            for (int read = 0; read < values.size(); ) {
+                int more = reader.poll(Duration.ofSeconds(60)).size();
+                assertThat(more).as("after %d", read).isPositive();
+                read += more;
+            }
+        }
+        assertThat(cluster.values("hasty")).isEqualTo(values);
     }
 
     @Test
