@@ -16,6 +16,8 @@ final class Departure {
     private static final long CALL_NS = 750_000_000L;
     private static final long SHARDS_NS = 4_000_000_000L;
     private static final long POLL_NS = 10_000_000L;
+    /** Lets publishers leave this broker and the new owners start, so that one step's stall does not add to the next. */
+    private static final long SETTLE_NS = 400_000_000L;
 
     private final ClusterHandle cluster;
     private final Loop loop;
@@ -50,7 +52,13 @@ final class Departure {
         boolean waits = !cluster.self().draining() || (ownsShards && hasHeir);
         if (waits && cluster.self().up() && deadlineNs - loop.nowNs() > 0) {
             loop.schedule(POLL_NS, () -> awaitShards(deadlineNs));
-        } else if (self.has(Role.ROOT)) {
+        } else {
+            loop.schedule(SETTLE_NS, this::handOverLead);
+        }
+    }
+
+    private void handOverLead() {
+        if (self.has(Role.ROOT)) {
             Endpoint voter = new Endpoint(self.address(), Service.ROOT);
             OneCall.send(loop, voter, new StepDown(), CALL_NS, done -> leave(), failure -> leave());
         } else {

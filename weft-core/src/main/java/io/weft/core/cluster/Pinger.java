@@ -89,10 +89,13 @@ public final class Pinger {
         return target != null && target.hasAnswered && target.missed == 0;
     }
 
-    /** Whether a member that used to answer has left the last two pings unanswered, or more on a busy machine. */
+    /** Whether another member that used to answer has left the last two pings unanswered, or more on a busy machine. */
     public boolean isSuspect(long incarnation) {
         Target target = targets.get(incarnation);
-        return target != null && target.hasAnswered && target.missed >= 2 + target.extraTicks;
+        return target != null
+                && target.member.id() != node
+                && target.hasAnswered
+                && target.missed >= 2 + target.extraTicks;
     }
 
     private boolean isCutOff() {

@@ -48,6 +48,7 @@ final class Leader {
     private long round;
     private long confirmedRound;
     private int handOverTicksLeft;
+    private boolean nudged;
     private boolean ended;
 
     Leader(Parts parts, Library library, Runnable onChange) {
@@ -197,6 +198,7 @@ final class Leader {
         }
         if (handOverTicksLeft == 0) {
             handOverTicksLeft = HAND_OVER_TICKS;
+            nudged = false;
             parts.loop().execute(onChange);
             library.announce();
             nudgeSuccessor();
@@ -204,9 +206,17 @@ final class Leader {
         return true;
     }
 
+    /** The first follower to have the whole log is asked at once. If that fails, each tick asks again. */
+    void onAppended() {
+        if (handOverTicksLeft > 0 && !nudged) {
+            nudgeSuccessor();
+        }
+    }
+
     private void nudgeSuccessor() {
         Identity successor = successor();
         if (successor != null && library.matchIndex(successor) == library.lastIndex()) {
+            nudged = true;
             send(successor, new TakeOver(library.term(), library.lastIndex()));
         }
     }

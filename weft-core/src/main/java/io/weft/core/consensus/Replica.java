@@ -3,6 +3,7 @@ package io.weft.core.consensus;
 import static io.weft.core.consensus.Parts.TIMEOUT_TICKS;
 
 import io.weft.core.consensus.Messages.Append;
+import io.weft.core.consensus.Messages.Appended;
 import io.weft.core.consensus.Messages.AskVote;
 import io.weft.core.consensus.Messages.Beat;
 import io.weft.core.consensus.Messages.Body;
@@ -93,6 +94,8 @@ final class Replica implements Library.Listener {
             library.receive(from, envelope.term(), body);
             if (body instanceof Append && from.equals(library.leader())) {
                 onLeaderHeard(from);
+            } else if (body instanceof Appended && leader != null) {
+                leader.onAppended();
             } else if (body instanceof AskVote ask && library.isAheadOf(ask)) {
                 standEarly();
             } else if (body instanceof AskVote) {
