@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.weft.cli.Main;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ class DocsTest {
     private static final Path HOME = Path.of("..");
     private static final Pattern COMMAND = Pattern.compile("(?:^|[|&;] *|bin/)weft ([^|&;<>#]*)");
     private static final Pattern WORD = Pattern.compile("'[^']*'|\"[^\"]*\"|\\S+");
+    private static final Pattern TEST = Pattern.compile("\\b([A-Z]\\w+Test)(?:\\.(\\w+))?`");
     private static final Pattern LINK = Pattern.compile("]\\((?!\\w+:)([^)#]*)#?([^)]*)\\)");
 
     /** What a fragment of Java may take for granted. Each goes in place of the {@code %s}. */
@@ -99,6 +101,37 @@ class DocsTest {
             }
         }
         assertThat(broken).isEmpty();
+    }
+
+    /** A method's name may be cut short. */
+    @ParameterizedTest
+    @MethodSource("pages")
+    void namedTestsExist(Path page) throws IOException {
+        List<String> missing = new ArrayList<>();
+        for (var test : TEST.matcher(Files.readString(page)).results().toList()) {
+            String method = test.group(2) == null ? "" : "void " + test.group(2);
+            boolean found = false;
+            for (Path file : sourcesOf(test.group(1))) {
+                found |= Files.readString(file).contains(method);
+            }
+            if (!found) {
+                missing.add(test.group());
+            }
+        }
+        assertThat(missing).isEmpty();
+    }
+
+    private static List<Path> sourcesOf(String test) throws IOException {
+        List<Path> found = new ArrayList<>();
+        try (DirectoryStream<Path> modules =
+                Files.newDirectoryStream(HOME, module -> Files.exists(module.resolve("src/test")))) {
+            for (Path module : modules) {
+                try (Stream<Path> files = Files.walk(module.resolve("src/test"))) {
+                    files.filter(file -> file.endsWith(test + ".java")).forEach(found::add);
+                }
+            }
+        }
+        return found;
     }
 
     private static List<String> blocks(Path page, String language) throws IOException {

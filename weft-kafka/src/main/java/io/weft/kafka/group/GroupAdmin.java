@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.weft.client.Groups;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.Operations;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.wire.Failure;
@@ -59,7 +60,11 @@ public final class GroupAdmin {
                                         : new DescribedGroup()
                                                 .setErrorCode(Coordinator.error(thrown)
                                                         .code()))
-                                .thenApply(described -> described.setGroupId(name)))
+                                .thenApply(described -> described.setGroupId(name))
+                                .thenApply(described -> request.includeAuthorizedOperations()
+                                        ? described.setAuthorizedOperations(
+                                                Operations.onGroup(caller.principal(), name))
+                                        : described))
                 .thenApply(groups -> new DescribeGroupsResponseData().setGroups(groups));
     }
 

@@ -2,6 +2,7 @@ package io.weft.kafka.topic;
 
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Listeners;
+import io.weft.kafka.common.Operations;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
@@ -12,6 +13,7 @@ import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
@@ -38,7 +40,8 @@ public final class Discovery {
         Principal principal = caller.principal();
         if (request.isAllTopics()) {
             return table.all(principal)
-                    .thenApply(topics -> describe(principal, topics, Errors.UNKNOWN_TOPIC_OR_PARTITION));
+                    .thenApply(
+                            topics -> describe(principal, request.data(), topics, Errors.UNKNOWN_TOPIC_OR_PARTITION));
         }
         List<String> topics = request.topics().stream().distinct().toList();
         return table.resolve(
@@ -48,13 +51,16 @@ public final class Discovery {
                         topic -> request.allowAutoTopicCreation() && principal.may(Right.PUBLISH, topic))
                 .handle((done, thrown) -> describe(
                         principal,
+                        request.data(),
                         topics,
                         thrown == null ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.LEADER_NOT_AVAILABLE));
     }
 
     public DescribeClusterResponseData cluster() {
-        DescribeClusterResponseData response =
-                new DescribeClusterResponseData().setClusterId(clusterId).setControllerId(listeners.selfId());
+        DescribeClusterResponseData response = new DescribeClusterResponseData()
+                .setClusterId(clusterId)
+                .setControllerId(listeners.selfId())
+                .setClusterAuthorizedOperations(Operations.ON_CLUSTER);
         for (Node node : listeners.all()) {
             response.brokers()
                     .add(new DescribeClusterBroker()
@@ -81,9 +87,13 @@ public final class Discovery {
                 .setPort(node.port());
     }
 
-    private MetadataResponseData describe(Principal principal, List<String> topics, Errors ifUnknown) {
+    private MetadataResponseData describe(
+            Principal principal, MetadataRequestData request, List<String> topics, Errors ifUnknown) {
         List<Node> nodes = listeners.all();
         MetadataResponseData response = new MetadataResponseData().setClusterId(clusterId);
+        if (request.includeClusterAuthorizedOperations()) {
+            response.setClusterAuthorizedOperations(Operations.ON_CLUSTER);
+        }
         for (Node node : nodes) {
             response.brokers()
                     .add(new MetadataResponseBroker()
@@ -109,6 +119,9 @@ public final class Discovery {
                     .setName(topic)
                     .setErrorCode(error.code())
                     .setIsInternal(topic.equals(TopicTable.WHOLE_LOG));
+            if (request.includeTopicAuthorizedOperations()) {
+                described.setTopicAuthorizedOperations(Operations.onTopic(principal, topic));
+            }
             for (int partition = 0; error == Errors.NONE && partition < table.partitions(topic); partition++) {
                 List<Integer> leader =
                         List.of(Listeners.leader(nodes, topic, partition).id());

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -24,6 +25,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -76,6 +78,14 @@ class KafkaSecurityTest {
                     .extracting(ConsumerRecord::value)
                     .containsExactly("tea");
             assertThat(tools.listTopics().names().get()).containsExactly("orders");
+            assertThat(tools.describeTopics(
+                                    List.of("orders"), new DescribeTopicsOptions().includeAuthorizedOperations(true))
+                            .allTopicNames()
+                            .get()
+                            .get("orders")
+                            .authorizedOperations())
+                    .contains(AclOperation.READ, AclOperation.WRITE)
+                    .doesNotContain(AclOperation.DELETE);
             assertThatThrownBy(() -> intruder.poll(Duration.ofSeconds(60)))
                     .isInstanceOf(GroupAuthorizationException.class);
             assertThatThrownBy(() ->
