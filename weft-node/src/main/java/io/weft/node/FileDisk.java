@@ -12,13 +12,14 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.FileStore;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A {@link Disk} on a real folder, through the page cache. A sync is {@code fdatasync}. */
+/** A {@link Disk} on a real folder. A sync is {@code fdatasync}. */
 public final class FileDisk implements Disk {
     private final Path path;
     private final FileStore store;
@@ -38,6 +39,17 @@ public final class FileDisk implements Disk {
     @Override
     public File open(String name) throws IOException {
         return new OpenFile(FileChannel.open(path.resolve(name), CREATE, READ, WRITE));
+    }
+
+    @Override
+    public Appender overwrite(String name, boolean cached) throws IOException {
+        Path file = path.resolve(name);
+        try {
+            return new BlockAppender(file, !cached && store.getBlockSize() <= BlockAppender.BLOCK_BYTES);
+        } catch (FileSystemException e) {
+            // Some file systems have no direct I/O, such as tmpfs before Linux 6.6.
+            return new BlockAppender(file, false);
+        }
     }
 
     @Override

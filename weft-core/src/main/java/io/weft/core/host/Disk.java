@@ -18,6 +18,13 @@ public interface Disk {
     /** Opens a file, and creates it empty if it is missing. */
     File open(String name) throws IOException;
 
+    /**
+     * Opens a file that exists, to overwrite it from its start.
+     *
+     * @param cached whether the bytes will be read soon. If not, they need not pass through the page cache
+     */
+    Appender overwrite(String name, boolean cached) throws IOException;
+
     /** The names of the files in this folder, sorted. */
     List<String> list() throws IOException;
 
@@ -30,6 +37,15 @@ public interface Disk {
     void syncFolder() throws IOException;
 
     long freeBytes() throws IOException;
+
+    /** Writes one file in order, for one thread at a time. It may clobber up to 4 KiB beyond what it was given. */
+    interface Appender extends AutoCloseable {
+        /** Leaves the buffers' indexes alone. After a failure the appender must only be closed. */
+        void appendAndSync(List<ByteBuf> pieces) throws IOException;
+
+        @Override
+        void close() throws IOException;
+    }
 
     /** An open file. */
     interface File extends FileRange.Source, AutoCloseable {

@@ -110,22 +110,31 @@ final class AppendLane {
                 cause -> reply.fail(failure(cause)));
     }
 
+    /** Readers go to a segment's first replica while it keeps up, so only that one spends memory on batches. */
+    private boolean isReadHere(long segment) {
+        SegmentInfo info = cluster.view().unclosedSegments().get(segment);
+        return use != Use.BATCHES
+                || info == null
+                || info.replicas().get(0).node() == cluster.self().id();
+    }
+
     private void endWhere(Predicate<Appender> over) {
         for (Appender appender : appenders.values().stream().filter(over).toList()) {
             appender.end(CLOSED);
         }
     }
 
-    /** One open segment. While it is with a disk loop, that loop owns {@code writing} and {@code copy}. */
+    /** One open segment. While it is with a disk loop, that loop owns {@code writing}, {@code copy} and {@code file}. */
     private final class Appender implements DiskLoops.Job {
         private final long segment;
         private final Session session;
+        private final boolean cached;
         private List<ByteBuf> waiting = new ArrayList<>();
         private List<ByteBuf> writing = new ArrayList<>();
         private @Nullable Copy copy;
+        private Disk.@Nullable Appender file;
         private int received;
         private int writingEnd;
-        private int synced;
         private long startedNs;
         private boolean submitted;
         private boolean paused;
@@ -134,6 +143,7 @@ final class AppendLane {
         Appender(long segment, Session session) {
             this.segment = segment;
             this.session = session;
+            this.cached = isReadHere(segment);
         }
 
         void add(ByteBuf records) {
@@ -176,13 +186,13 @@ final class AppendLane {
                 return;
             }
             Copy target = copy != null ? copy : create();
-            int offset = synced;
-            for (int i = 0; i < writing.size(); i++) {
-                shelf.write(target, offset, writing.get(i), use);
-                offset += writing.get(i).readableBytes();
+            shelf.claim(target, writingEnd, use);
+            if (file == null) {
+                file = shelf.overwrite(target);
+                writing.add(0, SegmentFiles.header(segment));
             }
-            shelf.open(target).sync();
-            shelf.onSynced(target, offset);
+            file.appendAndSync(writing);
+            shelf.onSynced(target, writingEnd);
         }
 
         @Override
@@ -195,11 +205,10 @@ final class AppendLane {
                 LOG.warn("Refusing appends to segment {}: {}", segment, failure.getMessage());
                 end(failure(failure));
             } else {
-                synced = writingEnd;
                 syncTime.record(cluster.loop().nowNs() - startedNs, TimeUnit.NANOSECONDS);
                 Connection connection = session.connection();
                 ByteBuf frame = connection.frame(FrameType.SYNCED, StoreMessages.SYNCED_BYTES);
-                connection.send(frame.writeLong(segment).writeInt(synced));
+                connection.send(frame.writeLong(segment).writeInt(writingEnd));
                 if (!waiting.isEmpty()) {
                     submit();
                 }
@@ -207,13 +216,11 @@ final class AppendLane {
         }
 
         private Copy create() throws IOException {
-            Copy created = shelf.create(segment, use);
+            Copy created = shelf.create(segment, use, cached);
             copy = created;
-            Disk.File file = shelf.open(created);
             if (!shelf.add(created)) {
                 throw new IOException("segment " + segment + " has been written before");
             }
-            SegmentFiles.writeHeader(file, segment);
             return created;
         }
 
@@ -231,6 +238,13 @@ final class AppendLane {
         }
 
         private void unpin() {
+            try {
+                if (file != null) {
+                    file.close();
+                }
+            } catch (IOException e) {
+                LOG.warn("Cannot close the file of segment {}: {}", segment, e.getMessage());
+            }
             if (copy != null) {
                 shelf.unpin(copy);
                 copy = null;

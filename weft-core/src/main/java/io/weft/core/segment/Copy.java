@@ -19,7 +19,10 @@ final class Copy {
     /** Whether this process itself synced all the readable bytes. */
     boolean writtenHere;
 
-    /** The shelf's count of bytes written, when this copy was last written. */
+    /** Whether this process wrote it through the page cache. */
+    boolean cached;
+
+    /** The shelf's count of cached bytes, when this copy was last written. */
     volatile long writtenAt;
 
     /** The size of the file, which is larger than the segment if the file has been used before. */

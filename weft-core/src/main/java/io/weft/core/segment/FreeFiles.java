@@ -6,6 +6,7 @@ import io.weft.core.segment.SegmentInfo.Kind;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ final class FreeFiles {
     private long unmeasuredBytes;
 
     /** An open file that no segment uses. */
-    record Free(String name, Disk.File file, long bytes, long sinceNs) {}
+    record Free(String name, Disk.File file, long bytes, boolean cached, long sinceNs) {}
 
     /** Who wants space. Batches leave all of the reserve, repair leaves half, and the rest may use it all. */
     enum Use {
@@ -71,8 +72,8 @@ final class FreeFiles {
         return SegmentFiles.openName(nextNumber++);
     }
 
-    Free take(Use use) throws IOException {
-        Free free = poll(use != Use.SYSTEM);
+    Free take(Use use, boolean cached) throws IOException {
+        Free free = poll(use != Use.SYSTEM, cached);
         if (free == null) {
             free = create();
             disk.syncFolder();
@@ -83,7 +84,7 @@ final class FreeFiles {
     /** Takes back files that have the names of open files. */
     void give(List<Free> files) throws IOException {
         for (Free free : files) {
-            SegmentFiles.writeHeader(free.file, SegmentFiles.NO_SEGMENT);
+            free.file.write(0, SegmentFiles.header(SegmentFiles.NO_SEGMENT));
             free.file.sync();
         }
         disk.syncFolder();
@@ -154,13 +155,26 @@ final class FreeFiles {
 
     private Free create() throws IOException {
         String name = newName();
-        return new Free(name, disk.open(name), 0, 0);
+        return new Free(name, disk.open(name), 0, false, 0);
     }
 
-    /** The latest used file is taken first, so that those beyond what the load needs grow old. */
-    private synchronized @Nullable Free poll(boolean large) {
+    /**
+     * The latest used file is taken first, so that those beyond what the load needs grow old. One that was written the same
+     * way is preferred, since filling the page cache and emptying it both take time.
+     */
+    private synchronized @Nullable Free poll(boolean large, boolean cached) {
         reused |= large && !used.isEmpty();
-        return used.isEmpty() || (!large && !empty.isEmpty()) ? empty.poll() : used.pollLast();
+        if (used.isEmpty() || (!large && !empty.isEmpty())) {
+            return empty.poll();
+        }
+        for (Iterator<Free> each = used.descendingIterator(); each.hasNext(); ) {
+            Free free = each.next();
+            if (free.cached == cached) {
+                each.remove();
+                return free;
+            }
+        }
+        return used.pollLast();
     }
 
     private synchronized @Nullable Free pollUsed() {

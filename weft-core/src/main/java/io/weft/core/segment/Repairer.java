@@ -95,7 +95,7 @@ final class Repairer {
                         if (intact) {
                             onDisk(keeperDisk, this::keepOld, kept -> report());
                         } else {
-                            onDisk(bulkDisk, () -> shelf.create(segment.id(), use), copy -> {
+                            onDisk(bulkDisk, () -> shelf.create(segment.id(), use, true), copy -> {
                                 making = copy;
                                 fetch(copy, 0);
                             });
@@ -137,7 +137,8 @@ final class Repairer {
                     bulkDisk,
                     () -> {
                         try {
-                            shelf.write(copy, offset, records, use);
+                            shelf.claim(copy, offset + records.readableBytes(), use);
+                            shelf.open(copy).write((long) SegmentFiles.HEADER_BYTES + offset, records);
                         } finally {
                             records.release();
                         }
@@ -154,7 +155,7 @@ final class Repairer {
             try {
                 try {
                     Disk.File file = shelf.open(copy);
-                    SegmentFiles.writeHeader(file, segment.id());
+                    file.write(0, SegmentFiles.header(segment.id()));
                     file.sync();
                     shelf.discard(segment.id());
                 } catch (IOException e) {

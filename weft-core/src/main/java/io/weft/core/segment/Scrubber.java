@@ -11,7 +11,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads a broker's closed copies back, round and round at a paced rate, and tells the keeper of damage. Copies that a
- * reader has complained about go first, at the rate of repair. A complaint alone changes nothing.
+ * reader has complained about go first, at the rate of repair. A complaint alone changes nothing. On a busy broker a
+ * round stops short of the last few GiB written, which leaves the disk to the writers until those copies are older.
  */
 final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -38,6 +39,8 @@ final class Scrubber {
     private long roundAt;
 
     private long nextRoundNs;
+    private long writtenBytes;
+    private long writtenNs;
 
     Scrubber(Host host, Loop loop, Shelf shelf, Keeper keeper, CopyChecker checker, DiskLoops disk) {
         this.loop = loop;
@@ -48,6 +51,7 @@ final class Scrubber {
         this.scrubRate = host.settings().get(StoreSettings.SCRUB_RATE);
         this.suspectRate = Math.max(scrubRate, host.settings().get(StoreSettings.REPAIR_RATE));
         this.damaged = host.metrics().counter("weft.store.damaged");
+        this.writtenNs = loop.nowNs();
         this.nextRoundNs = loop.nowNs() + BETWEEN_ROUNDS_NS / 4;
         loop.schedule(IDLE_NS, this::step);
     }
@@ -64,7 +68,8 @@ final class Scrubber {
         if (suspect != null) {
             start(suspect, true);
         } else if (checking == null && loop.nowNs() - nextRoundNs >= 0) {
-            start(keeper.listed().after(roundAt), false);
+            Closed next = keeper.listed().after(roundAt);
+            start(next == null || (isBusy() && shelf.isRecent(next.id())) ? null : next, false);
             if (checking == null) {
                 roundAt = 0;
                 nextRoundNs = loop.nowNs() + BETWEEN_ROUNDS_NS;
@@ -80,6 +85,14 @@ final class Scrubber {
                     reached -> onChecked(segment, reached),
                     failure -> onUnopened(segment));
         }
+    }
+
+    /** Whether more has been written since the last call than could have been scrubbed. */
+    private boolean isBusy() {
+        double rate = (shelf.writtenBytes() - writtenBytes) * 1e9 / Math.max(1, loop.nowNs() - writtenNs);
+        writtenBytes = shelf.writtenBytes();
+        writtenNs = loop.nowNs();
+        return rate > scrubRate;
     }
 
     private void start(@Nullable Closed segment, boolean isUrgent) {

@@ -47,13 +47,13 @@ final class SegmentFiles {
         return Long.parseLong(name.substring(0, name.indexOf('.')));
     }
 
-    static void writeHeader(Disk.File file, long segment) throws IOException {
+    static ByteBuf header(long segment) {
         int payloadBytes = HEADER_BYTES - Records.HEADER_BYTES;
         ByteBuf header = Unpooled.buffer(HEADER_BYTES).writeZero(Records.HEADER_BYTES);
         header.writeInt(VERSION).writeLong(segment).writeLong(0);
         int crc = new Records().crc(header, Records.HEADER_BYTES, payloadBytes);
         Records.setHeader(header, 0, NO_SEGMENT, 0, payloadBytes, crc);
-        file.write(0, header);
+        return header;
     }
 
     /** The segment that a header names. A missing or torn header names none. */

@@ -1,6 +1,5 @@
 package io.weft.core.segment;
 
-import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Settings;
 import io.weft.core.segment.FreeFiles.Free;
@@ -24,7 +23,7 @@ final class Shelf {
     /** Files beyond this many are closed, oldest first, unless they are pinned. */
     private static final int MAX_OPEN_FILES = 128;
 
-    /** This much of what was last written is taken to be in memory still. */
+    /** This much of what last went through the page cache is taken to be in memory still. */
     private static final long WARM_BYTES = 4L << 30;
 
     private final Disk disk;
@@ -33,7 +32,8 @@ final class Shelf {
     private final Set<Copy> opened = new LinkedHashSet<>();
     private final List<Copy> discarded = new ArrayList<>();
     private List<Copy> created = new ArrayList<>();
-    private volatile long writtenBytes = WARM_BYTES;
+    private volatile long writtenBytes;
+    private volatile long cachedBytes = WARM_BYTES;
 
     /** Reads the folder. */
     Shelf(Disk disk, Settings settings) throws IOException {
@@ -60,12 +60,13 @@ final class Shelf {
     }
 
     /** A file for a new copy, which is pinned and is not on the shelf yet. */
-    Copy create(long segment, Use use) throws IOException {
-        Free free = freeFiles.take(use);
+    Copy create(long segment, Use use, boolean cached) throws IOException {
+        Free free = freeFiles.take(use, cached);
         Copy copy = new Copy(segment, free.name(), 0);
         copy.file = free.file();
         copy.fileBytes = free.bytes();
         copy.writtenHere = true;
+        copy.cached = cached;
         copy.pins = 1;
         return copy;
     }
@@ -86,28 +87,44 @@ final class Shelf {
         discarded.add(copy);
     }
 
-    /** Writes at an offset of a pinned copy's segment. */
-    void write(Copy copy, int offset, ByteBuf bytes, Use use) throws IOException {
-        long end = (long) SegmentFiles.HEADER_BYTES + offset + bytes.readableBytes();
+    /** Makes sure that there is room for a pinned copy's segment to reach a length. */
+    void claim(Copy copy, int length, Use use) throws IOException {
+        long end = (long) SegmentFiles.HEADER_BYTES + length;
         if (end > copy.fileBytes) {
             freeFiles.claim(end - copy.fileBytes, use);
             copy.fileBytes = end;
         }
-        open(copy).write((long) SegmentFiles.HEADER_BYTES + offset, bytes);
+    }
+
+    /** What writes a new, pinned copy's file, header first. */
+    Disk.Appender overwrite(Copy copy) throws IOException {
+        synchronized (copy) {
+            return disk.overwrite(copy.name, copy.cached);
+        }
     }
 
     /** Lets readers have a copy up to an offset. */
     synchronized void onSynced(Copy copy, int end) {
         if (!copy.sealed) {
             writtenBytes += end - copy.readableBytes;
+            cachedBytes += copy.cached ? end - copy.readableBytes : 0;
+            copy.writtenAt = cachedBytes;
             copy.readableBytes = end;
-            copy.writtenAt = writtenBytes;
         }
     }
 
     /** Whether reading a copy is unlikely to wait for the disk. */
     boolean isWarm(Copy copy) {
-        return writtenBytes - copy.writtenAt < WARM_BYTES;
+        return copy.cached && isRecent(copy);
+    }
+
+    synchronized boolean isRecent(long segment) {
+        Copy copy = copies.get(segment);
+        return copy != null && isRecent(copy);
+    }
+
+    private boolean isRecent(Copy copy) {
+        return cachedBytes - copy.writtenAt < WARM_BYTES;
     }
 
     synchronized @Nullable Copy pin(long segment) {
@@ -231,7 +248,7 @@ final class Shelf {
     }
 
     long writtenBytes() {
-        return writtenBytes - WARM_BYTES;
+        return writtenBytes;
     }
 
     private void rename(Copy copy, String name) throws IOException {
@@ -284,7 +301,9 @@ final class Shelf {
         List<Free> freed = new ArrayList<>();
         discarded.removeIf(copy -> {
             Disk.File file = copy.file;
-            return copy.pins == 0 && file != null && freed.add(new Free(copy.name, file, copy.fileBytes, nowNs));
+            return copy.pins == 0
+                    && file != null
+                    && freed.add(new Free(copy.name, file, copy.fileBytes, copy.cached, nowNs));
         });
         return freed;
     }

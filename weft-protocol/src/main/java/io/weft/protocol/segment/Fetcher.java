@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches runs of records from whichever replica has them, on one loop, and checks every record before it is handed on.
  *
- * <p>A fetch goes to the replica with the fewest bytes outstanding, unless that has been slow. If that one is silent the next is asked as well, and
+ * <p>A fetch goes to the first replica, which has recent bytes in memory, unless that is far slower or busier than
+ * another. If the chosen one is silent the next is asked as well, and
  * the first good answer wins, so a slow link still makes progress. When every replica has been tried, the segment is
  * located afresh. A fetch ends only with its bytes, a lasting failure or a cancel. The caller bounds how many are open.
  */
@@ -32,6 +33,9 @@ public final class Fetcher {
     private static final long QUICK_NS = 3_000_000;
     private static final long FADE_NS = 500_000_000;
     private static final long IDLE_NS = 60_000_000_000L;
+    /** What a read from the disk is taken to cost, counting the harm to writers. */
+    private static final long UNCACHED_NS = 12_000_000;
+
     private static final int SHUNNED_COST = 1 << 30;
 
     private final Loop loop;
@@ -192,13 +196,14 @@ public final class Fetcher {
                 loop.schedule(pauseNs, () -> locate(true));
                 return;
             }
-            int first = loop.random().nextInt(untried.size());
             long nowNs = loop.nowNs();
-            Source best = source(untried.get(first));
+            Source best = source(untried.get(0));
+            long bestCost = best.cost(nowNs) - UNCACHED_NS;
             for (int i = 1; i < untried.size(); i++) {
-                Source other = source(untried.get((first + i) % untried.size()));
-                if (other.cost(nowNs) < best.cost(nowNs)) {
+                Source other = source(untried.get(i));
+                if (other.cost(nowNs) < bestCost) {
                     best = other;
+                    bestCost = other.cost(nowNs);
                 }
             }
             untried.remove(best.endpoint.address());
@@ -251,9 +256,9 @@ public final class Fetcher {
         }
 
         long cost(long nowNs) {
-            // A nanosecond counts as a byte. The memory of slowness fades, so that the source is tried again.
+            // Sixteen bytes count as a nanosecond. The memory of slowness fades, so that the source is tried again.
             long slowness = Math.max(0, (latencyNs >> Math.min(63, (nowNs - heardNs) / FADE_NS)) - QUICK_NS);
-            return outstandingBytes + slowness + (wasLate || shunnedUntilNs - nowNs > 0 ? SHUNNED_COST : 0);
+            return outstandingBytes / 16 + slowness + (wasLate || shunnedUntilNs - nowNs > 0 ? SHUNNED_COST : 0);
         }
 
         boolean isAsked(Fetch fetch) {
@@ -290,7 +295,8 @@ public final class Fetcher {
             }
             heardNs = loop.nowNs();
             usualWaitNs += (Math.min(heardNs - attempt.sentNs, 2 * usualWaitNs + LEAST_PATIENCE_NS) - usualWaitNs) / 8;
-            latencyNs += (heardNs - attempt.sentNs - latencyNs) / 4;
+            // One quick answer shows that the wait was in a queue, most often this reader's own.
+            latencyNs = Math.min(heardNs - attempt.sentNs, latencyNs + (heardNs - attempt.sentNs - latencyNs) / 4);
             outstandingBytes -= attempt.length;
             outstanding--;
             if (body.readableBytes() != attempt.length) {

@@ -59,6 +59,15 @@ final class SimFolder implements Disk {
     }
 
     @Override
+    public Appender overwrite(String name, boolean cached) throws IOException {
+        SimFile file = files.get(name);
+        if (file == null) {
+            throw new NoSuchFileException(path + "/" + name);
+        }
+        return new Handle(file);
+    }
+
+    @Override
     public List<String> list() {
         return List.copyOf(files.keySet());
     }
@@ -98,8 +107,9 @@ final class SimFolder implements Disk {
         unsynced.clear();
     }
 
-    private final class Handle implements File {
+    private final class Handle implements File, Appender {
         private final SimFile file;
+        private long appendedBytes;
         private boolean closed;
 
         Handle(SimFile file) {
@@ -117,6 +127,15 @@ final class SimFolder implements Disk {
         public void write(long offset, ByteBuf bytes) throws IOException {
             disk.beforeWrite(bytes.readableBytes(), offset + bytes.readableBytes() - file.size());
             file().write(offset, bytes);
+        }
+
+        @Override
+        public void appendAndSync(List<ByteBuf> pieces) throws IOException {
+            for (ByteBuf piece : pieces) {
+                write(appendedBytes, piece);
+                appendedBytes += piece.readableBytes();
+            }
+            sync();
         }
 
         @Override

@@ -32,18 +32,16 @@ class FetcherTest {
     }
 
     @Test
-    void spreadsOverTheReplicas() {
+    void asksOnlyTheReplicaThatHasTheBytesInMemory() {
         rig.verify();
-        long share = reader.traffic().bytesReceived(Service.FETCH) / 3;
-        for (int node = 1; node <= 3; node++) {
-            assertThat(served(node)).isBetween(share / 2, share * 3 / 2);
-        }
+
+        assertThat(served(1)).isEqualTo(reader.traffic().bytesReceived(Service.FETCH));
     }
 
     @Test
     void waitsForASilentReplicaOnlyOnce() {
         readOneByOne(100);
-        rig.machine(2).pause();
+        rig.machine(1).pause();
         List<Long> waitsMs = readOneByOne(100);
 
         assertThat(waitsMs.stream().filter(waitMs -> waitMs > 20)).hasSize(1).allMatch(waitMs -> waitMs <= 175);
@@ -51,7 +49,7 @@ class FetcherTest {
 
     @Test
     void passesOverAReplicaThatIsOnlySlow() {
-        rig.world.network().slow(rig.machine(2), Duration.ofMillis(20));
+        rig.world.network().slow(rig.machine(1), Duration.ofMillis(20));
         assertThat(readOneByOne(400).stream().filter(waitMs -> waitMs >= 40)).hasSizeLessThan(5);
     }
 

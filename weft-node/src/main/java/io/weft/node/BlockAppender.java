@@ -1,0 +1,71 @@
+package io.weft.node;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import io.netty.buffer.ByteBuf;
+import io.weft.core.host.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Writes a file from its start in whole blocks. Direct I/O needs that, and through the page cache it saves reading a
+ * reused file's old block first. The last, partial block is padded with zeros, and written again with the next append.
+ */
+final class BlockAppender implements Disk.Appender {
+    static final int BLOCK_BYTES = 4096;
+
+    /** One huge page where the C library asks for them, so that the disk gets a write as one piece of memory. */
+    private static final int STAGE_BYTES = 2 << 20;
+
+    private static final byte[] ZEROS = new byte[BLOCK_BYTES];
+    private static final ThreadLocal<ByteBuffer> STAGE = ThreadLocal.withInitial(
+            () -> ByteBuffer.allocateDirect(2 * STAGE_BYTES).alignedSlice(STAGE_BYTES));
+
+    private final FileChannel channel;
+    private final byte[] partial = new byte[BLOCK_BYTES];
+    private int partialBytes;
+    private long wholeBytes;
+
+    BlockAppender(Path file, boolean direct) throws IOException {
+        channel = direct ? FileChannel.open(file, WRITE, ExtendedOpenOption.DIRECT) : FileChannel.open(file, WRITE);
+    }
+
+    @Override
+    public void appendAndSync(List<ByteBuf> pieces) throws IOException {
+        ByteBuffer stage = STAGE.get().clear().put(partial, 0, partialBytes);
+        for (int i = 0; i < pieces.size(); i++) {
+            ByteBuf piece = pieces.get(i);
+            for (int index = piece.readerIndex(); index < piece.writerIndex(); ) {
+                int length = Math.min(piece.writerIndex() - index, STAGE_BYTES - stage.position());
+                piece.getBytes(index, stage.limit(stage.position() + length));
+                index += length;
+                if (stage.position() == STAGE_BYTES) {
+                    write(stage);
+                }
+            }
+        }
+        write(stage);
+        channel.force(false);
+    }
+
+    private void write(ByteBuffer stage) throws IOException {
+        partialBytes = stage.position() % BLOCK_BYTES;
+        int whole = stage.position() - partialBytes;
+        stage.limit(STAGE_BYTES).get(whole, partial, 0, partialBytes);
+        stage.put(ZEROS, 0, -partialBytes & (BLOCK_BYTES - 1)).flip();
+        while (stage.hasRemaining()) {
+            channel.write(stage, wholeBytes + stage.position());
+        }
+        wholeBytes += whole;
+        stage.clear();
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}
