@@ -71,7 +71,7 @@ public final class Main {
         CommandLine line = new CommandLine(new Main());
         Map<String, Class<?>> commands = commands();
         // Building a command's model takes reflection and time, so only the named one is built.
-        if (arguments.length > 0 && commands.containsKey(arguments[0])) {
+        if (arguments.length > 0 && (commands.containsKey(arguments[0]) || arguments[0].equals("--version"))) {
             commands.keySet().removeIf(name -> !name.equals(arguments[0]));
         }
         commands.forEach(line::addSubcommand);

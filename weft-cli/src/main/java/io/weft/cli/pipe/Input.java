@@ -3,7 +3,6 @@ package io.weft.cli.pipe;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -12,9 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** Reads a stream a few chunks ahead on a thread of its own, so that waiting for input can be given up. */
 final class Input {
     private static final int CHUNK_BYTES = 256 << 10;
-    private static final byte[] END = new byte[0];
+    private static final int CHUNKS_AHEAD = 4;
+    private static final Chunk END = new Chunk(new byte[0], 0);
 
-    private final BlockingQueue<byte[]> chunks = new ArrayBlockingQueue<>(8);
+    /** The first bytes of an array, which is used again after the next call to {@link #next}. */
+    record Chunk(byte[] bytes, int length) {}
+
+    private final BlockingQueue<Chunk> chunks = new ArrayBlockingQueue<>(CHUNKS_AHEAD);
     private volatile @Nullable IOException failure;
     private boolean ended;
 
@@ -25,9 +28,9 @@ final class Input {
     }
 
     /** The next bytes. There are none if the time ran out or the stream has ended. */
-    byte[] next(Duration patience) throws IOException, InterruptedException {
-        byte[] chunk = chunks.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
-        ended = chunk == END;
+    Chunk next(Duration patience) throws IOException, InterruptedException {
+        Chunk chunk = chunks.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
+        ended = chunk != null && chunk.length == 0;
         IOException broken = failure;
         if (ended && broken != null) {
             throw new IOException("cannot read standard input: " + broken.getMessage(), broken);
@@ -44,11 +47,13 @@ final class Input {
     }
 
     private void pump(InputStream stream) {
-        byte[] buffer = new byte[CHUNK_BYTES];
+        // Besides those that wait, one is being filled and one is being used.
+        byte[][] buffers = new byte[CHUNKS_AHEAD + 2][CHUNK_BYTES];
         try {
             try {
-                for (int length = stream.read(buffer); length >= 0; length = stream.read(buffer)) {
-                    chunks.put(Arrays.copyOf(buffer, length));
+                int length;
+                for (int i = 0; (length = stream.read(buffers[i])) >= 0; i = (i + 1) % buffers.length) {
+                    chunks.put(new Chunk(buffers[i], length));
                 }
             } catch (IOException e) {
                 failure = e;

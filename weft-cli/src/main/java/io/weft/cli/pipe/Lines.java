@@ -28,9 +28,9 @@ final class Lines {
         this.sink = sink;
     }
 
-    void feed(byte[] chunk) {
+    void feed(byte[] chunk, int length) {
         int start = 0;
-        for (int end = find(chunk, '\n', 0, chunk.length); end >= 0; end = find(chunk, '\n', start, chunk.length)) {
+        for (int end = find(chunk, '\n', 0, length); end >= 0; end = find(chunk, '\n', start, length)) {
             if (unfinishedBytes == 0) {
                 emit(chunk, start, end - start);
             } else {
@@ -39,7 +39,7 @@ final class Lines {
             }
             start = end + 1;
         }
-        keep(chunk, start, chunk.length - start);
+        keep(chunk, start, length - start);
     }
 
     /** Ends a last line that has no LF. */

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.weft.client.Message;
 import io.weft.client.MessageView;
 import io.weft.protocol.batch.Header;
 import java.io.BufferedOutputStream;
@@ -63,7 +63,16 @@ interface Printer {
 
     /** Prints JSON. Bytes that are not UTF-8 are given exactly in a second field, whose name ends in {@code _base64}. */
     final class Json implements Printer {
+        private static final SerializedString POSITION = new SerializedString("position");
+        private static final SerializedString TOPIC = new SerializedString("topic");
+        private static final SerializedString KEY = new SerializedString("key");
+        private static final SerializedString VALUE = new SerializedString("value");
+        private static final SerializedString HEADERS = new SerializedString("headers");
+        private static final SerializedString TIMESTAMP = new SerializedString("timestamp");
+        private static final SerializedString PUBLISHER = new SerializedString("publisher");
+
         private final JsonGenerator json;
+        private byte[] copy = new byte[0];
 
         Json(FileOutputStream out) throws IOException {
             json = new JsonFactory()
@@ -72,23 +81,28 @@ interface Printer {
         }
 
         @Override
-        public void print(MessageView view) throws IOException {
-            Message message = view.toMessage();
+        public void print(MessageView message) throws IOException {
             json.writeStartObject();
-            json.writeNumberField("position", message.position());
-            json.writeStringField("topic", message.topic());
-            field("key", message.key());
-            field("value", message.value());
-            json.writeArrayFieldStart("headers");
+            json.writeFieldName(POSITION);
+            json.writeNumber(message.position());
+            json.writeFieldName(TOPIC);
+            json.writeString(message.topic());
+            field(KEY, message.key());
+            field(VALUE, message.value());
+            json.writeFieldName(HEADERS);
+            json.writeStartArray();
             for (Header header : message.headers()) {
                 json.writeStartObject();
                 json.writeStringField("key", header.name());
-                field("value", header.value());
+                byte[] value = header.value();
+                field(VALUE, value == null ? null : ByteBuffer.wrap(value));
                 json.writeEndObject();
             }
             json.writeEndArray();
-            json.writeNumberField("timestamp", message.timestamp());
-            json.writeNumberField("publisher", message.publisher());
+            json.writeFieldName(TIMESTAMP);
+            json.writeNumber(message.timestamp());
+            json.writeFieldName(PUBLISHER);
+            json.writeNumber(message.publisher());
             json.writeEndObject();
             json.writeRaw('\n');
         }
@@ -98,16 +112,32 @@ interface Printer {
             json.flush();
         }
 
-        private void field(String name, byte @Nullable [] bytes) throws IOException {
+        private void field(SerializedString name, @Nullable ByteBuffer bytes) throws IOException {
             json.writeFieldName(name);
             if (bytes == null) {
                 json.writeNull();
-            } else if (ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), UTF_8)) {
-                json.writeUTF8String(bytes, 0, bytes.length);
-            } else {
-                json.writeString(new String(bytes, UTF_8));
-                json.writeBinaryField(name + "_base64", bytes);
+                return;
             }
+            int length = bytes.remaining();
+            if (length > copy.length) {
+                copy = new byte[2 * length];
+            }
+            bytes.get(copy, 0, length);
+            if (isAscii(copy, length) || ByteBufUtil.isText(Unpooled.wrappedBuffer(copy, 0, length), UTF_8)) {
+                json.writeUTF8String(copy, 0, length);
+            } else {
+                json.writeString(new String(copy, 0, length, UTF_8));
+                json.writeFieldName(name.getValue() + "_base64");
+                json.writeBinary(copy, 0, length);
+            }
+        }
+
+        private static boolean isAscii(byte[] bytes, int length) {
+            int all = 0;
+            for (int i = 0; i < length; i++) {
+                all |= bytes[i];
+            }
+            return all >= 0;
         }
     }
 }

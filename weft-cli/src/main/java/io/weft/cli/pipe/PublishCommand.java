@@ -102,9 +102,9 @@ public final class PublishCommand implements Callable<Integer> {
         Input input = new Input(new FileInputStream(FileDescriptor.in));
         Lines lines = new Lines(maxBytes + format.separator().length, sender);
         while (!input.hasEnded()) {
-            byte[] chunk = input.next(INPUT_PATIENCE);
-            lines.feed(chunk);
-            boolean givesUp = !input.hasEnded() && sender.hasStopped() && (!acks || chunk.length == 0);
+            Input.Chunk chunk = input.next(INPUT_PATIENCE);
+            lines.feed(chunk.bytes(), chunk.length());
+            boolean givesUp = !input.hasEnded() && sender.hasStopped() && (!acks || chunk.length() == 0);
             if (givesUp || !input.hasMoreNow()) {
                 sender.send();
             }

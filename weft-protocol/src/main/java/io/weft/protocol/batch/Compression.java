@@ -1,7 +1,11 @@
 package io.weft.protocol.batch;
 
-import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
@@ -13,14 +17,26 @@ public enum Compression {
 
     private static final int ZSTD_LEVEL = 3;
 
+    /** Making a context costs more than compressing a few KiB. This many of each kind are kept, and others are freed. */
+    private static final int IDLE_CONTEXTS = 16;
+
+    private static final Queue<ZstdCompressCtx> COMPRESSORS = new ArrayBlockingQueue<>(IDLE_CONTEXTS);
+    private static final Queue<ZstdDecompressCtx> EXPANDERS = new ArrayBlockingQueue<>(IDLE_CONTEXTS);
+
     /** Returns the compressed length, or -1 if the result does not fit. */
     int compress(byte[] plain, byte[] into) {
         try {
             if (this == LZ4) {
                 return LZ4Factory.fastestInstance().fastCompressor().compress(plain, into);
             }
-            long length = Zstd.compress(into, plain, ZSTD_LEVEL);
-            return Zstd.isError(length) ? -1 : (int) length;
+            ZstdCompressCtx context = Objects.requireNonNullElseGet(COMPRESSORS.poll(), ZstdCompressCtx::new);
+            try {
+                return context.setLevel(ZSTD_LEVEL).compress(into, plain);
+            } finally {
+                if (!COMPRESSORS.offer(context)) {
+                    context.close();
+                }
+            }
         } catch (LZ4Exception | ZstdException e) {
             return -1;
         }
@@ -29,10 +45,17 @@ public enum Compression {
     /** Returns whether the bytes expand to exactly fill the array. They may come from anyone. */
     boolean expand(byte[] stored, byte[] into) {
         try {
-            long length = this == LZ4
-                    ? LZ4Factory.fastestInstance().safeDecompressor().decompress(stored, into)
-                    : Zstd.decompress(into, stored);
-            return length == into.length;
+            if (this == LZ4) {
+                return LZ4Factory.fastestInstance().safeDecompressor().decompress(stored, into) == into.length;
+            }
+            ZstdDecompressCtx context = Objects.requireNonNullElseGet(EXPANDERS.poll(), ZstdDecompressCtx::new);
+            try {
+                return context.decompress(into, stored) == into.length;
+            } finally {
+                if (!EXPANDERS.offer(context)) {
+                    context.close();
+                }
+            }
         } catch (LZ4Exception | ZstdException | IndexOutOfBoundsException e) {
             return false;
         }
