@@ -24,6 +24,7 @@ import io.weft.core.index.IndexSettings;
 import io.weft.core.relay.Feed;
 import io.weft.core.relay.RelaySettings;
 import io.weft.core.root.Root;
+import io.weft.core.segment.Pusher;
 import io.weft.core.segment.Store;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.shard.Checkpoints;
@@ -74,8 +75,9 @@ public final class Node {
             startRoot();
         }
         if (roles.contains(Role.BROKER)) {
-            Store.start(host, agent);
-            Broker.start(host, agent);
+            Pusher pusher = new Pusher(host);
+            Store.start(host, agent, pusher);
+            Broker.start(host, agent, pusher);
         }
         if (roles.contains(Role.SEQUENCER)) {
             Sequencer.start(host, agent, epochs, new Coordinator());

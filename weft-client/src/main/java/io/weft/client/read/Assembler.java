@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Puts the log back together from the index and the replicas. It cuts the entries into windows, has several loops fetch
  * and check them at once, and delivers them in the order in which they were cut. At the tail a window is whatever
- * arrived in one turn, and in history it is full. Nothing else differs.
+ * arrived in one turn, and in history it is full. A reader that stays at the tail also has the bytes pushed to it.
  *
  * <p>It cuts no window while those that are being fetched or are unreleased fill its buffer. While all loops are busy,
  * perhaps with other readers, it keeps to one window at a time, and its windows grow instead.
@@ -32,10 +32,14 @@ public final class Assembler implements ChunkSource {
     private final ArrayDeque<Pending> pending = new ArrayDeque<>();
     private final OncePerTurn cutting;
     private final EntryFollower entries;
+    private final Ahead ahead;
+    private final Pushes pushes;
+    private final boolean endless;
     private final Loop.Timer ticker;
     private long cutPosition;
     private long heldBytes;
     private int stalledTicks;
+    private boolean allCut = true;
     private boolean closed;
 
     /** The assembler lives on the loop of the first of the workers. {@code to} must lie above {@code from}. */
@@ -45,6 +49,9 @@ public final class Assembler implements ChunkSource {
         this.bufferBytes = bufferBytes;
         this.listener = listener;
         this.cutPosition = from;
+        this.ahead = new Ahead(bufferBytes / 2);
+        this.pushes = new Pushes(workers, ahead);
+        this.endless = to == Long.MAX_VALUE;
         this.cutting = new OncePerTurn(loop, this::cut);
         this.entries = new EntryFollower(workers.get(0), from, to, bufferBytes / 16, cutting::request, this::shun);
         this.ticker = loop.every(TICK_NS, this::tick);
@@ -62,6 +69,7 @@ public final class Assembler implements ChunkSource {
         }
         closed = true;
         ticker.cancel();
+        pushes.close();
         entries.disconnect();
         for (Pending window : pending) {
             window.abandon();
@@ -73,6 +81,7 @@ public final class Assembler implements ChunkSource {
         boolean heard = entries.tick();
         boolean waiting = !pending.isEmpty() || !(heard || entries.hasEntries());
         stalledTicks = waiting ? stalledTicks + 1 : 0;
+        pushes.tick(endless && heard && allCut);
     }
 
     /** A silent index server is likely a silent replica too, and finding that out again would add to the stall. */
@@ -92,6 +101,7 @@ public final class Assembler implements ChunkSource {
             pending.add(next);
             next.start();
         }
+        allCut = !entries.hasEntries();
         Failure failure = entries.failure();
         if (failure != null && !closed && pending.isEmpty() && !entries.hasEntries()) {
             fail(failure);
@@ -154,6 +164,7 @@ public final class Assembler implements ChunkSource {
             ReadContext context = workers.get(worker);
             onWorker(() -> window.fetch(
                     context.fetcher(),
+                    ahead,
                     fetched -> onAssembler(() -> finish(fetched, null)),
                     cause -> onAssembler(() -> finish(null, cause))));
         }

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /**
  * A run of entries on its way to becoming a chunk. It sorts them by segment and offset, and fetches neighbours as one
- * range, along with any small records between them that belong to other positions. Once cut, it is used on the loop of
+ * range, along with any small records between them that belong to other positions. What was pushed ahead is not fetched. Once cut, it is used on the loop of
  * its fetcher alone.
  */
 final class Window {
@@ -32,6 +32,8 @@ final class Window {
     private final List<Fetcher.Fetch> fetches = new ArrayList<>();
     private final List<ByteBuf> buffers = new ArrayList<>();
     private int fetchedBytes;
+    private int gapBytesLeft;
+    private int unplaced;
     private boolean over;
 
     Window(ByteBuf entries, int bytes, long firstEntryPosition, long from, long to) {
@@ -56,8 +58,8 @@ final class Window {
         return fetchedBytes;
     }
 
-    /** Ends in one of the callbacks, unless it is cancelled first. */
-    void fetch(Fetcher fetcher, Consumer<Chunk> onChunk, Consumer<Failure> onFailure) {
+    /** Ends in one of the callbacks, unless it is cancelled first. If all was pushed, that happens within this call. */
+    void fetch(Fetcher fetcher, Ahead ahead, Consumer<Chunk> onChunk, Consumer<Failure> onFailure) {
         long[] order = sortedByPlace();
         long[] positions = positions();
         Chunk chunk = new Chunk(from, to, order.length, buffers);
@@ -65,37 +67,55 @@ final class Window {
             cancel();
             onFailure.accept(failure);
         };
-        int gapBytesLeft = 2 * bytes + MAX_GAP_BYTES;
-        int next = 0;
-        while (next < order.length) {
-            int first = next++;
-            long segment = Entries.segment(entries, at(order[first]));
-            int offset = Entries.offset(entries, at(order[first]));
-            int end = offset + Entries.length(entries, at(order[first]));
-            for (; next < order.length && Entries.segment(entries, at(order[next])) == segment; next++) {
-                int gap = Entries.offset(entries, at(order[next])) - end;
-                int length = Entries.length(entries, at(order[next]));
-                if (gap > Math.min(MAX_GAP_BYTES, gapBytesLeft) || end - offset + gap + length > Records.MAX_BYTES) {
-                    break;
-                }
-                gapBytesLeft -= gap;
-                end += gap + length;
-            }
-            Range range = new Range(segment, offset, first, next);
-            fetchedBytes += end - offset;
+        unplaced = order.length;
+        gapBytesLeft = 2 * bytes + MAX_GAP_BYTES;
+        for (int next = 0; next < order.length && !over; ) {
+            int at = at(order[next]);
+            ByteBuf pushed =
+                    ahead.find(Entries.segment(entries, at), Entries.offset(entries, at), Entries.length(entries, at));
+            Range range = rangeFrom(order, next, pushed == null ? Records.MAX_BYTES : pushed.readableBytes());
+            next = range.end;
+            fetchedBytes += range.length;
             Consumer<ByteBuf> onBytes = fetched -> {
+                unplaced -= range.end - range.first;
                 if (!place(range, fetched, order, positions, chunk)) {
                     fail.accept(new Failure(
                             Failure.Code.INVALID,
-                            "segment " + segment + " does not hold what the index says for positions " + from + " to "
-                                    + to + ": check the cluster with `weft status`"));
-                } else if (buffers.size() == fetches.size()) {
+                            "segment " + range.segment + " does not hold what the index says for positions " + from
+                                    + " to " + to + ": check the cluster with `weft status`"));
+                } else if (unplaced == 0) {
                     over = true;
                     onChunk.accept(chunk);
                 }
             };
-            fetches.add(fetcher.fetch(segment, offset, end - offset, onBytes, fail));
+            if (pushed == null) {
+                fetches.add(fetcher.fetch(range.segment, range.offset, range.length, onBytes, fail));
+            } else {
+                ahead.onUsed(range.segment, range.offset, range.wantedBytes);
+                onBytes.accept(pushed.slice(0, range.length));
+                pushed.release();
+            }
         }
+    }
+
+    /** The sorted entries from a first one that lie close together, in at most so many bytes. */
+    private Range rangeFrom(long[] order, int first, int mostBytes) {
+        long segment = Entries.segment(entries, at(order[first]));
+        int offset = Entries.offset(entries, at(order[first]));
+        int length = Entries.length(entries, at(order[first]));
+        int wantedBytes = length;
+        int next = first + 1;
+        for (; next < order.length && Entries.segment(entries, at(order[next])) == segment; next++) {
+            int gap = Entries.offset(entries, at(order[next])) - offset - length;
+            int more = Entries.length(entries, at(order[next]));
+            if (gap > Math.min(MAX_GAP_BYTES, gapBytesLeft) || length + gap + more > mostBytes) {
+                break;
+            }
+            gapBytesLeft -= gap;
+            length += gap + more;
+            wantedBytes += more;
+        }
+        return new Range(segment, offset, length, wantedBytes, first, next);
     }
 
     void cancel() {
@@ -106,7 +126,7 @@ final class Window {
         }
     }
 
-    /** Points the chunk at a range's records, whose checksums the fetcher has checked. */
+    /** Points the chunk at a range's records, whose checksums have been checked. */
     private boolean place(Range range, ByteBuf fetched, long[] order, long[] positions, Chunk chunk) {
         ByteBuf buffer = Chunk.keep(fetched);
         buffers.add(buffer);
@@ -164,5 +184,5 @@ final class Window {
     }
 
     /** One fetch: the sorted entries from {@code first} up to {@code end}. */
-    private record Range(long segment, int offset, int first, int end) {}
+    private record Range(long segment, int offset, int length, int wantedBytes, int first, int end) {}
 }

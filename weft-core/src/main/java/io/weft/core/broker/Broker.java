@@ -6,6 +6,7 @@ import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.Turnstile;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
+import io.weft.core.segment.Pusher;
 import io.weft.core.shard.ShardRequests;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -32,7 +33,7 @@ public final class Broker {
     private Broker() {}
 
     /** Starts the lanes, each an independent broker on a loop of its own, once the node has joined. */
-    public static void start(Host host, Agent agent) {
+    public static void start(Host host, Agent agent, Pusher pusher) {
         int count = host.settings().get(NodeSettings.LANES);
         List<Host.Lane> lanes = new ArrayList<>();
         for (int i = 0; i < count; i++) {
@@ -41,7 +42,7 @@ public final class Broker {
             Routes routes = new Routes();
             lanes.add(new Host.Lane(loop, routes));
             agent.onJoined(loop, cluster -> {
-                BrokerLane lane = new BrokerLane(host, cluster, number);
+                BrokerLane lane = new BrokerLane(host, cluster, number, pusher);
                 routes.onFrame(FrameType.BATCHES, lane::onBatches)
                         .onWritable(session -> session.connection().setReading(true));
             });

@@ -8,6 +8,7 @@ import io.weft.core.cluster.Member;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
+import io.weft.core.segment.Pusher;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentWriter;
 import io.weft.core.shard.Descriptors;
@@ -59,7 +60,7 @@ final class BrokerLane {
     private long nextSampleNs = Long.MIN_VALUE;
     private int brokersDigest;
 
-    BrokerLane(Host host, Cluster cluster, int number) {
+    BrokerLane(Host host, Cluster cluster, int number, Pusher pusher) {
         Settings settings = host.settings();
         this.cluster = cluster;
         this.loop = cluster.loop();
@@ -68,7 +69,17 @@ final class BrokerLane {
                 settings.get(BrokerSettings.RING_BYTES),
                 settings.get(BrokerSettings.PARKED_SLOTS));
         this.share = ring.share();
-        this.writer = new SegmentWriter(host, cluster, SegmentInfo.Kind.BATCHES, number, this::onStored);
+        this.writer = new SegmentWriter(host, cluster, SegmentInfo.Kind.BATCHES, number, new SegmentWriter.Listener() {
+            @Override
+            public void onStored(long token, long segment, int offset, int length) {
+                BrokerLane.this.onStored(token, segment, offset, length);
+            }
+
+            @Override
+            public void onSent(long segment, int offset, ByteBuf records) {
+                pusher.push(segment, offset, records);
+            }
+        });
         this.shards = new ShardLinks(loop, ring, this::onAnswer);
         this.topics = new KnownTopics(cluster, settings.get(BrokerSettings.TOPICS_MAX));
         this.metrics = new LaneMetrics(host.metrics(), number, ring);

@@ -87,6 +87,9 @@ public final class SegmentWriter {
     public interface Listener {
         /** The offset and the length take in the record's header. */
         void onStored(long token, long segment, int offset, int length);
+
+        /** Borrows records that are on their way to the replicas, and may never be reported at this place. */
+        default void onSent(long segment, int offset, ByteBuf records) {}
     }
 
     /** A writer of batches registers its segments at once, and any other at its first append. */
@@ -217,7 +220,9 @@ public final class SegmentWriter {
             if (segment == null) {
                 break;
             }
-            segment.append(unsent.removeFirst(), nowNs);
+            Chunk chunk = unsent.removeFirst();
+            segment.append(chunk, nowNs);
+            listener.onSent(segment.id(), chunk.offset, chunk.bytes);
         }
         if (filling != null && filling.segment != null) {
             filling = null;

@@ -18,20 +18,25 @@ import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
- * Wires a broker's replica of the segment store: a loop for appends and one for fetches in each lane, and a system loop
+ * Wires a broker's replica of the segment store: a loop for appends and a few for fetches in each lane, and a system loop
  * for the appends that are not batches and for keeping, repair and scrubbing.
  */
 public final class Store {
+    /** One append lane can feed many readers, whose sends cost more than its writes. */
+    private static final int FETCH_LOOPS_FOR_A_LANE = 4;
+
     private final Host host;
     private final Agent agent;
     private final Shelf shelf;
+    private final Pusher pusher;
     private final int lanes;
     private final List<Host.Lane> appendLanes = new ArrayList<>();
 
-    private Store(Host host, Agent agent, Shelf shelf) {
+    private Store(Host host, Agent agent, Shelf shelf, Pusher pusher) {
         this.host = host;
         this.agent = agent;
         this.shelf = shelf;
+        this.pusher = pusher;
         this.lanes = host.settings().get(NodeSettings.LANES);
         Gauge.builder("weft.store.segments", shelf, Shelf::size).register(host.metrics());
         FunctionCounter.builder("weft.store.written.bytes", shelf, Shelf::writtenBytes)
@@ -39,13 +44,13 @@ public final class Store {
     }
 
     /** Reads the folder of segments, and serves {@code STORE} and {@code FETCH} once the node has joined. */
-    public static void start(Host host, Agent agent) {
+    public static void start(Host host, Agent agent, Pusher pusher) {
         Loop system = host.newLoop("store-system");
         // The loop serves nobody yet, so it may block.
         system.execute(() -> {
             try {
                 Shelf shelf = new Shelf(host.disk().folder("segments"), host.settings());
-                agent.onJoined(system, new Store(host, agent, shelf)::startSystem);
+                agent.onJoined(system, new Store(host, agent, shelf, pusher)::startSystem);
             } catch (IOException e) {
                 host.halt("cannot read the folder of segments: " + e.getMessage());
             }
@@ -104,9 +109,10 @@ public final class Store {
 
     private void serveFetches(LongConsumer onSuspect) {
         List<Host.Lane> fetchLanes = new ArrayList<>();
-        for (int i = 0; i < lanes; i++) {
+        for (int i = 0; i < FETCH_LOOPS_FOR_A_LANE * lanes; i++) {
             Loop loop = host.newLoop("fetch-" + i);
-            fetchLanes.add(new Host.Lane(loop, new FetchLane(host, loop, shelf, "fetch-" + i, onSuspect).routes()));
+            Routes routes = new FetchLane(host, loop, shelf, "fetch-" + i, onSuspect).routes();
+            fetchLanes.add(new Host.Lane(loop, pusher.addTo(routes, loop)));
         }
         host.serve(Service.FETCH, fetchLanes);
     }

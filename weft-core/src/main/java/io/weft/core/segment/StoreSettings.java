@@ -33,6 +33,12 @@ public final class StoreSettings {
             Setting.bytes("repair.rate", "200MiB", 1024, 1L << 40, "The bytes a second that a broker copies in repair");
     public static final Setting<Long> SCRUB_RATE = Setting.bytes(
             "scrub.rate", "16MiB", 1024, 1L << 40, "The bytes a second that a broker reads back to look for damage");
+    public static final Setting<Integer> PUSH_READERS = Setting.number(
+            "push.readers",
+            8,
+            0,
+            1024,
+            "How many readers at the tail a broker sends batches ahead of their order. The others fetch them");
     public static final Setting<Boolean> ACCEPT_LOSS = Setting.flag(
             "accept.root.loss",
             false,
@@ -46,6 +52,7 @@ public final class StoreSettings {
             REPAIR_DELAY,
             REPAIR_RATE,
             SCRUB_RATE,
+            PUSH_READERS,
             ACCEPT_LOSS);
 
     private StoreSettings() {}

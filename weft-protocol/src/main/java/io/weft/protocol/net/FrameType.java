@@ -20,7 +20,8 @@ public enum FrameType {
     EPOCHS,
     FETCH,
     BYTES,
-    CHUNK;
+    CHUNK,
+    PUSHED;
 
     private static final FrameType[] ALL = values();
 

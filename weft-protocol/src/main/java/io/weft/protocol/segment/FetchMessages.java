@@ -12,6 +12,7 @@ import io.weft.protocol.net.FrameType;
  */
 public final class FetchMessages {
     public static final int FETCH_BYTES = 20;
+    public static final int PUSHED_HEADER_BYTES = 12;
 
     private FetchMessages() {}
 
@@ -22,6 +23,13 @@ public final class FetchMessages {
 
     /** Tells a replica that its bytes failed their check. It checks them itself before it does anything about it. */
     public record Damaged(long segment) {}
+
+    /**
+     * Asks a broker for the batches that it takes from now on, as it sends them to their replicas. A {@code PUSHED} frame
+     * is a segment (8 bytes), an offset (4) and whole records, unchecked. They are not ordered yet and may never be, and
+     * any may be left out. A broker that will not push closes the session.
+     */
+    public record Push() {}
 
     /** Tells a reader that it may not fetch raw bytes. */
     public record FetchDenied(String message) {}

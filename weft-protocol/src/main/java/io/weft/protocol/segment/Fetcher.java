@@ -39,6 +39,7 @@ public final class Fetcher {
     private static final int SHUNNED_COST = 1 << 30;
 
     private final Loop loop;
+    private final int lane;
     private final Locations locations;
     private final Records records = new Records();
     private final Map<Endpoint, Source> sources = new LinkedHashMap<>();
@@ -56,6 +57,7 @@ public final class Fetcher {
 
     public Fetcher(Loop loop, Locator locator) {
         this.loop = loop;
+        this.lane = loop.random().nextInt(1 << 20);
         this.locations = new Locations(loop, locator);
     }
 
@@ -86,10 +88,7 @@ public final class Fetcher {
 
     /** Passes over a node for a while, where there is a choice, because the caller has found it silent. */
     public void shun(String address) {
-        for (int lane = 0; lane < 1 << Records.LANE_BITS; lane++) {
-            sources.computeIfAbsent(new Endpoint(address, Service.FETCH, lane), Source::new).shunnedUntilNs =
-                    loop.nowNs() + SHUN_NS;
-        }
+        source(address).shunnedUntilNs = loop.nowNs() + SHUN_NS;
     }
 
     /** Ends every fetch without a callback, and closes the connections. */
@@ -104,6 +103,10 @@ public final class Fetcher {
         }
         fetch.locate(false);
         return fetch;
+    }
+
+    private Source source(String address) {
+        return sources.computeIfAbsent(new Endpoint(address, Service.FETCH, lane), Source::new);
     }
 
     private void keepTicking() {
@@ -213,10 +216,6 @@ public final class Fetcher {
                 best.ask(this, length);
             }
         }
-
-        private Source source(String address) {
-            return sources.computeIfAbsent(new Endpoint(address, Service.FETCH, Records.lane(segment)), Source::new);
-        }
     }
 
     /** One request to one replica. Once it is overtaken, another replica has been asked in its place. */
@@ -240,7 +239,7 @@ public final class Fetcher {
         }
     }
 
-    /** One lane of one replica, and the requests that it has not answered. */
+    /** One replica, and the requests that it has not answered. */
     private final class Source {
         private final Endpoint endpoint;
         private final Map<Integer, Attempt> attempts = new LinkedHashMap<>();

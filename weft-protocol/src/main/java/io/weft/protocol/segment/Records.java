@@ -18,7 +18,7 @@ public final class Records {
     /** The longest record, header included, and the longest range that can be fetched at once. */
     public static final int MAX_BYTES = 30 << 20;
 
-    /** A segment's lane is in the low bits of its id. Connections for a segment ask for that lane. */
+    /** A segment's lane is in the low bits of its id. Connections that append to it ask for that lane. */
     public static final int LANE_BITS = 3;
 
     private static final int VERSION_WORD = 1 << 24;

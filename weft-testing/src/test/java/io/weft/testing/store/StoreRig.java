@@ -9,6 +9,7 @@ import io.weft.core.cluster.Member;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
+import io.weft.core.segment.Pusher;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentWriter;
 import io.weft.core.segment.Store;
@@ -96,7 +97,7 @@ final class StoreRig {
             }
         };
         agents.put(node, agent);
-        main.execute(() -> Store.start(host, agent));
+        main.execute(() -> Store.start(host, agent, new Pusher(host)));
     }
 
     void destroy(int node) {

@@ -1,0 +1,127 @@
+package io.weft.client.read;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.protocol.segment.Records;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checked records that brokers have pushed to one reader, until the index names them. A place in a segment is written
+ * only once, so these are the bytes that a fetch would bring. Any loop may use it.
+ *
+ * <p>A run of records goes when all of it has been used, when it is a second old, or to make room. Whatever is missing
+ * is fetched.
+ */
+final class Ahead {
+    private static final int MAX_AGE_TICKS = 20;
+    private static final int RUN_OVERHEAD_BYTES = 256;
+
+    private final long limitBytes;
+    private final TreeMap<Place, Run> runs =
+            new TreeMap<>(Comparator.comparingLong(Place::segment).thenComparingInt(Place::offset));
+    private final Set<Run> oldestFirst = new LinkedHashSet<>();
+    private long heldBytes;
+    private long usedBytes;
+    private long wastedBytes;
+    private int ticks;
+    private boolean closed;
+
+    private record Place(long segment, int offset) {}
+
+    Ahead(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    /** Takes over a buffer of whole records. */
+    synchronized void put(long segment, int offset, ByteBuf records) {
+        Run run = new Run(new Place(segment, offset), records, ticks);
+        if (closed || runs.putIfAbsent(run.place, run) != null) {
+            records.release();
+            return;
+        }
+        oldestFirst.add(run);
+        heldBytes += records.readableBytes() + RUN_OVERHEAD_BYTES;
+        evict();
+    }
+
+    /** A new reference to the bytes from a record's place to the end of its run, if all of that record is here. */
+    synchronized @Nullable ByteBuf find(long segment, int offset, int length) {
+        Run run = runAt(segment, offset, length);
+        if (run == null) {
+            return null;
+        }
+        int index = offset - run.place.offset;
+        return run.records.retainedSlice(index, run.records.readableBytes() - index);
+    }
+
+    /** Counts bytes of the run at a place as used. */
+    synchronized void onUsed(long segment, int offset, int bytes) {
+        usedBytes += bytes;
+        Run run = runAt(segment, offset, Records.HEADER_BYTES);
+        if (run != null) {
+            run.unusedBytes -= bytes;
+            if (run.unusedBytes <= 0) {
+                drop(run);
+            }
+        }
+    }
+
+    /** Returns whether pushing has lately cost much more than it brought. A few bytes that are never ordered do not count. */
+    synchronized boolean tick() {
+        ticks++;
+        evict();
+        usedBytes -= usedBytes / MAX_AGE_TICKS;
+        wastedBytes -= wastedBytes / MAX_AGE_TICKS;
+        return wastedBytes > (usedBytes + limitBytes) / 4;
+    }
+
+    synchronized void close() {
+        closed = true;
+        evict();
+    }
+
+    private @Nullable Run runAt(long segment, int offset, int length) {
+        Map.Entry<Place, Run> floor = runs.floorEntry(new Place(segment, offset));
+        Run run = floor == null ? null : floor.getValue();
+        boolean holds = run != null
+                && run.place.segment == segment
+                && (long) offset - run.place.offset + length <= run.records.readableBytes();
+        return holds ? run : null;
+    }
+
+    private void evict() {
+        while (!oldestFirst.isEmpty()) {
+            Run oldest = oldestFirst.iterator().next();
+            if (!closed && heldBytes <= limitBytes && ticks - oldest.tick < MAX_AGE_TICKS) {
+                return;
+            }
+            wastedBytes += oldest.unusedBytes;
+            drop(oldest);
+        }
+    }
+
+    private void drop(Run run) {
+        runs.remove(run.place);
+        oldestFirst.remove(run);
+        heldBytes -= run.records.readableBytes() + RUN_OVERHEAD_BYTES;
+        run.records.release();
+    }
+
+    private static final class Run {
+        final Place place;
+        final ByteBuf records;
+        final int tick;
+        int unusedBytes;
+
+        Run(Place place, ByteBuf records, int tick) {
+            this.place = place;
+            this.records = records;
+            this.tick = tick;
+            this.unusedBytes = records.readableBytes();
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package io.weft.client.read;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Session;
+import io.weft.protocol.segment.FetchMessages;
+import io.weft.protocol.segment.Records;
+import io.weft.protocol.wire.MalformedException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has the brokers push to a reader while it is at the tail. It stops them for a while when too much of that goes to waste,
+ * because the reader is slow or the order is late. The connections are dealt out to the workers, and it lives on the first.
+ */
+final class Pushes {
+    private static final int TAIL_TICKS = 4;
+    private static final int RETRY_TICKS = 100;
+
+    private final List<ReadContext> workers;
+    private final Ahead ahead;
+    private final Map<String, Link> links = new LinkedHashMap<>();
+    private int tailTicks;
+    private int restTicks;
+
+    Pushes(List<ReadContext> workers, Ahead ahead) {
+        this.workers = workers;
+        this.ahead = ahead;
+    }
+
+    void tick(boolean atTail) {
+        tailTicks = atTail ? Math.min(TAIL_TICKS, tailTicks + 1) : 0;
+        restTicks = Math.max(0, restTicks - 1);
+        if (ahead.tick()) {
+            disconnect();
+            restTicks = RETRY_TICKS;
+        } else if (restTicks == 0 && tailTicks == TAIL_TICKS) {
+            connect(workers.get(0).indexServers());
+            restTicks = RETRY_TICKS;
+        }
+    }
+
+    void close() {
+        disconnect();
+        ahead.close();
+    }
+
+    /** A server that is gone, is no broker or has enough readers ends its session, and is asked again the next time. */
+    private void connect(List<String> servers) {
+        for (String server : servers) {
+            Link link = links.computeIfAbsent(server, address -> new Link(address, links.size() % workers.size()));
+            link.loop.execute(link::open);
+        }
+    }
+
+    private void disconnect() {
+        links.values().forEach(link -> link.loop.execute(link::close));
+        links.clear();
+    }
+
+    /** One broker's pushes. Its methods run on its worker's loop. */
+    private final class Link {
+        private final String address;
+        private final Loop loop;
+        private final Records checksums = new Records();
+        private @Nullable Session session;
+
+        Link(String address, int worker) {
+            this.address = address;
+            this.loop = workers.get(worker).loop();
+        }
+
+        void open() {
+            if (session == null || !session.isOpen()) {
+                Endpoint endpoint =
+                        new Endpoint(address, Service.FETCH, loop.random().nextInt(1 << 20));
+                session = Session.connect(loop, endpoint, new Routes().onFrame(FrameType.PUSHED, this::onPushed));
+                session.tell(new FetchMessages.Push());
+            }
+        }
+
+        void close() {
+            if (session != null) {
+                session.close();
+            }
+        }
+
+        private void onPushed(Session from, ByteBuf body) {
+            MalformedException.require(body.readableBytes() > FetchMessages.PUSHED_HEADER_BYTES, "truncated push");
+            long segment = body.readLong();
+            int offset = body.readInt();
+            MalformedException.require(
+                    checksums.intactPrefix(body, segment, offset) == body.readableBytes(), "a damaged push");
+            ahead.put(segment, offset, Chunk.keep(body));
+        }
+    }
+}
