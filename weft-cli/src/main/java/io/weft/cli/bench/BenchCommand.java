@@ -100,15 +100,16 @@ public final class BenchCommand implements Callable<Integer> {
             UsageException.require(kafka.producers > 0, "--kafka-producers must be above zero");
             return run(new Bench(each -> new KafkaDriver(kafka, each)), workload);
         }
-        try (Weft publishing = connect(workload.get(Workload.PUBLISHERS) / PUBLISHERS_FOR_A_THREAD);
-                Weft reading = connect(workload.get(Workload.READERS))) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        try (Weft publishing =
+                        connect(Math.min(workload.get(Workload.PUBLISHERS) / PUBLISHERS_FOR_A_THREAD, cores * 3 / 8));
+                Weft reading = connect(Math.min(2 * workload.get(Workload.READERS), cores * 3 / 4))) {
             return run(new Bench(each -> new WeftDriver(publishing, reading, each)), workload);
         }
     }
 
     /** Readers and publishers stand for other processes, so they share no threads, and many get more than a few. */
-    private Weft connect(int wantedThreads) {
-        int threads = Math.min(wantedThreads, Runtime.getRuntime().availableProcessors() * 3 / 8);
+    private Weft connect(int threads) {
         return threads > 4 ? server.builder().threads(threads).connect() : server.connect();
     }
 

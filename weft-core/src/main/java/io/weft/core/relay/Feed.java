@@ -30,6 +30,8 @@ import java.util.Set;
  * readers. So the node pulls a stripe once, and all its threads can send it.
  */
 public final class Feed {
+    private static final int BROKER_LOOPS = 4;
+
     private final Rings rings;
     private final Stripes stripes;
     private final Cluster cluster;
@@ -56,7 +58,8 @@ public final class Feed {
         });
         Set<Role> roles = host.settings().get(NodeSettings.ROLES);
         if (roles.contains(Role.RELAY) || roles.contains(Role.BROKER)) {
-            int loops = host.settings().get(roles.contains(Role.RELAY) ? RelaySettings.THREADS : NodeSettings.LANES);
+            int most = roles.contains(Role.RELAY) ? Integer.MAX_VALUE : BROKER_LOOPS;
+            int loops = Math.min(most, host.settings().get(RelaySettings.THREADS));
             agent.onJoined(() -> serve(host, agent, loops));
         }
     }

@@ -16,7 +16,7 @@ public final class RelaySettings {
             Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 2)),
             1,
             256,
-            "Threads that serve readers on a relay");
+            "Threads that serve readers on a relay. A broker uses up to four for filtered reads");
     public static final Setting<Integer> STRIPE_POSITIONS = Setting.number(
             "relay.stripe.positions",
             4096,

@@ -31,6 +31,7 @@ public final class SimCluster {
     private static final Map<String, String> SMALL = Map.of(
             "cluster.id", "simulated",
             "lanes", "1",
+            "relay.threads", "2",
             "shard.loops", "1",
             "segment.bytes", "64KiB",
             "shard.checkpoint.time", "1s",

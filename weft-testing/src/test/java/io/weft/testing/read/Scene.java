@@ -47,10 +47,7 @@ final class Scene {
 
     Scene(long seed, int relayCount) {
         random = new SplittableRandom(seed);
-        cluster = new SimCluster(seed, 1)
-                .set("relay.stripe.positions", "100")
-                .set("relay.threads", "2")
-                .set("relay.cache.bytes", "4MiB");
+        cluster = new SimCluster(seed, 1).set("relay.stripe.positions", "100").set("relay.cache.bytes", "4MiB");
         for (int i = 0; i < relayCount; i++) {
             relays.add(cluster.addNode("relay"));
         }

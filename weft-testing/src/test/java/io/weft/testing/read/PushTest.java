@@ -1,0 +1,118 @@
+package io.weft.testing.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.Service;
+import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimNetwork.Verdict;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PushTest {
+    private final Scene scene = new Scene(1, 0).valueBytes(1024);
+
+    @Test
+    void onlySoManyReadersAtTheTailFetchNothing() {
+        scene.cluster.set("push.readers", "2");
+        scene.start();
+        List<App> apps = IntStream.range(0, 3)
+                .mapToObj(i -> {
+                    App app = scene.app("app-" + i, reader -> reader);
+                    scene.run(1_000);
+                    return app;
+                })
+                .toList();
+        Map<SimMachine, Integer> fetches = count(FrameType.BYTES);
+
+        scene.publish(3_000);
+
+        apps.forEach(scene::assertReadAll);
+        assertThat(apps).map(app -> fetches.containsKey(app.machine)).containsExactly(false, false, true);
+        assertThat(apps)
+                .allSatisfy(app -> assertThat(app.machine.traffic().bytesReceived(Service.FETCH))
+                        .isLessThan(scene.end() * 1024 * 11 / 10));
+    }
+
+    @Test
+    void aReaderThatStopsPollingIsSentNoMoreUntilItIsBackAtTheTail() {
+        App app = scene.start().app("app", reader -> reader.bufferBytes(256 << 10));
+        scene.startLoad(Duration.ofMillis(5));
+        scene.run(1_000);
+        Map<SimMachine, Integer> pushes = count(FrameType.PUSHED);
+
+        app.polling(false);
+        scene.run(2_000);
+        assertThat(pushes.remove(app.machine)).isPositive();
+        scene.run(8_000);
+        assertThat(pushes).isEmpty();
+
+        app.polling(true);
+        scene.run(3_000);
+        scene.stopLoad();
+        assertThat(pushes).containsKey(app.machine);
+        scene.assertReadAll(app);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"dropped", "doubled", "late"})
+    void pushesThatGoWrongCostOnlyFetches(String fault) {
+        App app = scene.start().app("app", reader -> reader);
+        scene.run(1_000);
+        Verdict verdict = Map.of(
+                        "dropped", Verdict.DROP,
+                        "doubled", Verdict.DUPLICATE,
+                        "late", Verdict.delay(Duration.ofMillis(30)))
+                .get(fault);
+        int[] frames = {0};
+        scene.cluster
+                .world()
+                .network()
+                .intercept(
+                        frame -> frame.type() == FrameType.PUSHED && ++frames[0] % 5 == 0 ? verdict : Verdict.DELIVER);
+
+        scene.publish(3_000);
+
+        scene.assertReadAll(app);
+        assertThat(frames[0]).isGreaterThan(100);
+    }
+
+    @Test
+    void aPushThatIsDamagedOnTheWayIsNeverDelivered() {
+        App app = scene.start().app("app", reader -> reader);
+        scene.run(1_000);
+        int[] damaged = {0};
+        scene.cluster.world().network().expectMalformedFrames();
+        scene.cluster.world().network().intercept(frame -> {
+            if (frame.type() == FrameType.PUSHED) {
+                int index = frame.body().readerIndex() + 500;
+                frame.body().setByte(index, ~frame.body().getByte(index));
+                damaged[0]++;
+            }
+            return Verdict.DELIVER;
+        });
+
+        scene.publish(1_000);
+
+        scene.assertReadAll(app);
+        assertThat(damaged[0]).isPositive();
+    }
+
+    /** From now on, how many frames of a type each machine gets. */
+    private Map<SimMachine, Integer> count(FrameType type) {
+        Map<SimMachine, Integer> counts = new HashMap<>();
+        scene.cluster.world().network().intercept(frame -> {
+            if (frame.type() == type) {
+                counts.merge(frame.to(), 1, Integer::sum);
+            }
+            return Verdict.DELIVER;
+        });
+        return counts;
+    }
+}
