@@ -8,23 +8,33 @@ import io.weft.core.root.Shards.Rearrange;
 import io.weft.core.root.Shards.Slot;
 import io.weft.protocol.front.Buckets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the next step from the shards as they are towards the shards as they should be. */
 final class ShardPlan {
+    /** In bytes of slices a second, and about 10,000 batches. A node with less to do is not worth a stall. */
+    static final long LEAST_LOAD = 256 << 10;
+
     private final ClusterView view;
     private final int wanted;
     private final IntUnaryOperator pinOf;
+    private final IntToLongFunction loadOf;
 
     /** {@code pinOf} gives the node on which the operator wants a shard, or 0. */
-    ShardPlan(ClusterView view, int wanted, IntUnaryOperator pinOf) {
+    ShardPlan(ClusterView view, int wanted, IntUnaryOperator pinOf, IntToLongFunction loadOf) {
         this.view = view;
         this.wanted = wanted;
         this.pinOf = pinOf;
+        this.loadOf = loadOf;
     }
 
     /** The most urgent step, or null. Shards are balanced only onto nodes that are steady. */
@@ -36,7 +46,8 @@ final class ShardPlan {
         Rearrange step = evacuate();
         step = step != null ? step : reshard();
         step = step != null ? step : obeyPins();
-        return step != null ? step : balance(isSteady);
+        step = step != null ? step : balance(isSteady);
+        return step != null ? step : swap(isSteady);
     }
 
     private @Nullable Rearrange evacuate() {
@@ -114,7 +125,7 @@ final class ShardPlan {
         Placement placement =
                 new Placement(view.members().values().stream().filter(isSteady).toList(), view.shards(), view.leader());
         ShardInfo crowded = view.shards().stream()
-                .filter(shard -> taker(pinOf.applyAsInt(shard.id())) == null)
+                .filter(this::isMovable)
                 .max(Comparator.comparingInt(shard -> placement.shardsOn(shard.node())))
                 .orElse(null);
         if (crowded == null) {
@@ -123,6 +134,39 @@ final class ShardPlan {
         int before = placement.shardsOn(crowded.node());
         Member target = placement.takeOwner(crowded.standby());
         return target != null && placement.shardsOn(target.id()) < before ? move(crowded, target) : null;
+    }
+
+    /** Trades a shard of the busiest node for a lighter one, if both nodes end a fifth below its load. Counts stay even. */
+    private @Nullable Rearrange swap(Predicate<Member> isSteady) {
+        Map<Integer, Long> onNode = new TreeMap<>();
+        view.shards().forEach(shard -> onNode.merge(shard.node(), loadOf.applyAsLong(shard.id()), Long::sum));
+        int busiest = Collections.max(onNode.keySet(), Comparator.comparing(onNode::get));
+        long most = Objects.requireNonNull(onNode.get(busiest));
+        Member from = taker(busiest);
+        if (most < LEAST_LOAD || from == null) {
+            return null;
+        }
+        Rearrange best = null;
+        long lowest = most - most / 5;
+        List<ShardInfo> movable = view.shards().stream().filter(this::isMovable).toList();
+        for (ShardInfo heavy :
+                movable.stream().filter(shard -> shard.node() == busiest).toList()) {
+            for (ShardInfo light : movable) {
+                Member to = taker(light.node());
+                long moved = loadOf.applyAsLong(heavy.id()) - loadOf.applyAsLong(light.id());
+                long peak = Math.max(most - moved, onNode.getOrDefault(light.node(), 0L) + moved);
+                if (peak < lowest && to != null && isSteady.test(to)) {
+                    lowest = peak;
+                    best = new Rearrange(
+                            generations(List.of(heavy, light)), List.of(slot(heavy, to), slot(light, from)));
+                }
+            }
+        }
+        return best;
+    }
+
+    private boolean isMovable(ShardInfo shard) {
+        return taker(pinOf.applyAsInt(shard.id())) == null;
     }
 
     private @Nullable Member taker(int node) {

@@ -60,6 +60,8 @@ final class ShardPlanner {
     }
 
     void start() {
+        shards.loads().forget();
+        leadership.every(ShardLoads.PERIOD_NS, shards.loads()::endPeriod);
         leadership.every(TICK_NS, this::plan);
         leadership.onViewChange(() -> {
             if (state.view().members() != members) {
@@ -75,7 +77,7 @@ final class ShardPlanner {
             return;
         }
         int wanted = shards.wanted() == 0 ? firstShards : shards.wanted();
-        Rearrange step = new ShardPlan(view, wanted, shards::pinOf).next(this::isSteady);
+        Rearrange step = new ShardPlan(view, wanted, shards::pinOf, shards.loads()::of).next(this::isSteady);
         if (step != null) {
             busy = true;
             new Warming(step).start();
@@ -176,6 +178,7 @@ final class ShardPlanner {
 
         private void commit() {
             sessions.close();
+            shards.loads().forget();
             leadership.submit(
                     step,
                     done -> {

@@ -6,6 +6,7 @@ import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.cluster.ViewChange;
+import io.weft.core.epoch.Propose;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
 import io.weft.protocol.admin.AdminMessages.Reshard;
@@ -36,6 +37,7 @@ final class Shards implements RootPart {
 
     private final RootState state;
     private final Map<Integer, MoveShard> pins = new TreeMap<>();
+    private final ShardLoads loads = new ShardLoads();
     private long lastGeneration;
     private int wanted;
 
@@ -64,6 +66,15 @@ final class Shards implements RootPart {
     int pinOf(int shard) {
         MoveShard pin = pins.get(shard);
         return pin == null ? 0 : pin.node();
+    }
+
+    ShardLoads loads() {
+        return loads;
+    }
+
+    @Override
+    public void onSliceGranted(ShardInfo shard, Propose slice, Propose.Grant grant) {
+        loads.count(slice);
     }
 
     private Done reshard(Reshard command) {

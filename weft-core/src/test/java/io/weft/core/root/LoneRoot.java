@@ -6,6 +6,7 @@ import io.weft.core.cluster.ShardInfo;
 import io.weft.core.epoch.Propose;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.protocol.admin.AdminMessages.Reshard;
+import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
@@ -14,6 +15,7 @@ import java.util.function.Function;
 
 /** A root machine with members and shards, to which a test applies entries directly. */
 final class LoneRoot implements Requests {
+    final long[] loads = new long[Buckets.COUNT];
     final RootMachine machine = new RootMachine();
     final Members members = new Members(machine);
     final Shards shards = new Shards(machine);
@@ -65,7 +67,8 @@ final class LoneRoot implements Requests {
     }
 
     Shards.Rearrange nextStep() {
-        return new ShardPlan(machine.view(), shards.wanted(), shards::pinOf).next(member -> true);
+        return new ShardPlan(machine.view(), shards.wanted(), shards::pinOf, shard -> loads[shard])
+                .next(member -> true);
     }
 
     /** Takes the planned steps until there are none. */

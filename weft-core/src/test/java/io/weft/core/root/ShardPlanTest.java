@@ -6,13 +6,17 @@ import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.cluster.MemberMessages.DeclareDead;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.protocol.admin.AdminMessages.Drain;
+import io.weft.protocol.admin.AdminMessages.MoveShard;
 import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.wire.Failure;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 
 class ShardPlanTest {
@@ -35,6 +39,35 @@ class ShardPlanTest {
         for (int node = 1; node <= nodes; node++) {
             assertThat(shardsOn(root, node)).isBetween(after / nodes, (after + nodes - 1) / nodes);
         }
+    }
+
+    @Property(tries = 100, seed = "1")
+    void anyLoadsSettleWithEvenCounts(@ForAll @Size(12) List<@IntRange(max = 100) Integer> loads) {
+        LoneRoot root = LoneRoot.formed(4, 12);
+        Arrays.setAll(root.loads, shard -> shard < 12 ? loads.get(shard) * ShardPlan.LEAST_LOAD : 0);
+
+        root.settle();
+
+        assertThat(IntStream.rangeClosed(1, 4).map(node -> shardsOn(root, node)))
+                .containsOnly(3);
+    }
+
+    @Test
+    void twoBusyShardsOnOneNodeArePartedUnlessTheyAreLightOrPinned() {
+        LoneRoot root = LoneRoot.formed(4, 8);
+        List<Integer> busy = root.machine.view().shards().stream()
+                .filter(shard -> shard.node() == 2)
+                .map(ShardInfo::id)
+                .toList();
+        busy.forEach(shard -> root.loads[shard] = ShardPlan.LEAST_LOAD / 3);
+        assertThat(root.nextStep()).isNull();
+
+        busy.forEach(shard -> root.loads[shard] = ShardPlan.LEAST_LOAD);
+        root.apply(new MoveShard(busy.get(0), 2));
+        root.settle();
+
+        assertThat(root.shard(busy.get(0)).node()).isEqualTo(2);
+        assertThat(root.shard(busy.get(1)).node()).isNotEqualTo(2);
     }
 
     @Test

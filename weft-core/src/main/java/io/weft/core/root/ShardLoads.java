@@ -1,0 +1,44 @@
+package io.weft.core.root;
+
+import io.weft.core.epoch.Propose;
+import io.weft.core.epoch.SliceBody;
+import io.weft.protocol.front.Buckets;
+import java.util.Arrays;
+
+/**
+ * How busy each shard has lately been, in bytes of slices a second, which follow its batches. It is no part of the
+ * replicated state: only the leader's plans depend on it.
+ */
+final class ShardLoads {
+    static final long PERIOD_NS = 5_000_000_000L;
+
+    private final long[] counted = new long[Buckets.COUNT];
+    private final long[] last = new long[Buckets.COUNT];
+    private final long[] lasting = new long[Buckets.COUNT];
+
+    void count(Propose slice) {
+        counted[slice.shard()] += slice.body() instanceof SliceBody.Stored stored
+                ? stored.ref().length()
+                : ((SliceBody.Inline) slice.body()).bytes().length;
+    }
+
+    /** Only load that has lasted for two periods counts, so a burst moves nothing. */
+    void endPeriod() {
+        for (int shard = 0; shard < counted.length; shard++) {
+            lasting[shard] = Math.min(last[shard], counted[shard]) * 1_000_000_000L / PERIOD_NS;
+            last[shard] = counted[shard];
+            counted[shard] = 0;
+        }
+    }
+
+    /** Starts afresh, so that a step is judged by what happens after it. */
+    void forget() {
+        Arrays.fill(counted, 0);
+        Arrays.fill(last, 0);
+        Arrays.fill(lasting, 0);
+    }
+
+    long of(int shard) {
+        return lasting[shard];
+    }
+}
