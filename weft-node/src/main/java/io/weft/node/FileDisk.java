@@ -44,11 +44,14 @@ public final class FileDisk implements Disk {
     @Override
     public Appender overwrite(String name, boolean cached) throws IOException {
         Path file = path.resolve(name);
+        if (cached || store.type().equals("tmpfs") || store.getBlockSize() > Appender.BLOCK_BYTES) {
+            return new CachedAppender(file);
+        }
         try {
-            return new BlockAppender(file, !cached && store.getBlockSize() <= BlockAppender.BLOCK_BYTES);
+            return new DirectAppender(file);
         } catch (FileSystemException e) {
-            // Some file systems have no direct I/O, such as tmpfs before Linux 6.6.
-            return new BlockAppender(file, false);
+            // Some file systems have no direct I/O.
+            return new CachedAppender(file);
         }
     }
 

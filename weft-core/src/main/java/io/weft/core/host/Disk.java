@@ -38,8 +38,10 @@ public interface Disk {
 
     long freeBytes() throws IOException;
 
-    /** Writes one file in order, for one thread at a time. It may clobber up to 4 KiB beyond what it was given. */
+    /** Writes one file in order, for one thread at a time. It may clobber the rest of the last block. */
     interface Appender extends AutoCloseable {
+        int BLOCK_BYTES = 4096;
+
         /** Leaves the buffers' indexes alone. After a failure the appender must only be closed. */
         void appendAndSync(List<ByteBuf> pieces) throws IOException;
 

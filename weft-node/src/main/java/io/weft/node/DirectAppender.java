@@ -12,12 +12,10 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * Writes a file from its start in whole blocks. Direct I/O needs that, and through the page cache it saves reading a
- * reused file's old block first. The last, partial block is padded with zeros, and written again with the next append.
+ * Writes a file from its start with direct I/O, which takes only whole blocks from aligned memory.
+ * The last, partial block is padded with zeros, and written again with the next append.
  */
-final class BlockAppender implements Disk.Appender {
-    static final int BLOCK_BYTES = 4096;
-
+final class DirectAppender implements Disk.Appender {
     /** One huge page where the C library asks for them, so that the disk gets a write as one piece of memory. */
     private static final int STAGE_BYTES = 2 << 20;
 
@@ -30,8 +28,8 @@ final class BlockAppender implements Disk.Appender {
     private int partialBytes;
     private long wholeBytes;
 
-    BlockAppender(Path file, boolean direct) throws IOException {
-        channel = direct ? FileChannel.open(file, WRITE, ExtendedOpenOption.DIRECT) : FileChannel.open(file, WRITE);
+    DirectAppender(Path file) throws IOException {
+        channel = FileChannel.open(file, WRITE, ExtendedOpenOption.DIRECT);
     }
 
     @Override

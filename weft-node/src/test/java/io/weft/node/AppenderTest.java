@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class BlockAppenderTest {
+class AppenderTest {
     private static final int[] LENGTHS = {32, 1, 4063, 4096, 0, 4097, (2 << 20) - 1, 2 << 20, 5_000_001, 7};
 
     @TempDir
