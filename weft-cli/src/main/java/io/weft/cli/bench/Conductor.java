@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes one run through its phases: open, warm up, measure, drain the publishers, drain the readers. */
 final class Conductor {
+    /** This many no longer fit a processor's cache, so each batch costs more. */
+    private static final int MANY_PUBLISHERS = 10_000;
+
     private static final long LEAD_NS = 50_000_000;
     private static final long PROBE_EVERY_NS = 100_000_000;
     /** Threads hand in a second when they next look at the clock. */
@@ -91,8 +94,9 @@ final class Conductor {
     private List<Generator> generators() {
         double[] weights = Weighted.zipf(workload.get(Workload.PUBLISHERS), workload.get(Workload.SKEW));
         int wanted = workload.get(Workload.THREADS);
-        int count = Math.min(
-                weights.length, wanted > 0 ? wanted : (Runtime.getRuntime().availableProcessors() + 7) / 8);
+        int cores = Runtime.getRuntime().availableProcessors();
+        int coresForOne = weights.length < MANY_PUBLISHERS ? 8 : 6;
+        int count = Math.min(weights.length, wanted > 0 ? wanted : (cores + coresForOne - 1) / coresForOne);
         double[] loads = new double[count];
         DoubleStream.Builder[] dealt = new DoubleStream.Builder[count];
         Arrays.setAll(dealt, unused -> DoubleStream.builder());

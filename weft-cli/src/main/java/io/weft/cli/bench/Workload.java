@@ -75,7 +75,7 @@ public final class Workload {
     static final Setting<Boolean> REPLAY =
             Setting.flag("replay", false, "Read from the start of the log, not from its end.");
     static final Setting<Integer> THREADS =
-            Setting.number("threads", 0, 0, 256, "Threads that generate load. 0 is one for every 8 cores.");
+            Setting.number("threads", 0, 0, 256, "Threads that generate load. 0 is one for every 6 to 8 cores.");
     static final Setting<Long> IN_FLIGHT = Setting.bytes(
             "in-flight",
             "0",

@@ -124,9 +124,9 @@ final class Link implements Receiver {
         return hasRoom() && waiters.isEmpty();
     }
 
-    /** Whether so much is on its way that the cost of each batch matters. */
+    /** Whether so much is on its way, here or on the loop's other links, that the cost of each batch matters. */
     boolean isCrowded() {
-        return usedUnits >= CROWDED_UNITS;
+        return usedUnits >= CROWDED_UNITS || home.busyLinks() >= CROWDED_UNITS;
     }
 
     Waiters waiters() {
@@ -149,6 +149,7 @@ final class Link implements Receiver {
             }
         }
         if (newest == null) {
+            home.countBusyLink(1);
             quietSinceNs = nowNs;
             alarm.ringBy(nowNs + PING_NS);
         } else {
@@ -182,6 +183,7 @@ final class Link implements Receiver {
             batch.next.previous = batch.previous;
         } else {
             newest = batch.previous;
+            home.countBusyLink(newest == null ? -1 : 0);
         }
         batch.previous = null;
         batch.next = null;

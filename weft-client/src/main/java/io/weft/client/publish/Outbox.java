@@ -129,7 +129,13 @@ public final class Outbox {
      * The next batch, or null, after which the loop is woken when there is more. The open batch is taken, filled or not,
      * once it has lingered and {@code notBeforeNs} has come. Until then {@link #openDueNs} says when that will be.
      */
-    synchronized @Nullable Batch take(long nowNs, long notBeforeNs) {
+    @Nullable
+    Batch take(long nowNs, long notBeforeNs) {
+        // No lock is needed to see that it waits: a caller who has just changed that also has the loop come again.
+        return loopWaits && openDueNs == Alarm.NEVER ? null : takeLocked(nowNs, notBeforeNs);
+    }
+
+    private synchronized @Nullable Batch takeLocked(long nowNs, long notBeforeNs) {
         loopWaits = false;
         openDueNs = Alarm.NEVER;
         if (firstFinished == null && open != null) {
@@ -141,7 +147,7 @@ public final class Outbox {
             }
         }
         Batch first = firstFinished;
-        loopWaits = first == null;
+        loopWaits = first == null || (first.next == null && open == null);
         if (first != null) {
             firstFinished = first.next;
             lastFinished = first.next == null ? null : lastFinished;
@@ -166,12 +172,13 @@ public final class Outbox {
 
     /** Frees the room of batches whose outcomes have been delivered. */
     void delivered(int batches, long bytes) {
-        home.addBufferedBytes(-bytes);
+        home.onFreed(bytes);
         List<CompletableFuture<Void>> done = null;
         synchronized (this) {
             bufferedBytes -= bytes;
             batchesDelivered += batches;
             if (blockedCallers > 0) {
+                home.countFreed();
                 notifyAll();
             }
             while (flushes != null && !flushes.isEmpty() && flushes.element().batches <= batchesDelivered) {

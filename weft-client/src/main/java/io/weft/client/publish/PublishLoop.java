@@ -49,6 +49,8 @@ public final class PublishLoop {
     private int brokersDigest;
     private String trouble = "";
     private long troubleNs;
+    private long freedBytes;
+    private int busyLinks;
     private boolean closed;
 
     /**
@@ -193,6 +195,28 @@ public final class PublishLoop {
         bufferedBytes.addAndGet(bytes);
     }
 
+    /** The count is shared with the callers' threads, so it is lowered once in a turn, or when one of them waits. */
+    void onFreed(long bytes) {
+        freedBytes += bytes;
+        runWoken.request();
+    }
+
+    void countFreed() {
+        if (freedBytes > 0) {
+            bufferedBytes.addAndGet(-freedBytes);
+            freedBytes = 0;
+        }
+    }
+
+    /** Counts a link in, with 1, when it begins to owe answers, and out, with -1, when it owes none. */
+    void countBusyLink(int sign) {
+        busyLinks += sign;
+    }
+
+    int busyLinks() {
+        return busyLinks;
+    }
+
     /** A crowd is spread over several turns, so that the loop's sockets are not kept waiting. */
     private void takeCalled() {
         calledWillBeTaken.set(false);
@@ -212,6 +236,7 @@ public final class PublishLoop {
                 }
             }
         } finally {
+            countFreed();
             if (!woken.isEmpty()) {
                 runWoken.request(); // An error from one publisher's callback must not strand the others.
             }
