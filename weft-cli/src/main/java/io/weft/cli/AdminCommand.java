@@ -59,8 +59,11 @@ final class AdminCommand {
                             .collect(Collectors.joining(",")));
             System.out.println("data.dir=node" + newId);
             if (server.credentials().tls() != null) {
-                System.err.println(
-                        "Add tls.ca, tls.cert and tls.key. `weft certificate` makes the node's certificate.");
+                String name = "node-" + newId;
+                System.out.printf("tls.ca=ca.pem%ntls.cert=%s.pem%ntls.key=%s.key%n", name, name);
+                System.err.println("Run `weft certificate " + name + " --node-host "
+                        + Addresses.parse(listen).getHostString()
+                        + "`, and put its two files and ca.pem beside these settings.");
             }
         }
     }

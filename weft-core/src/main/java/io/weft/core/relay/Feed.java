@@ -53,8 +53,12 @@ public final class Feed {
     public static void start(Host host, Agent agent, FrontRoutes front) {
         Rings rings = rings(host.settings());
         front.onRequest(PlanRead.class, (Cluster cluster, PlanRead request, Reply<ReadPlan> reply) -> {
-            boolean mayFetch = reply.session().connection().principal().mayAll(Principal.Right.READ);
-            reply.send(rings.plan(cluster.view(), request.reader(), mayFetch));
+            Principal reader = reply.session().connection().principal();
+            if (reader.mayAny(Principal.Right.READ)) {
+                reply.send(rings.plan(cluster.view(), request.reader(), reader.mayAll(Principal.Right.READ)));
+            } else {
+                reply.fail(Failure.Code.DENIED, "these credentials may read no topic. Ask for some with --read");
+            }
         });
         Set<Role> roles = host.settings().get(NodeSettings.ROLES);
         if (roles.contains(Role.RELAY) || roles.contains(Role.BROKER)) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.weft.cli.local.Jvm;
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
 import io.weft.cli.local.LocalNode;
@@ -183,8 +184,30 @@ class SecurityTest {
             assertDenied(() -> weft.groups().delete("seen.eu"), "seen.eu");
             assertDenied(() -> weft.groups().commitOffsets("seen.eu", 0, Map.of()), "seen.eu");
             assertDenied(() -> weft.reader().group("seen.eu").open(), "");
+            assertDenied(() -> readAll(weft.reader().untilEnd().open()), "may read no topic");
         }
         assertThat(admin.run("tokens list").expect(0).out()).containsPattern("watcher +token +no +- +- +- +seen");
+    }
+
+    @Test
+    void aNodeWithoutTlsLogsWhyItCannotJoin(@TempDir Path folder) throws IOException, InterruptedException {
+        List<String> settings = admin.run("admin add 127.0.0.1:" + Layout.freePorts(1))
+                .expect(0)
+                .lines();
+        assertThat(settings).contains("tls.ca=ca.pem", "tls.cert=node-5.pem", "tls.key=node-5.key");
+        Path file = Files.write(
+                folder.resolve("node.conf"),
+                settings.stream().filter(line -> !line.startsWith("tls.")).toList());
+        Process node = new ProcessBuilder(Jvm.weft(List.of(), List.of("node", "--config", file.toString()))).start();
+        try {
+            assertThat(node.errorReader()
+                            .lines()
+                            .filter(line -> line.contains("turned away"))
+                            .findFirst())
+                    .hasValueSatisfying(line -> assertThat(line).contains("needs TLS"));
+        } finally {
+            node.destroyForcibly().waitFor();
+        }
     }
 
     @Test

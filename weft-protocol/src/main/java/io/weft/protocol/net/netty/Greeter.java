@@ -142,7 +142,9 @@ final class Greeter extends ChannelInboundHandlerAdapter implements Gate.Visitor
             channel.pipeline().addFirst(tls).fireChannelRead(first);
         } else {
             first.release();
-            turnAway(Failure.Code.DENIED, "this cluster needs TLS. Give the client its CA certificate (--tls-ca)");
+            turnAway(
+                    Failure.Code.DENIED,
+                    "this cluster needs TLS. Give a client its CA certificate (--tls-ca), and a node tls.ca, tls.cert and tls.key");
         }
         return true;
     }

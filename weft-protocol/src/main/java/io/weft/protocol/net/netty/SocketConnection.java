@@ -168,6 +168,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     void fail(Failure cause) {
         if (open) {
+            if (awaitsWelcome && cause.code() == Failure.Code.DENIED) {
+                loop.transport().turnedAway(cause);
+            }
             end();
             if (channel.isRegistered()) {
                 // Past TLS, which would first encrypt the whole backlog and try for three seconds to send it.

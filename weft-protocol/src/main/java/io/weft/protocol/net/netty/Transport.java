@@ -2,6 +2,7 @@ package io.weft.protocol.net.netty;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -10,6 +11,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** The real threads and sockets of one client or one node. Any thread may use it. Its threads are daemons. */
 public final class Transport implements AutoCloseable {
@@ -17,6 +19,7 @@ public final class Transport implements AutoCloseable {
     public static final ByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(true);
 
     private static final int RESOLVER_THREADS = 4;
+    private static final long WARNING_PAUSE_NS = 10_000_000_000L;
 
     private final Credentials credentials;
     private final Consumer<Throwable> onEscape;
@@ -28,6 +31,7 @@ public final class Transport implements AutoCloseable {
                 return thread;
             });
     private volatile @Nullable Listener listener;
+    private volatile long nextWarningNs = System.nanoTime();
 
     /** {@code onEscape} gets whatever a task or a receiver throws, on that loop. If it returns, the loop carries on. */
     public Transport(Credentials credentials, Consumer<Throwable> onEscape) {
@@ -62,6 +66,14 @@ public final class Transport implements AutoCloseable {
 
     void escaped(Throwable thrown) {
         onEscape.accept(thrown);
+    }
+
+    /** A client's caller is told why it was turned away. A node only tries again, so its operator must be told. */
+    void turnedAway(Failure why) {
+        if (!credentials.clusterId().isEmpty() && System.nanoTime() - nextWarningNs >= 0) {
+            nextWarningNs = System.nanoTime() + WARNING_PAUSE_NS;
+            LoggerFactory.getLogger(Transport.class).warn("This node was turned away: {}", why.message());
+        }
     }
 
     void setListener(Listener listener) {
