@@ -47,7 +47,13 @@ final class Link implements Receiver {
         DOWN
     }
 
+    /** What a loop's links to one broker know together. */
+    static final class Broker {
+        private long heardNs = Long.MIN_VALUE;
+    }
+
     private final PublishLoop home;
+    private final Broker broker;
     private final Loop loop;
     private final Links group;
     private final Endpoint endpoint;
@@ -77,6 +83,7 @@ final class Link implements Receiver {
 
     Link(PublishLoop home, Links group, Endpoint endpoint) {
         this.home = home;
+        this.broker = home.broker(endpoint.address());
         this.loop = home.loop();
         this.group = group;
         this.endpoint = endpoint;
@@ -231,6 +238,7 @@ final class Link implements Receiver {
             comeUp(nowNs);
         }
         quietSinceNs = nowNs;
+        broker.heardNs = nowNs;
         sampled = false;
         int runBytes = Prefetcher.RUN * Reports.BYTES;
         for (int at = body.readerIndex() + Reports.HEADER_BYTES; at < body.writerIndex(); at += runBytes) {
@@ -333,7 +341,7 @@ final class Link implements Receiver {
         } else if (connection == null) {
             connect(nowNs);
         } else if (isUp()) {
-            watch(nowNs, quietNs);
+            watch(nowNs);
         } else if (quietNs >= 3 * CONNECT_NS) {
             onClose(silence());
         } else {
@@ -344,8 +352,11 @@ final class Link implements Receiver {
         }
     }
 
-    private void watch(long nowNs, long quietNs) {
+    private void watch(long nowNs) {
         long patienceNs = home.latency().silenceNs() + (nowNs < allowanceUntilNs ? allowanceNs : 0);
+        // A broker with thousands of connections is slow to come round to each. Pings and resends would slow it more.
+        long sinceNs = Math.max(quietSinceNs, Math.min(broker.heardNs, quietSinceNs + CONNECT_NS));
+        long quietNs = nowNs - sinceNs;
         if (newest == null) {
             alarm.ringBy(wantedNs + IDLE_NS);
         } else if (quietNs >= patienceNs) {
@@ -354,9 +365,9 @@ final class Link implements Receiver {
             alarm.ringBy(nowNs + CONNECT_NS);
         } else if (quietNs >= PING_NS) {
             ping();
-            alarm.ringBy(Math.min(nowNs + PING_NS, quietSinceNs + patienceNs));
+            alarm.ringBy(Math.min(nowNs + PING_NS, sinceNs + patienceNs));
         } else {
-            alarm.ringBy(quietSinceNs + PING_NS);
+            alarm.ringBy(sinceNs + PING_NS);
         }
     }
 

@@ -12,8 +12,11 @@ import io.weft.protocol.publish.Reports;
 import io.weft.protocol.segment.Records;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -36,6 +39,7 @@ public final class PublishLoop {
     private final Records checksums = new Records();
     private final LongObjectHashMap<Pipeline> pipelines = new LongObjectHashMap<>();
     private final ArrayDeque<Pipeline> woken = new ArrayDeque<>();
+    private final Map<String, Link.Broker> knownBrokers = new HashMap<>();
     private final OncePerTurn runWoken;
     private final Timers timers;
     private final Prefetcher prefetcher = new Prefetcher();
@@ -124,6 +128,10 @@ public final class PublishLoop {
 
     List<String> brokers() {
         return brokers;
+    }
+
+    Link.Broker broker(String address) {
+        return knownBrokers.computeIfAbsent(address, unused -> new Link.Broker());
     }
 
     void compareBrokers(int digest) {
@@ -259,6 +267,7 @@ public final class PublishLoop {
         List<Server> servers =
                 context.topology().servers().stream().filter(Server::broker).toList();
         brokers = servers.stream().map(Server::address).toList();
+        knownBrokers.keySet().retainAll(Set.copyOf(brokers));
         brokersDigest = Reports.digest(servers.stream().mapToInt(Server::id));
         sharedLinks().onLinkChange();
     }

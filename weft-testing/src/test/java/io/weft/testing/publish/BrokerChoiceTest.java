@@ -83,6 +83,37 @@ class BrokerChoiceTest {
         assertThat(senders).allMatch(sender -> Collections.max(sender.latenciesNs) < 200_000_000L);
     }
 
+    @Test
+    void aBrokerThatIsHeardOnOtherConnectionsIsNotSilent() {
+        List<Sender> senders = Sender.open(cluster, weft.publisher().ownConnections(), 100);
+        cluster.world().run(ofSeconds(1));
+        int[] frames = {0};
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.type() == FrameType.OUTCOMES && ++frames[0] % 100 == 0 && frames[0] <= 2000
+                        ? Verdict.delay(ofMillis(180))
+                        : Verdict.DELIVER);
+
+        senders.forEach(sender -> sender.sendFor(ofSeconds(2), 20));
+        Sender.assertAllOrdered(afterRunning(2), senders);
+
+        assertThat(frames[0]).as("the others went on after the last delay").isGreaterThan(3000);
+        assertThat(weft.publishStats().resends()).isZero();
+    }
+
+    @Test
+    void aSilentBrokerIsLeftWithin200MsOnOwnConnectionsToo() {
+        List<Sender> senders = Sender.open(cluster, weft.publisher().ownConnections(), 20);
+        senders.forEach(sender -> sender.sendFor(ofSeconds(4), 50));
+        cluster.world().run(ofSeconds(2));
+        senders.forEach(sender -> sender.latenciesNs.clear());
+
+        cluster.world().network().partition(List.of(app), List.of(cluster.machine(2)));
+        Sender.assertAllOrdered(afterRunning(2), senders);
+
+        assertThat(senders).allMatch(sender -> Collections.max(sender.latenciesNs) < 200_000_000L);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5})
     void batchesThatWereParkedAtASilentBrokerAreAskedAboutPromptly(int silent) {
