@@ -9,8 +9,6 @@ import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Message;
 import io.weft.client.Publisher;
 import io.weft.protocol.batch.Header;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,25 +40,10 @@ import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.header.internals.RecordHeader;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Isolated;
 
 /** Kafka's Java clients against three real nodes. */
-@Timeout(180)
-@Isolated
-class KafkaClientsTest {
-    @AutoClose
-    private static KafkaCluster cluster;
-
-    @BeforeAll
-    static void start(@TempDir Path folder) throws IOException {
-        cluster = new KafkaCluster(folder, 3, false);
-    }
-
+class KafkaClientsTest extends OnThreeListeners {
     @Test
     void everyFieldReachesWeftsReaderInEveryCodec() throws Exception {
         for (String codec : List.of("none", "gzip", "snappy", "lz4", "zstd")) {

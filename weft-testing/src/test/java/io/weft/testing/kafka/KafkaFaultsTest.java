@@ -6,14 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Groups;
-import io.weft.client.Message;
-import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.WeftException;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -42,8 +39,6 @@ import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
-import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
@@ -60,125 +55,10 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Isolated;
 
 /** Listeners that are switched, paused, killed and sent nonsense, on three real nodes. */
-@Timeout(180)
-@Isolated
-class KafkaFaultsTest {
-    @AutoClose
-    private static KafkaCluster cluster;
-
-    @BeforeAll
-    static void start(@TempDir Path folder) throws IOException {
-        cluster = new KafkaCluster(folder, 3, false);
-    }
-
-    @Test
-    void aProducerThatMovesBetweenListenersGetsItsFirstOffsets() throws Exception {
-        cluster.create("moves", 1);
-        try (Line one = line(1);
-                Line two = line(2)) {
-            long id = newProducer(one);
-            List<Object> offsets = new ArrayList<>();
-            for (int sequence = 0; sequence < 40; sequence += 2) {
-                offsets.add(one.append("moves", batch(id, 0, sequence)));
-            }
-
-            for (int sequence = 30; sequence < 40; sequence += 2) {
-                assertThat(two.append("moves", batch(id, 0, sequence))).isEqualTo(offsets.get(sequence / 2));
-            }
-            assertThat(two.append("moves", batch(id, 0, 0))).isEqualTo(offsets.get(0));
-            assertThat(two.append("moves", batch(id, 0, 42))).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
-            offsets.add(two.append("moves", batch(id, 0, 40)));
-            // The first listener still believes that 40 comes next.
-            offsets.add(one.append("moves", batch(id, 0, 42)));
-            assertThat(two.append("moves", batch(id, 0, 42))).isEqualTo(Errors.REQUEST_TIMED_OUT);
-            assertThat(two.append("moves", batch(id, 0, 42))).isEqualTo(offsets.get(21));
-
-            List<Message> log = cluster.readAll("moves");
-            assertThat(cluster.values("moves"))
-                    .isEqualTo(IntStream.range(0, 44).mapToObj(i -> "0." + i).toList());
-            assertThat(offsets)
-                    .isEqualTo(IntStream.range(0, 22)
-                            .mapToObj(i -> log.get(2 * i).position())
-                            .toList());
-        }
-    }
-
-    @Test
-    void aRetryThatComesManyBatchesAfterAMoveGetsItsFirstOffset() throws Exception {
-        cluster.create("late", 1);
-        try (Line one = line(1);
-                Line two = line(2)) {
-            long id = newProducer(one);
-            Object first = one.append("late", batch(id, 0, 0));
-            for (int sequence = 2; sequence < 60; sequence += 2) {
-                appendSurely(two, "late", batch(id, 0, sequence));
-            }
-
-            assertThat(two.append("late", batch(id, 0, 0)))
-                    .isInstanceOf(Long.class)
-                    .isEqualTo(first);
-            assertThat(cluster.readAll("late")).hasSize(60);
-        }
-    }
-
-    @Test
-    void retriesGetTheirFirstOffsetsAfterManyMovesAndReconnects() throws Exception {
-        cluster.create("restless", 1);
-        long id;
-        try (Line line = line(1)) {
-            id = newProducer(line);
-        }
-        for (int move = 0; move < 140; move++) {
-            try (Line line = line(move / 2 % 3 + 1)) {
-                for (int i = 0; i < 12; i++) {
-                    appendSurely(line, "restless", batch(id, 0, 2 * (12 * move + i)));
-                }
-            }
-        }
-        List<Message> log = cluster.readAll("restless");
-
-        try (Line line = line(2)) {
-            for (int move = 0; move < 140; move++) {
-                for (int unanswered = 7; unanswered < 12; unanswered++) {
-                    int sequence = 2 * (12 * move + unanswered);
-                    assertThat(line.append("restless", batch(id, 0, sequence)))
-                            .isEqualTo(log.get(sequence).position());
-                }
-            }
-        }
-        assertThat(cluster.readAll("restless")).hasSize(140 * 24);
-    }
-
-    @Test
-    void aRetryWhoseOutcomeTheShardHasForgottenGetsItsFirstOffsetFromTheLog() throws Exception {
-        cluster.create("forgotten", 1);
-        List<Object> offsets = new ArrayList<>();
-        try (Line line = line(1);
-                Publisher other = cluster.weft.publisher().open()) {
-            long id = newProducer(line);
-            for (int sequence = 0; sequence < 40; sequence += 2) {
-                offsets.add(line.append("forgotten", batch(id, 0, sequence)));
-                IntStream.range(0, 10_000).forEach(i -> other.publish("forgotten", new byte[0]));
-                other.flush();
-            }
-
-            for (int sequence : new int[] {0, 2, 18}) {
-                assertThat(line.append("forgotten", batch(id, 0, sequence)))
-                        .isInstanceOf(Long.class)
-                        .isEqualTo(offsets.get(sequence / 2));
-            }
-        }
-        assertThat(cluster.readAll("forgotten")).hasSize(200_040);
-    }
-
+class KafkaFaultsTest extends OnThreeListeners {
     @Test
     void whatIsSentWithoutAcknowledgementsIsPublishedThoughItsSenderClosesAtOnce() throws Exception {
         cluster.create("hasty", 1);
@@ -243,36 +123,6 @@ class KafkaFaultsTest {
         assertThat(groups.describe(table).offsets())
                 .containsEntry("fixed", new Offset(3, ""))
                 .containsEntry("later", new Offset(2, ""));
-    }
-
-    @Test
-    void aPausedListenerWakesAndDuplicatesNothing() throws Exception {
-        cluster.create("pause", 1);
-        try (Line paused = line(3);
-                Line other = line(1)) {
-            long steady = newProducer(paused);
-            long bumped = newProducer(paused);
-            paused.append("pause", batch(steady, 0, 0));
-            cluster.nodes.node(3).pause();
-            try {
-                paused.send(Line.produce("pause", batch(steady, 0, 2)), 9);
-                paused.send(Line.produce("pause", batch(steady, 0, 4)), 9);
-                paused.send(Line.produce("pause", batch(bumped, 0, 0)), 9);
-                appendSurely(other, "pause", batch(steady, 0, 2));
-                appendSurely(other, "pause", batch(steady, 0, 4));
-                appendSurely(other, "pause", batch(bumped, 1, 0));
-            } finally {
-                cluster.nodes.node(3).resume();
-            }
-
-            paused.outcome();
-            paused.outcome();
-            assertThat(paused.outcome()).isIn(Errors.INVALID_PRODUCER_EPOCH, Errors.REQUEST_TIMED_OUT);
-            appendSurely(other, "pause", batch(steady, 0, 6));
-            assertThat(cluster.values("pause"))
-                    .containsExactly("0.0", "0.1", "0.2", "0.3", "0.4", "0.5", "1.0", "1.1", "0.6", "0.7");
-        }
-        cluster.nodes.awaitReady();
     }
 
     @Test
@@ -426,31 +276,6 @@ class KafkaFaultsTest {
             assertThat(good.append("guarded", batch(-1, -1, -1))).isInstanceOf(Long.class);
             assertThat(cluster.readAll("guarded")).hasSize(2);
         }
-    }
-
-    private static Line line(int node) throws IOException {
-        return new Line(cluster.port(node));
-    }
-
-    private static long newProducer(Line line) throws IOException {
-        return line.call(new InitProducerIdRequestData().setTransactionalId(null), 4, InitProducerIdResponseData.class)
-                .producerId();
-    }
-
-    /** Two records, whose values are their epoch and sequence. */
-    private static MemoryRecords batch(long producer, int epoch, int sequence) {
-        SimpleRecord[] records = IntStream.of(sequence, sequence + 1)
-                .mapToObj(number -> new SimpleRecord((epoch + "." + number).getBytes(UTF_8)))
-                .toArray(SimpleRecord[]::new);
-        return MemoryRecords.withIdempotentRecords(Compression.NONE, producer, (short) epoch, sequence, records);
-    }
-
-    private static void appendSurely(Line line, String topic, MemoryRecords records) throws IOException {
-        Object outcome = line.append(topic, records);
-        while (outcome == Errors.REQUEST_TIMED_OUT) {
-            outcome = line.append(topic, records);
-        }
-        assertThat(outcome).isInstanceOf(Long.class);
     }
 
     /** The coordinator of the group, once a listener knows of all nodes but the one that is gone, if any. */
