@@ -45,4 +45,3 @@ thing to cut at moderate load is the number of hops between threads. Spinning be
 
 - A retained 100-byte frame can keep a 256 KiB slab.
 - A frame with a large tail arrives as a composite buffer within a node, and as a flat one from a socket.
-- There is no bound on unfinished frames across connections. Each can hold up to 32 MiB that its peer has really sent.
