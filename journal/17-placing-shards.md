@@ -35,7 +35,19 @@ Resharding 2, 16, 2, 5, 3 under load, in the simulator at a07a14f, four seeds
 The cold figure is for 48 publishers and a checkpoint every second. It should grow with both, which was not measured. A
 step still goes ahead cold after 10 s, because a drain that never ends is worse than one stall.
 
+## Balancing by load
+
+Shards were at first balanced by count alone, so two busy ones could share a node beside idle ones. The leader already sees
+every slice, and a slice's bytes follow its batches, so it knows each shard's load without a new message.
+
+Moving one shard would fight the rule that evens the counts, so the step is a trade of two. It must take a fifth off the busiest
+node, on load that has lasted 10 s, so it cannot go back and forth. `BusyShardsTest` shows it with no wait over 250 ms (simulated).
+Cutting ranges by load was rejected on paper: publishers are hashed, so a range is hot only for one hot publisher, whom no cut can split.
+
+Which node stands by is chosen inside the state machine, and we left that alone although it often picks the leader's node
+([68](68-one-core.md)). Voters of two versions would name different heirs for one generation. Such a change needs a new entry version.
+
 ## The cost
 
-Shards are balanced by count and have equal ranges. One hot publisher makes its shard busier than the rest, and only
-`weft admin move` helps. Steps run one at a time, so a slow warm-up delays the next.
+Ranges are equal, so with one shard on each node there is nothing to trade, and a hot publisher's shard stays the busiest. Steps
+run one at a time, so a slow warm-up delays the next.

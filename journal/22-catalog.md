@@ -38,6 +38,11 @@ operator's trim removes millions. A command now deletes at most 2,048 segments, 
 Saving ran on the root's loop, and at this size stalled the log for over a second. [Later](55-faults-on-real-processes.md) it was
 made to encode only what has changed.
 
+`CatalogScaleTest` with `-Dweft.segments=7000000` now does this through the catalog's commands. At 7092992, at a load average of 75,
+a snapshot had 129 MB. The first took 774 ms and the next 19 ms, and copying and loading one 1.8 s. A page of an inventory took
+14 ms, losing a broker 7 ms and a step of a trim 38 ms. Kestrel fills 2.6 M segments of 128 MiB in a day, not the million that was planned on,
+so a week is 18 M of them, or 2.3 M of 1 GiB.
+
 ## Age without a clock
 
 Trimming by the time of day would delete early after a step forward. The root keeps its own clock, which leaders advance by

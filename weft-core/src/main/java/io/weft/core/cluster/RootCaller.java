@@ -21,6 +21,9 @@ final class RootCaller {
 
     private static final long ATTEMPT_NS = 2_000_000_000L;
     private static final long IDLE_NS = 2_000_000_000L;
+    /** A loop that has not asked for long is not likely to ask again soon. */
+    private static final long IDLE_AFTER_ONE_NS = 100_000_000L;
+
     private static final long FIRST_PAUSE_NS = 10_000_000L;
     private static final long LONGEST_PAUSE_NS = 400_000_000L;
 
@@ -32,6 +35,7 @@ final class RootCaller {
     private final Set<Call<?>> calls = new LinkedHashSet<>();
     private @Nullable Session session;
     private Loop.@Nullable Timer idleTimer;
+    private long frequentUntilNs = Long.MIN_VALUE;
 
     RootCaller(Cluster cluster, Loop loop) {
         this.cluster = cluster;
@@ -65,7 +69,9 @@ final class RootCaller {
         if (idleTimer != null) {
             idleTimer.cancel();
         }
-        idleTimer = loop.schedule(IDLE_NS, () -> {
+        long idleNs = loop.nowNs() < frequentUntilNs ? IDLE_NS : IDLE_AFTER_ONE_NS;
+        frequentUntilNs = loop.nowNs() + IDLE_NS;
+        idleTimer = loop.schedule(idleNs, () -> {
             if (calls.isEmpty()) {
                 disconnect();
             }

@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * The catalog of 48 brokers, through its commands. It prints how long each step takes. {@code -Dweft.segments=7000000} is
- * more than a week of 4 GB a second.
+ * The catalog of 48 brokers, through its commands. It prints how long each step takes. {@code -Dweft.segments=18500000} is
+ * a week of 4.1 GB a second in segments of 128 MiB.
  */
 class CatalogScaleTest {
     private static final int SEGMENTS = Integer.getInteger("weft.segments", 96_000);
