@@ -5,7 +5,6 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.Tree;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.host.Host;
-import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.index.EpochMessages.NewEpochs;
 import io.weft.protocol.index.IndexMessages.FollowEntries;
 import io.weft.protocol.index.IndexMessages.FollowFailed;
@@ -86,15 +85,14 @@ public final class IndexServer {
         upstream.start();
     }
 
-    /** Sequencers and voters are always kept up to date, since a failover must not wait for them to catch up. */
+    /** The top of the tree always follows, so that a node which catches up never does so at the leader's cost. */
     private Upstream.Demand demand() {
         if (!readers.isEmpty() || questions.awaitsEpochs() || children.hasEagerFollower()) {
             return Upstream.Demand.AT_ONCE;
         }
         boolean wanted = children.hasFollower()
-                || cluster.self().has(Role.SEQUENCER)
-                || cluster.self().has(Role.ROOT)
-                || cluster.view().members().size() <= Tree.FANOUT;
+                || !shards.isEmpty()
+                || cluster.view().members().headMap(cluster.self().id()).size() < Tree.FANOUT;
         return wanted ? Upstream.Demand.SOON : Upstream.Demand.NONE;
     }
 

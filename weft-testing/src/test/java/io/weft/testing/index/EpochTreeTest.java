@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Weft;
+import io.weft.core.cluster.Tree;
 import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
@@ -22,16 +23,16 @@ class EpochTreeTest {
             cluster.addNode("broker");
         }
         cluster.start().world().run(ofSeconds(15));
-        assertThat(following(cluster)).isEqualTo(5);
+        assertThat(following(cluster)).isEqualTo(Tree.FANOUT);
 
         SimLoad load = new SimLoad(cluster);
         cluster.world().run(ofSeconds(2));
-        assertThat(following(cluster)).isGreaterThan(5);
+        assertThat(following(cluster)).isGreaterThan(Tree.FANOUT);
         assertThat(load.finish().acknowledged()).isPositive();
 
         load.machines().forEach(SimMachine::kill);
         cluster.world().run(ofSeconds(40));
-        assertThat(following(cluster)).isEqualTo(5);
+        assertThat(following(cluster)).isEqualTo(Tree.FANOUT);
 
         Weft late = cluster.client("late");
         assertThat(cluster.await(late.log().positionAtAsync(Instant.EPOCH))).isZero();
