@@ -41,7 +41,8 @@ made to encode only what has changed.
 `CatalogScaleTest` with `-Dweft.segments=7000000` now does this through the catalog's commands. At 7092992, at a load average of 75,
 a snapshot had 129 MB. The first took 774 ms and the next 19 ms, and copying and loading one 1.8 s. A page of an inventory took
 14 ms, losing a broker 7 ms and a step of a trim 38 ms. Kestrel fills 2.6 M segments of 128 MiB in a day, not the million that was planned on,
-so a week is 18 M of them, or 2.3 M of 1 GiB.
+so a week is 18.5 M of them. At that size (19155d1, load 40) the snapshot had 342 MB and took 2.7 s and then 55 ms, loading took 6.5 s, and
+a step of a trim 58 ms. A real voter never takes that first snapshot, as it encodes pages when they change. Segments of 1 GiB need an eighth of all this.
 
 ## Age without a clock
 
