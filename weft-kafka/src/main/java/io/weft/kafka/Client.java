@@ -7,7 +7,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.weft.client.WeftException;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
@@ -62,6 +61,7 @@ final class Client extends ChannelInboundHandlerAdapter {
     private static final int MAX_OTHER_BYTES = 4 << 20;
     private static final long CHECK_NS = 10_000_000_000L;
     private static final long LOGIN_NS = 30_000_000_000L;
+    private static final long DRAIN_NS = 30_000_000_000L;
     private static final long IDLE_NS = 600_000_000_000L;
 
     private final Channel channel;
@@ -78,7 +78,9 @@ final class Client extends ChannelInboundHandlerAdapter {
     /** Whether it produces with acks=0. Such a client closes as soon as it has written, and still wants that published. */
     private boolean waitsForNothing;
 
-    private boolean inputEnded;
+    /** Whether the socket has closed. What was read from it is then still served, if it waits for nothing. */
+    private boolean draining;
+
     private boolean closed;
 
     /** A request that has not been answered on the wire yet. */
@@ -125,18 +127,36 @@ final class Client extends ChannelInboundHandlerAdapter {
     }
 
     @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        inputEnded |= event instanceof ChannelInputShutdownEvent;
-        closeIfEnded();
-    }
-
-    @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        abort(cause);
+        if (cause instanceof IOException) {
+            channel.close();
+        } else {
+            abort(cause);
+        }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        draining = true;
+        usedNs = lane.loop().nowNs();
+        if (waitsForNothing) {
+            framer.resume();
+            endIfDrained();
+        } else {
+            end();
+        }
+    }
+
+    private void endIfDrained() {
+        if (draining && (!waitsForNothing || (isIdle() && !framer.hasUnread()))) {
+            lane.loop().execute(this::end);
+        }
+    }
+
+    private void end() {
+        if (closed) {
+            return;
+        }
         closed = true;
         if (checks != null) {
             checks.cancel();
@@ -151,7 +171,11 @@ final class Client extends ChannelInboundHandlerAdapter {
     }
 
     boolean wantsMore() {
-        return holding == null && exchanges.size() < MAX_REQUESTS && channel.isWritable();
+        return holding == null && exchanges.size() < MAX_REQUESTS && (draining || channel.isWritable());
+    }
+
+    boolean isClosed() {
+        return closed;
     }
 
     boolean isIdle() {
@@ -163,10 +187,12 @@ final class Client extends ChannelInboundHandlerAdapter {
     }
 
     void abort(Throwable cause) {
-        if (channel.isActive() && !(cause instanceof IOException)) {
+        if (channel.isActive()) {
             LOG.info("Closing the Kafka connection of {}: {}", channel.remoteAddress(), cause.toString());
         }
+        waitsForNothing = false;
         channel.close();
+        endIfDrained();
     }
 
     /** Takes over a whole request. */
@@ -292,13 +318,7 @@ final class Client extends ChannelInboundHandlerAdapter {
         }
         send();
         framer.resume();
-        closeIfEnded();
-    }
-
-    private void closeIfEnded() {
-        if (inputEnded && (!waitsForNothing || (isIdle() && !framer.hasUnread()))) {
-            channel.close();
-        }
+        endIfDrained();
     }
 
     private void send() {
@@ -316,10 +336,12 @@ final class Client extends ChannelInboundHandlerAdapter {
     }
 
     private void closeIfUnused() {
-        closeIfEnded();
         long unusedNs = lane.loop().nowNs() - usedNs;
         boolean waitsForUs = !exchanges.isEmpty() && channel.isWritable();
-        if (framer.isStalled() || (login.mayBeTrusted() ? unusedNs > IDLE_NS && !waitsForUs : unusedNs > LOGIN_NS)) {
+        if (draining && unusedNs > DRAIN_NS) {
+            end();
+        } else if (framer.isStalled()
+                || (login.mayBeTrusted() ? unusedNs > IDLE_NS && !waitsForUs : unusedNs > LOGIN_NS)) {
             channel.close();
         }
     }

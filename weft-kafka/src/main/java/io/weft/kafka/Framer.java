@@ -46,7 +46,7 @@ final class Framer {
         }
         running = true;
         try {
-            while (channel.isActive() && !unread.isEmpty() && client.wantsMore() && read(unread.element())) {
+            while (!client.isClosed() && !unread.isEmpty() && client.wantsMore() && read(unread.element())) {
                 if (!unread.element().isReadable()) {
                     unread.remove().release();
                 }

@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.weft.client.Weft;
@@ -97,8 +96,7 @@ public final class KafkaListener {
         Sockets.tune(channel);
         channel.config()
                 .setRecvByteBufAllocator(
-                        new AdaptiveRecvByteBufAllocator(1 << 10, 4 << 10, 256 << 10).maxMessagesPerRead(8))
-                .setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+                        new AdaptiveRecvByteBufAllocator(1 << 10, 4 << 10, 256 << 10).maxMessagesPerRead(8));
         SslContext context = options.tls();
         SslHandler tls = context == null ? null : Tls.accepting(context);
         if (tls != null) {

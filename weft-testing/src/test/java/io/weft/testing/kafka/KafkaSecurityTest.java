@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Publisher;
+import io.weft.client.Reader;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
 import io.weft.protocol.wire.Failure;
@@ -101,6 +102,19 @@ class KafkaSecurityTest {
     }
 
     /** Such clients get past the metadata, so these are the checks of produce and fetch themselves. */
+    @Test
+    void whatIsSentWithoutAcknowledgementsOutlivesTheEndOfTls() throws Exception {
+        String token = token("hasty --publish hasty");
+        try (Reader reader = cluster.weft.reader().topics("hasty").open()) {
+            for (int round = 0; round < 5; round++) {
+                try (KafkaProducer<String, String> producer = cluster.producer(login(token, "acks=0", "linger.ms=0"))) {
+                    producer.send(new ProducerRecord<>("hasty", "gone"));
+                }
+                assertThat(reader.poll(Duration.ofSeconds(30))).hasSize(1);
+            }
+        }
+    }
+
     @Test
     void theRightToPublishIsNotTheRightToReadNorTheReverse() throws Exception {
         String clerk = token("clerk --publish payroll --read ledger");
