@@ -36,6 +36,9 @@ public final class Fetcher {
     /** What a read from the disk is taken to cost, counting the harm to writers. */
     private static final long UNCACHED_NS = 12_000_000;
 
+    /** A reader that is behind waits for its own requests. It must not take that for slowness and turn to the disks. */
+    private static final long QUEUED_NS_A_BYTE = 20;
+
     private static final int SHUNNED_COST = 1 << 30;
 
     private final Loop loop;
@@ -45,6 +48,7 @@ public final class Fetcher {
     private final Map<Endpoint, Source> sources = new LinkedHashMap<>();
     private int nextId;
     private int outstanding;
+    private long allOutstandingBytes;
     private long usualWaitNs;
     private long nextSweepNs;
     private boolean ticking;
@@ -223,9 +227,13 @@ public final class Fetcher {
         final Fetch fetch;
         final int length;
         final long sentNs;
+        /** How much of its wait is explained by all that this reader had asked for. */
+        final long queuedNs;
+
         boolean overtaken;
 
-        Attempt(Fetch fetch, int length, long sentNs) {
+        Attempt(Fetch fetch, int length, long sentNs, long queuedNs) {
+ this.queuedNs = queuedNs;
             this.fetch = fetch;
             this.length = length;
             this.sentNs = sentNs;
@@ -255,9 +263,9 @@ public final class Fetcher {
         }
 
         long cost(long nowNs) {
-            // Sixteen bytes count as a nanosecond. The memory of slowness fades, so that the source is tried again.
+            // Bytes outstanding only break ties. The memory of slowness fades, so that the source is tried again.
             long slowness = Math.max(0, (latencyNs >> Math.min(63, (nowNs - heardNs) / FADE_NS)) - QUICK_NS);
-            return outstandingBytes / 16 + slowness + (wasLate || shunnedUntilNs - nowNs > 0 ? SHUNNED_COST : 0);
+            return outstandingBytes / 64 + slowness + (wasLate || shunnedUntilNs - nowNs > 0 ? SHUNNED_COST : 0);
         }
 
         boolean isAsked(Fetch fetch) {
@@ -279,7 +287,8 @@ public final class Fetcher {
                 heardNs = nowNs;
             }
             int id = nextId++;
-            attempts.put(id, new Attempt(fetch, length, nowNs));
+            allOutstandingBytes += length;
+            attempts.put(id, new Attempt(fetch, length, nowNs, allOutstandingBytes * QUEUED_NS_A_BYTE));
             outstandingBytes += length;
             outstanding++;
             FetchMessages.fetch(session.connection(), id, fetch.segment, fetch.offset, length);
@@ -294,8 +303,9 @@ public final class Fetcher {
             }
             heardNs = loop.nowNs();
             usualWaitNs += (Math.min(heardNs - attempt.sentNs, 2 * usualWaitNs + LEAST_PATIENCE_NS) - usualWaitNs) / 8;
-            // One quick answer shows that the wait was in a queue, most often this reader's own.
-            latencyNs = Math.min(heardNs - attempt.sentNs, latencyNs + (heardNs - attempt.sentNs - latencyNs) / 4);
+            long unexplainedNs = Math.max(0, heardNs - attempt.sentNs - attempt.queuedNs);
+            latencyNs = Math.min(unexplainedNs, latencyNs + (unexplainedNs - latencyNs) / 4);
+            allOutstandingBytes -= attempt.length;
             outstandingBytes -= attempt.length;
             outstanding--;
             if (body.readableBytes() != attempt.length) {
@@ -354,6 +364,7 @@ public final class Fetcher {
             List<Attempt> open = List.copyOf(attempts.values());
             attempts.clear();
             outstanding -= open.size();
+            allOutstandingBytes -= outstandingBytes;
             outstandingBytes = 0;
             wasLate = false;
             for (Attempt attempt : open) {
