@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class SegmentWriter {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
     private static final int MAX_CHUNK_BYTES = 512 << 10;
-    private static final int MOST_GATHERED_BYTES = 1 << 20;
+    private static final int MOST_GATHERED_BYTES = 128 << 10;
     private static final int MAX_IDLE_CHUNKS = 256;
     private static final long MAX_SYSTEM_SEGMENT_BYTES = 32 << 20;
     private static final long REVIEW_NS = 200_000_000;
