@@ -52,6 +52,7 @@ final class FeedFollower implements ChunkSource {
 
     private int wantedLegs = MIN_LEGS;
     private int worker;
+    private boolean quick;
     private int stalledTicks;
     private boolean closed;
 
@@ -167,9 +168,8 @@ final class FeedFollower implements ChunkSource {
         stripeBytes = Math.min(creditOfOneIn(USUAL_LEGS), Math.max(head.deliveredBytes, stripeBytes - stripeBytes / 8));
         laggard.onStripeDone(head.server);
         spread.onStripeDone(loop.nowNs());
-        boolean quick = head.ticks <= 1;
+        quick = head.ticks <= 1;
         boolean behind = legs.stream().anyMatch(Leg::isFull);
-        worker = quick ? (worker + 1) % workers.size() : 0;
         int aim = behind ? mostLegs() : quick ? quickLegs() : MIN_LEGS;
         wantedLegs += Integer.signum(aim - wantedLegs);
     }
@@ -249,6 +249,7 @@ final class FeedFollower implements ChunkSource {
             if (chosen != null) {
                 server = chosen;
                 ticks = 0;
+                worker = quick ? (worker + 1) % workers.size() : 0;
                 long from = deliveredPosition;
                 pull = new RemotePull(
                         loop,
@@ -282,9 +283,14 @@ final class FeedFollower implements ChunkSource {
             }
             ticks++;
             boolean overtaken = legs.stream().anyMatch(leg -> leg.received && !leg.server.equals(server));
-            if (laggard.isSlow(server, overtaken && heldBytes < creditBytes / 2)) {
+            if (laggard.isSlow(server, overtaken && heldBytes < creditBytes / 2) && hasOtherInRing()) {
                 onFailure(new Failure(Failure.Code.UNAVAILABLE, server + " is slow"));
             }
+        }
+
+        /** When a whole ring is overloaded each server seems slow in turn, and its readers must not fall on the brokers. */
+        private boolean hasOtherInRing() {
+            return plan.ring().stream().anyMatch(other -> !other.equals(server) && client.isUsable(other));
         }
 
         @Override
