@@ -28,6 +28,7 @@ import picocli.CommandLine.Option;
         showDefaultValues = true,
         mixinStandardHelpOptions = true)
 public final class Soak implements Callable<Integer> {
+    private static final int LONG_WAIT_MS = 2000;
     private static final Duration SAMPLE_EVERY = Duration.ofMinutes(1);
 
     @Option(names = "--minutes")
@@ -76,6 +77,7 @@ public final class Soak implements Callable<Integer> {
             Drill drill = saboteur.drill();
             try {
                 Result result = drill.underLoad(workload, () -> sabotage(saboteur));
+                printLongWaits(result);
                 System.out.println(result.summary());
                 System.out.println("faults      " + staged);
                 System.out.println("trimmed     below " + drill.awaitWhole().start());
@@ -118,6 +120,17 @@ public final class Soak implements Callable<Integer> {
             Drill.sleep(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 1_000 : 8_000)));
             saboteur.heal();
             Drill.sleep(Duration.ofMillis(random.nextInt(2_000)));
+        }
+    }
+
+    /** Each is listed under the second in which it ended, on the same scale as the faults. */
+    private static void printLongWaits(Result result) {
+        for (Result.Second each : result.timeline()) {
+            if (Math.max(each.ackMaxMs(), each.deliveryMaxMs()) > LONG_WAIT_MS) {
+                System.out.printf(
+                        "%5d s  an acknowledgement took %.0f ms, and a delivery %.0f ms%n",
+                        each.second(), each.ackMaxMs(), each.deliveryMaxMs());
+            }
         }
     }
 
