@@ -34,6 +34,7 @@ final class Proposer {
     private final Cluster cluster;
     private final ShardInfo shard;
     private final BiConsumer<SealedSlice, Propose.Grant> onGranted;
+    private final int mostCreditBytes;
     private final List<Pending> pending = new ArrayList<>();
 
     private @Nullable SegmentWriter writer;
@@ -43,6 +44,12 @@ final class Proposer {
     private int proposed;
     /** Rises each time that proposing starts again, so that the other failures of the round before are ignored. */
     private int round;
+
+    /**
+     * What small slices have left of the inline limit, for a large one to use. The slice after a stall is large, and storing
+     * it could mean a second wait for the very node that caused the stall.
+     */
+    private int creditBytes;
 
     private boolean pausing;
     private long pauseNs = FIRST_PAUSE_NS;
@@ -67,6 +74,9 @@ final class Proposer {
         this.shard = shard;
         this.onGranted = onGranted;
         this.leader = cluster.rootLeader();
+        // A limit below the default is meant to spare the root.
+        this.mostCreditBytes = context.settings().inlineBytes() < 4 << 10 ? 0 : 128 << 10;
+        this.creditBytes = mostCreditBytes;
     }
 
     /** How many slices have not been reported. */
@@ -77,7 +87,9 @@ final class Proposer {
     void add(SealedSlice slice) {
         Pending added = new Pending(slice);
         pending.add(added);
-        if (slice.bytes().length <= context.settings().inlineBytes()) {
+        int savedBytes = context.settings().inlineBytes() - slice.bytes().length;
+        if (creditBytes + savedBytes >= 0) {
+            creditBytes = Math.min(mostCreditBytes, creditBytes + savedBytes);
             context.metrics().inlineSlices().increment();
             added.body = new SliceBody.Inline(slice.bytes());
             propose();
