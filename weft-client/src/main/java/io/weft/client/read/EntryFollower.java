@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * no gap and no repeat, whichever servers sent them, and that passes its limit by at most one frame.
  */
 final class EntryFollower {
-    private final Patience patience = new Patience(3, 100);
+    private final Patience patience = new Patience(2, 100);
     private final ReadContext context;
     private final long to;
     private final int limitBytes;
@@ -42,11 +42,16 @@ final class EntryFollower {
     private long nextPosition;
 
     private @Nullable Session session;
+    /** The server that was left last. It may only have lacked a leader of the root, so it is still listened to. */
+    private @Nullable Left left;
+
     private @Nullable Failure failure;
     private int creditBytes;
     private int server;
     private String address = "";
     private boolean heard;
+
+    private record Left(Session session, String address, int creditBytes) {}
 
     /** {@code onNews} runs when there are new entries, or a failure. {@code onSilent} hears of a server that is left. */
     EntryFollower(ReadContext context, long from, long to, int limitBytes, Runnable onNews, Consumer<String> onSilent) {
@@ -94,10 +99,10 @@ final class EntryFollower {
         if (session != null
                 && creditBytes > 0
                 && patience.runsOut(context.indexServers().size())) {
-            if (patience.onLeft()) {
-                onSilent.accept(address);
-            }
-            disconnect();
+            patience.onLeft();
+            forgetLeft();
+            left = new Left(session, address, creditBytes);
+            session = null;
         }
         if (session == null) {
             connect();
@@ -108,6 +113,18 @@ final class EntryFollower {
     }
 
     void disconnect() {
+        forgetLeft();
+        closeSession();
+    }
+
+    private void forgetLeft() {
+        if (left != null) {
+            left.session.close();
+            left = null;
+        }
+    }
+
+    private void closeSession() {
         Session old = session;
         session = null;
         if (old != null) {
@@ -139,6 +156,16 @@ final class EntryFollower {
         MalformedException.require(body.readableBytes() % Entries.BYTES == Long.BYTES, "truncated entries");
         long position = body.readLong();
         MalformedException.require(!body.isReadable() || position <= nextPosition, "a gap in the entries");
+        if (left != null && left.session == sender) {
+            closeSession();
+            session = sender;
+            address = left.address;
+            creditBytes = left.creditBytes;
+            left = null;
+        } else if (left != null) {
+            onSilent.accept(left.address);
+            forgetLeft();
+        }
         heard = true;
         patience.onHeard();
         creditBytes -= body.readableBytes();
@@ -173,8 +200,9 @@ final class EntryFollower {
         if (ended != session) {
             return;
         }
-        disconnect();
+        closeSession();
         if (cause.code() == Failure.Code.TRIMMED || cause.code() == Failure.Code.DENIED) {
+            forgetLeft();
             failure = cause;
             onNews.run();
         } else if (patience.onLeft()) {
