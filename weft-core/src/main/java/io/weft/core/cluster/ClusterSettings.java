@@ -9,8 +9,10 @@ public final class ClusterSettings {
 
     public static final Setting<Integer> SHARDS = Setting.number(
             "shards", 4, 1, MAX_SHARDS, "How many shards a new cluster gets. Later, use `weft admin reshard`");
-    public static final Setting<Long> FAILURE_TIMEOUT =
-            Setting.duration("failure.timeout", "250ms", "How long a node may be silent before it is declared dead");
+    public static final Setting<Long> FAILURE_TIMEOUT = Setting.duration(
+            "failure.timeout",
+            "250ms",
+            "How long a node may be silent before it is declared dead. Its shards move after half of it");
     public static final Setting<Long> VOTER_REPLACE_AFTER = Setting.duration(
             "voter.replace.after", "60s", "How long a root voter may be dead before a spare takes its place");
     public static final Setting<Integer> KAFKA_PORT =
