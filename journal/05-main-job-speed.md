@@ -86,10 +86,4 @@ On tmpfs about 45% of the servers' CPU is the kernel moving payloads: `pwrite` 1
 6%. The nodes and the load together use 21 of the 32 vCPUs at 2.0 M/s, with no thread saturated. 4 M/s would need about 42.
 Getting there means fewer copies, and not less Java.
 
-On disk, two of the design's trade-offs were not built, and they are the next things to try.
-
-- **One journal for each disk.** It would cut the writers on this machine from 20 to 10, and by the model above halve the
-  fixed part of each round. It needs an index from segments to extents, and a cache of our own. In `fio`, direct writes of
-  512 KiB gave 2.1 GB/s against 3.1 GB/s buffered, so it should stay buffered here.
-- **Pushing bytes ahead of their order.** Delivery trails the acknowledgement by 1.3 to 1.6 ms at p50, which is all that it
-  could win there.
+On disk the story goes on in [23](23-one-copy-in-memory.md) and [24](24-one-journal-for-each-disk.md).

@@ -44,8 +44,6 @@ The chain moves one send from the broker's loop to a store's. We saw no differen
 latency. As one copy is local and every broker is also a replica, each node sends the same bytes either way. We kept
 parallel copying: it has one hop less, and the writer can tell which replica is slow. It was not measured on separate machines.
 
-## Not built
+## Direct I/O and a journal
 
-One preallocated journal with direct I/O was not built or measured. A test of the bare disk gave 3.8 GB/s for buffered
-overwrites and 3.2 GB/s for direct ones, and the page cache gives tail readers `sendfile` for nothing. A journal would turn
-the three or so syncs that a lane has under way into one, which should matter on a disk with slow syncs.
+Those came later: [one copy in memory](23-one-copy-in-memory.md), and [one journal for each disk](24-one-journal-for-each-disk.md).
