@@ -20,7 +20,7 @@ that sync 4 KiB as the root's log does. Rates are the main job's, so the disk ge
 | 5, direct from huge pages | 1.0 / 3.5 | 2.3 / 5.7 | 14 / 44 |
 
 The virtual disk takes at most 254 pieces of memory in a request, which is why huge pages matter. The last column is from
-a few minutes later, on a busier machine. Repeats under load kept this order of the rows, with waits several times longer.
+a few minutes later, on a busier machine. Repeats under load mostly kept this order of the rows, with waits several times longer.
 The last row is [another entry](24-one-journal-for-each-disk.md).
 
 ## Options
