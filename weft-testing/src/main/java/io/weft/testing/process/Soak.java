@@ -162,10 +162,14 @@ public final class Soak implements Callable<Integer> {
     /** The last number of a class histogram, which follows a full collection. */
     private static long liveHeapBytes(long pid) throws IOException {
         String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-        String histogram = Cli.finish(new ProcessBuilder(jcmd, String.valueOf(pid), "GC.class_histogram").start())
-                .expect(0)
-                .out()
-                .strip();
+        // A JVM stands still while it writes its histogram, so this one could not empty a pipe of its own.
+        Path file = Files.createTempFile("weft-histogram", ".txt");
+        Cli.finish(new ProcessBuilder(jcmd, String.valueOf(pid), "GC.class_histogram")
+                        .redirectOutput(file.toFile())
+                        .start())
+                .expect(0);
+        String histogram = Files.readString(file).strip();
+        Files.delete(file);
         return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
     }
 }
