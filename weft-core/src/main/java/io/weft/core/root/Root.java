@@ -1,6 +1,7 @@
 package io.weft.core.root;
 
 import io.micrometer.core.instrument.Gauge;
+import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.MemberMessages.Accuse;
@@ -88,6 +89,9 @@ public final class Root implements Requests {
         Gauge.builder("weft.root.epochs", machine::nextEpoch).register(host.metrics());
         Gauge.builder("weft.root.end", machine::end).register(host.metrics());
         loop.execute(() -> {
+            // Loading the code for snapshots takes tens of milliseconds, which no epoch should wait for.
+            machine.save(Unpooled.buffer());
+            machine.blocks();
             Consensus consensus = open.apply(machine);
             route(consensus);
             consensus.onChange(() -> onConsensusChange(consensus));

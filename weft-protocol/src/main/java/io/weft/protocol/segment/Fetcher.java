@@ -233,7 +233,7 @@ public final class Fetcher {
         boolean overtaken;
 
         Attempt(Fetch fetch, int length, long sentNs, long queuedNs) {
- this.queuedNs = queuedNs;
+            this.queuedNs = queuedNs;
             this.fetch = fetch;
             this.length = length;
             this.sentNs = sentNs;

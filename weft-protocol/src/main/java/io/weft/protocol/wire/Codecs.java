@@ -38,6 +38,14 @@ final class Codecs {
             Map.entry(long[].class, codec(Codecs::writeLongs, Codecs::readLongs)),
             Map.entry(String.class, codec(Codecs::writeString, in -> new String(readBytes(in), UTF_8))));
 
+    /** A record has one codec wherever it is nested, since making one and running it cold takes milliseconds. */
+    private static final ClassValue<Codec> RECORDS = new ClassValue<>() {
+        @Override
+        protected Codec computeValue(Class<?> type) {
+            return new RecordCodec(type);
+        }
+    };
+
     private Codecs() {}
 
     static Codec of(Type type) {
@@ -52,7 +60,7 @@ final class Codecs {
             return enumeration(plain.getEnumConstants());
         }
         if (type instanceof Class<?> plain && plain.isRecord()) {
-            return new RecordCodec(plain);
+            return RECORDS.get(plain);
         }
         if (type instanceof Class<?> plain && plain.isSealed()) {
             return sealed(plain);
@@ -86,7 +94,7 @@ final class Codecs {
     private static Codec sealed(Class<?> type) {
         Map<Integer, Codec> byTag = new HashMap<>();
         for (Class<?> member : type.getPermittedSubclasses()) {
-            if (byTag.put(Wire.tag(member), new RecordCodec(member)) != null) {
+            if (byTag.put(Wire.tag(member), RECORDS.get(member)) != null) {
                 throw new IllegalArgumentException("two members of " + type + " share a tag");
             }
         }
