@@ -41,3 +41,14 @@ Huge pages stay off, since the real run did not confirm them.
 
 **Why 5 M/s is out of reach of this design here.** With 1,000 publishers, all in the cache, the same harness takes 120 to
 160 ns at best, and the kernel adds a tenth. That leaves no room for the two or three misses that a descriptor needs.
+
+**Tried and left.**
+
+- A smaller `--window` gives no more: at 8681b02, on a slower host, 16,384 gave 2.10 M/s at a p50 of 6.9 ms, and 32,768 gave
+  1.91 M/s at 16 ms. With 32,768, 8 shards gave 13.3 M/s and 16 gave 17.8 M/s, where the busiest had only 0.59 of a core.
+  So one machine of 32 virtual CPUs is full at a third of the aim of 50 M/s.
+- Sorting a whole turn's descriptors by publisher would keep rows hot and undo most holds. With the sort done for free, the harness went from 381 to 279 ns,
+  for turns of 12,000. That is the most it could give, and only at a latency of tens of milliseconds.
+
+**Holds stay bounded.** With `--gap 500 --window 1000000` on one node, a million descriptors pressed on gaps of half a second. The
+shard was seen to hold 198,250 at most, which is the three quarters of `shard.holds` that busy publishers may use, and no grant was wrong.

@@ -36,3 +36,15 @@ There were three causes. No listen queue overflowed, which was the first guess.
 
 Half of the batches were also held, since staying with a broker for a run (entry 73) applied only to a crowded connection,
 and one publisher's never is. It now applies to a crowded loop too.
+
+`bench/own-connections /dev/shm 400000` has 40,000 publishers in eight processes, ten nodes and a reader. The first two rows
+measured 8 s after 20, and the others 10 s after 30 on another host. A rate above 400,000 is a backlog being worked off.
+
+| Commit | Acknowledged a second | Ack p50 / p99 ms | Longest stall, ms | Held |
+| --- | --- | --- | --- | --- |
+| 40f8c18 | 257,000 | 1,591 / 10,789 | 7,720 | 56% |
+| ce9a81a, which connects at the open | 367,000 | 626 / 8,413 | 2,255 | 49% |
+| ce9a81a | 496,000 | 432 / 10,674 | 2,764 | 51% |
+| 8681b02, with all of it, and others' changes | 399,000 | 27 / 162 | 415 | 7% |
+
+A batch then costs about 18 µs in a broker and as much in a client loop, about half of it in the kernel.
