@@ -80,7 +80,7 @@ final class Pushes {
             if (session == null || !session.isOpen()) {
                 Endpoint endpoint =
                         new Endpoint(address, Service.FETCH, loop.random().nextInt(1 << 20));
-                session = Session.connect(loop, endpoint, new Routes().onFrame(FrameType.PUSHED, this::onPushed));
+                session = Session.connect(loop, endpoint, new Routes().onFrame(FrameType.APPEND, this::onPushed));
                 session.tell(new FetchMessages.Push());
             }
         }

@@ -76,7 +76,7 @@ public final class Pusher {
             Connection connection = session.connection();
             if (session.isOpen() && connection.isWritable()) {
                 servedBytes.increment(records.readableBytes());
-                ByteBuf frame = connection.frame(FrameType.PUSHED, FetchMessages.PUSHED_HEADER_BYTES);
+                ByteBuf frame = connection.frame(FrameType.APPEND, FetchMessages.PUSHED_HEADER_BYTES);
                 connection.send(frame.writeLong(segment).writeInt(offset), records);
             } else {
                 records.release();

@@ -20,8 +20,7 @@ public enum FrameType {
     EPOCHS,
     FETCH,
     BYTES,
-    CHUNK,
-    PUSHED;
+    CHUNK;
 
     private static final FrameType[] ALL = values();
 

@@ -25,8 +25,8 @@ public final class FetchMessages {
     public record Damaged(long segment) {}
 
     /**
-     * Asks a broker for the batches that it takes from now on, as it sends them to their replicas. A {@code PUSHED} frame
-     * is a segment (8 bytes), an offset (4) and whole records, unchecked. They are not ordered yet and may never be, and
+     * Asks a broker for the batches that it takes from now on, as it sends them to their replicas. Each comes in an
+     * {@code APPEND} frame: a segment (8 bytes), an offset (4) and whole records, unchecked. They are not ordered yet and may never be, and
      * any may be left out. A broker that will not push closes the session.
      */
     public record Push() {}

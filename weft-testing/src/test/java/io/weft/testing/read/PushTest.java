@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Service;
 import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimNetwork.Frame;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
 import java.util.HashMap;
@@ -45,7 +46,7 @@ class PushTest {
         App app = scene.start().app("app", reader -> reader.bufferBytes(256 << 10));
         scene.startLoad(Duration.ofMillis(5));
         scene.run(1_000);
-        Map<SimMachine, Integer> pushes = count(FrameType.PUSHED);
+        Map<SimMachine, Integer> pushes = count(FrameType.APPEND);
 
         app.polling(false);
         scene.run(2_000);
@@ -74,8 +75,7 @@ class PushTest {
         scene.cluster
                 .world()
                 .network()
-                .intercept(
-                        frame -> frame.type() == FrameType.PUSHED && ++frames[0] % 5 == 0 ? verdict : Verdict.DELIVER);
+                .intercept(frame -> isPush(frame) && ++frames[0] % 5 == 0 ? verdict : Verdict.DELIVER);
 
         scene.publish(3_000);
 
@@ -90,7 +90,7 @@ class PushTest {
         int[] damaged = {0};
         scene.cluster.world().network().expectMalformedFrames();
         scene.cluster.world().network().intercept(frame -> {
-            if (frame.type() == FrameType.PUSHED) {
+            if (isPush(frame)) {
                 int index = frame.body().readerIndex() + 500;
                 frame.body().setByte(index, ~frame.body().getByte(index));
                 damaged[0]++;
@@ -104,11 +104,15 @@ class PushTest {
         assertThat(damaged[0]).isPositive();
     }
 
+    private static boolean isPush(Frame frame) {
+        return frame.type() == FrameType.APPEND && frame.service() == Service.FETCH;
+    }
+
     /** From now on, how many frames of a type each machine gets. */
     private Map<SimMachine, Integer> count(FrameType type) {
         Map<SimMachine, Integer> counts = new HashMap<>();
         scene.cluster.world().network().intercept(frame -> {
-            if (frame.type() == type) {
+            if (frame.type() == type && frame.service() == Service.FETCH) {
                 counts.merge(frame.to(), 1, Integer::sum);
             }
             return Verdict.DELIVER;
