@@ -167,6 +167,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts the nodes that are not running, and waits until all have joined and a publish would succeed. */
     public void up() throws IOException {
+        nodes.forEach(LocalNode::awaitEnding);
         for (LocalNode node : nodes) {
             node.start();
         }

@@ -187,15 +187,37 @@ public final class LocalNode {
                 : lines.get(lines.size() - 1).replaceFirst("^weft: ", "");
     }
 
+    /** Waits for a node that has just been stopped or killed, by anyone, to give up its port. */
+    void awaitEnding() {
+        if (isEnding()) {
+            awaitExit(KILL_TIMEOUT);
+        }
+    }
+
     private boolean awaitExit(Duration patience) {
         long deadlineNs = System.nanoTime() + patience.toNanos();
-        while (isRunning()) {
+        while (isRunning() || isEnding()) {
             if (System.nanoTime() - deadlineNs > 0) {
                 return false;
             }
             LockSupport.parkNanos(POLL_NS);
         }
         return true;
+    }
+
+    /**
+     * On Linux an ending process loses its command line with its memory, and its port and its lock only later. It has let go
+     * of them once it is a zombie with one thread, and it may stay one for good.
+     */
+    private boolean isEnding() {
+        try {
+            String status = Files.readString(
+                    Path.of("/proc", Files.readString(file("pid")).strip(), "status"));
+            boolean ended = status.contains("State:\tZ") && status.contains("Threads:\t1\n");
+            return status.startsWith("Name:\tjava\n") && !status.contains("VmSize:") && !ended;
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     private void signal(String name) throws IOException {
