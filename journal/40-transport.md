@@ -41,6 +41,26 @@ otherwise: page faults were 0.4% of their CPU time, the allocator 3% and checksu
 was 27%: 19.5% in `epoll_wait` and 7.5% writing to eventfds. At saturation that fell to 9%. So the pool stayed, and the
 thing to cut at moderate load is the number of hops between threads. Spinning before sleeping was not tried.
 
+## What is left to remove
+
+A profile of five nodes on tmpfs at 1.1 M/s (async-profiler, 16 shared cores, compilers still at work) put 27% of their CPU in
+socket calls: `writev` 9%, receives 9%, `sendfile` 5% and small sends 4%. Sleeping and waking loops took 8%. Copies in the
+transport's own Java were under 0.1%. So no copy was left to remove, and we tried the sockets' settings.
+
+`bench/main-job --data /dev/shm --retention 1GiB --warmup 13 --seconds 5` at 8681b02 with each change behind a switch, on a quiet
+32-core machine of its own, JDK 25. Two runs each, the second round in reverse order.
+
+| | Thousand/s | Server CPU s/GB | Ack p50 ms |
+| --- | --- | --- | --- |
+| As it was: up to 2 MiB from a socket in a turn | 2,007, 2,024 | 7.4, 7.2 | 44, 45 |
+| **256 KiB in a turn** | 2,150, 2,213 | 7.6, 7.5 | 40, 40 |
+| Socket buffers of 256 KiB, to keep their pages in the cache | 1,952, 1,987 | 7.5, 7.4 | 44, 42 |
+| CUBIC, where this machine's default is BBR | 2,106, 2,208 | 7.2, 7.2 | 42, 40 |
+
+Shorter turns give 8% more rate for 3% more CPU a byte. We think that is because a broker passes nothing on until its turn ends.
+No smaller size was tried. Congestion control stays the operator's choice, since it is about the network and this was loopback.
+None of these made a byte cheaper. That needs fewer crossings of sockets, which the transport cannot give.
+
 ## Costs
 
 - A retained 100-byte frame can keep a 256 KiB slab.

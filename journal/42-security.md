@@ -65,6 +65,9 @@ just before 3ed2def with each change behind a switch. Both runs of each are give
 | That with `lanes=2` | 1,364, 1,407 | 74% | 11.1, 11.5 | 3.5, 3.3 |
 | Plain with `lanes=2` | 1,844, 1,887 | | 8.2, 7.6 | 2.7, 2.6 |
 
+At 8681b02 the plain job had become faster, and one run under TLS gave 1,387 against 2,007 and 2,024, which is 69%. `bench/tls`
+repeats the comparison.
+
 The first plain run had a busy host, and against the second alone the share is 71%. A second lane had looked like a gain of 42%
 on the shared machine, which was noise. The cost of the choice is `TlsHandler`, which calls BoringSSL's engine itself and relies
 on its taking parts of records. A client on the JDK's TLS keeps Netty's way of reading.

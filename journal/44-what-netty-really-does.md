@@ -16,7 +16,7 @@ and read those classes decompiled. The native code of epoll and of BoringSSL was
 
 | Assumption | Why it holds |
 | --- | --- |
-| Ending a read after 2 MiB loses no event | 4.2 registers sockets level-triggered |
+| Ending a read early loses no event | 4.2 registers sockets level-triggered |
 | A task from another thread always wakes the loop | The handler publishes that it will sleep, and then asks `canBlock` again |
 | A cancelled timer never runs, even if it was due | It is checked again when it is taken from the task queue |
 | Bytes that wait inside the TLS handler count against writability | Its queue adds them to the channel's pending bytes |
