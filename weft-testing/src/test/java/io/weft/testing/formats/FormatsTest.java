@@ -25,7 +25,10 @@ class FormatsTest {
         String version = System.getProperty("weft.pin");
         if (version != null) {
             Files.write(FORMS, forms());
-            StoredCluster.write(StoredCluster.FOLDER.resolve(version + ".zip"));
+            Path disks = StoredCluster.FOLDER.resolve(version + ".zip");
+            if (!Files.exists(disks)) {
+                StoredCluster.write(disks);
+            }
         }
     }
 
