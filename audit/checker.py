@@ -110,6 +110,7 @@ class Checker:
     def check(self):
         self.merge_log()
         self.check_run()
+        self.check_attempts()
         self.check_real_time()
         self.check_bounds()
         for history in self.of_kind("publisher"):
@@ -208,6 +209,13 @@ class Checker:
                    if history.header.get("final") for event in history.all("at")]
         if not self.finished or not self.counts["ack"] or max(reached, default=-1) < self.end:
             self.fail("incomplete", f"no final read reached the end of the log, {self.end}")
+
+    def check_attempts(self):
+        """A command succeeds if its user has the right, and otherwise fails, though not as wrong usage."""
+        for _, _, (right, status, *text) in self.run.all("attempt"):
+            self.counts["tries of a right"] += 1
+            if status != {"may": "0", "may-not": "1"}[right]:
+                self.fail("rights", f"a user who {right} got the exit status {status}: {' '.join(text)}")
 
     def check_real_time(self):
         """What was acknowledged or read before a message was sent lies before that message."""

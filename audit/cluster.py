@@ -8,6 +8,7 @@ import time
 
 PORT = 28000
 KAFKA_PORT = 28100
+TUNABLES = "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=0x400000"  # As bin/weft sets for a node.
 
 
 def run(*command, **options):
@@ -113,7 +114,7 @@ class Cluster:
                 command = self.tools.weft("node", "--config", self.config(node))
                 self.processes[node] = subprocess.Popen(
                     [*self.network.on(node), *command], stdin=subprocess.DEVNULL, stdout=log,
-                    stderr=log, start_new_session=True)
+                    stderr=log, start_new_session=True, env={"GLIBC_TUNABLES": TUNABLES, **os.environ})
 
     def send(self, nodes, number):
         for node in nodes:

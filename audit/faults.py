@@ -17,7 +17,7 @@ class Faults:
         self.damaged = set()  # Nodes with flipped bits that nobody may have noticed yet.
         self.deck = [self.kill, self.pause, self.wipe, self.old_disk, self.flip, self.kill_all,
                      self.kill_all_and_wipe, self.storm, self.reshard, self.terminate,
-                     self.lose_relays, self.move_shard]
+                     self.lose_relays, self.move_shard, self.stutter]
         if self.network.can_cut:
             self.deck += [self.partition, self.one_way_cut, self.shatter, self.forget_while_cut]
         if len(cluster.stores) > 2 * cluster.faults + 1:
@@ -120,6 +120,22 @@ class Faults:
         self.cluster.send(nodes, signal.SIGSTOP)
         self.expect_progress(f"with {nodes} paused")
         self.cluster.send(nodes, signal.SIGCONT)
+
+    def stutter(self):
+        """Silences the leader and the shards' nodes for about as long as it takes to suspect them."""
+        self.note("stutter")
+        busy = [self.status["root_leader"], *(shard["node"] for shard in self.status["shards"][:2])]
+        for _ in range(12):
+            nodes = sorted({self.random.choice(busy), self.random.choice(self.cluster.stores)}
+                           & set(self.cluster.stores))
+            if self.network.can_cut and self.random.random() < 0.3:
+                self.split(nodes, self.rest(nodes))
+            else:
+                self.cluster.send(nodes, signal.SIGSTOP)
+            time.sleep(self.random.uniform(0.05, 0.3))
+            self.cluster.send(nodes, signal.SIGCONT)
+            self.network.heal()
+            self.sleep(0.3)
 
     def lose_relays(self):
         relays = self.rest(self.cluster.stores)
@@ -242,6 +258,17 @@ class Faults:
         time.sleep(5)
 
     # Operations
+
+    def upgrade(self, tools):
+        """Restarts the nodes one at a time on another build, and pauses some while builds are mixed."""
+        self.cluster.tools = tools
+        for node in self.random.sample(self.cluster.nodes, len(self.cluster.nodes)):
+            self.note("upgrade", node)
+            self.cluster.kill([node], signal.SIGTERM)
+            self.start([node])
+            self.await_health()
+            self.pause()
+            self.await_health()
 
     def reshard(self):
         """Kills a minority while the shards are being split or merged."""

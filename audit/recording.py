@@ -72,9 +72,10 @@ def content(topic, key, value):
 class Recording:
     """All clients of one run. `hosts` are two command prefixes that place a client on a host."""
 
-    def __init__(self, tools, folder, env, seed, rate, patience, hosts=((), ()), **run):
+    def __init__(self, tools, folder, env, seed, rate, patience, hosts=((), ()), tries_watching=True,
+                 **run):
         self.tools, self.folder, self.patience, self.hosts = tools, folder, patience, hosts
-        self.env = {**os.environ, **env}
+        self.env, self.tries_watching = {**os.environ, **env}, tries_watching
         self.random = random.Random(seed)
         self.rate = max(1, rate // 14)  # About fourteen publishers are busy at a time.
         self.numbers = itertools.count(1)
@@ -132,12 +133,14 @@ class Recording:
     def start(self):
         """Starts the load."""
         self.start_client("witness", (), "publish:plain publish:idle read:direct read:spot")
-        common = "publish:plain publish:hasty publish:brittle read:spot "
+        common = "publish:plain publish:hasty publish:brittle read:spot read:tail "
         self.start_client("east", self.hosts[0], common + "read:all read:share0 group:shared:steady")
         self.start_client("west", self.hosts[1], common + "read:topics read:share1 "
                           "group:shared:fickle group:exclusive:fickle")
         if "WEFT_CA_FILE" in self.env:
             self.start_limited_user()
+            if self.tries_watching:
+                self.background(self.overreach, *self.create_watcher())
         for name, host in zip(("named1", "named2"), self.hosts):
             self.background(self.harass, host, f"publish:{name} publish:plain "
                             "group:shared:steady group:exclusive:steady", 5)
@@ -191,6 +194,35 @@ class Recording:
         history.event("send", "forbidden.0", content("orders", None, "forbidden.0"), "-", 0)
         answer = self.weft("publish", "--topic", "orders", "--acks", env=env, text="forbidden.0\n")
         self.record_outcome(history, "forbidden.0", answer.stdout.strip() or "lost")
+
+    def create_watcher(self):
+        """Makes an idle group, and a user who may watch it and read its topic."""
+        group, token = f"watched-{self.base}", self.folder / "watcher.token"
+        self.attempt("may", "read", "--group", group, "--topic", "orders", "--from", self.base,
+                     "--count", 1, "--follow")
+        token.write_text(self.weft("tokens", "create", group, "--watch", group, "--read", "orders").stdout)
+        return group, {"WEFT_TOKEN_FILE": str(token)}
+
+    def attempt(self, right, *args, env=None):
+        answer = self.weft(*args, env=env)
+        self.history.event("attempt", right, answer.returncode, args, answer.stderr)
+
+    def overreach(self, group, env):
+        """The watcher tries to do more than look, during the faults and after, and is then revoked."""
+        describe = ("groups", "describe", group, "--json")
+        forbidden = [("groups", "reset", group, "--to", "end"), ("groups", "delete", group),
+                     ("read", "--group", group, "--topic", "orders", "--count", 1),
+                     ("groups", "describe", f"shared-{self.base}"),
+                     ("read", "--topic", "trucks", "--count", 1)]
+        while not self.calm.wait(5):
+            self.attempt("may-not", *self.random.choice(forbidden), env=env)
+        self.await_acknowledgement("after the faults")
+        for command in forbidden:
+            self.attempt("may-not", *command, env=env)
+        self.attempt("may", *describe, env=env)
+        self.attempt("may", "tokens", "revoke", group)
+        time.sleep(3)  # A revocation takes "about a second".
+        self.attempt("may-not", *describe, env=env)
 
     def await_acknowledgement(self, when):
         """Waits until the witness has a message acknowledged that it sends from now on."""

@@ -10,6 +10,8 @@ from checker import Checker, History, kafka_hash
 # Times are in seconds here. The log is: a0 a1 a3 n0 n1 m0 f0 f1. Only a2 and n2 stay out of it.
 CORRECT = {
     "run": """{"kind": "run", "base": 0}
+        attempt 50 may 0 describe
+        attempt 51 may-not 1 reset
         trim 55 1
         trim-done 56 1
         bounds 61 60 1 8
@@ -122,6 +124,8 @@ PLANTED = [
     ("no-outcome", ("a", "ack 7 a3 2\n", "")),
     ("exit-status", ("m", "exit 20 0", "exit 20 1")),
     ("rights", ("m", '"stops"', '"forbidden"')),
+    ("rights", ("run", "may-not 1", "may-not 0")),
+    ("rights", ("run", "may 0", "may 1")),
     ("after-loss", ("a", "2000}", '2000, "stops": true}')),
     ("after-unknown", ("a", "lost 6", "unknown 6")),
     ("silent-gap", ("a", "lost 6 a2 UNAVAILABLE\n", "")),

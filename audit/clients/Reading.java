@@ -13,6 +13,8 @@ import java.util.Random;
  *   <li>all, direct, topics, share0, share1: one reader that follows the whole run, through relays,
  *       from the brokers, or with a filter;
  *   <li>rights: the same, for a user who may read only "orders" and names no topic;
+ *   <li>tail: from the brokers with a small buffer. It dawdles, steps back and jumps to the end, so
+ *       that bytes which were pushed ahead go unused;
  *   <li>spot: short reads of history and of the very end, with queries for the bounds;
  *   <li>final: everything that is left, from the brokers, after the faults.
  * </ul>
@@ -37,6 +39,7 @@ final class Reading {
     switch (style) {
       case "all" -> builder.useRelays(true);
       case "direct", "final" -> builder.useRelays(false);
+      case "tail" -> builder.useRelays(false).bufferBytes(2 << 20);
       case "rights" -> filter = ",'topics':['orders']";
       case "topics" -> {
         builder.topics("trucks", "notes");
@@ -58,10 +61,30 @@ final class Reading {
       history.event(recorder.base == 0 ? "start" : "seek", reader.position());
       while (reader.position() < recorder.end) {
         poll(history, reader);
+        if (style.equals("tail") && !recorder.finishing() && random.nextInt(200) == 0) {
+          wander(history, reader);
+        }
       }
       reader.close();
       history.event("closed");
     }
+  }
+
+  private void wander(History history, Reader reader) throws InterruptedException {
+    long position = Math.max(recorder.base, reader.position() - random.nextInt(300));
+    if (random.nextBoolean()) {
+      Thread.sleep(random.nextInt(2000));
+      if (random.nextBoolean()) {
+        return;
+      }
+      try {
+        position = recorder.weft.log().bounds().end();
+      } catch (WeftException e) {
+        history.error("bounds", e);
+      }
+    }
+    reader.seek(position);
+    history.event("seek", position);
   }
 
   private void spotCheck() throws Exception {
