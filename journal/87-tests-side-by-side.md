@@ -15,5 +15,5 @@ nothing cheap to remove, and the gain had to come from using the other cores.
 No test's limits, seeds or workload changed for this.
 
 There is no clean figure. Every run was at idle priority on 20 cores, beside other work that kept the load average between 30
-and 100. There `mvn verify` passed in 8m38s, using 42 minutes of CPU, and a later one took over 12 minutes. Neither was run
-serially for comparison, and nothing was timed on two cores.
+and 100. There `mvn verify` passed in 8m38s, using 42 minutes of CPU, and later took 11m49s within a `.ci/run` of 975 s.
+Neither was run serially for comparison, and nothing was timed on two cores.
