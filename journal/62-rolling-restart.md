@@ -18,3 +18,11 @@ The load and the machine differed between them, so the second does not show that
 - Each of the three slow restarts was the root's leader's. The lead went to the next id each time, which was the next
   node to be stopped. An election took 150 to 190 ms there. What took the rest was not found. The manual now says to stop
   the leader last, and the script keeps the harder order.
+
+## A second look
+
+At `d7d2fb9`, on 16 cores at a load of 57, the longest stall was 650 ms with no error. The logs showed that a leader gave up
+its lead 18 ms after its last shard had moved, before the new owner had started, so the two stalls ran together. It also
+waited for its next tick before it asked a successor, and once moved a shard because it found its own node silent. A node
+now waits 400 ms between the steps, asks as soon as a follower has the whole log, and never suspects itself. The script
+also started one `weft status` after another without a pause, which took CPU from what it measured.
