@@ -81,6 +81,11 @@ public final class Assembler implements ChunkSource {
         boolean heard = entries.tick();
         boolean waiting = !pending.isEmpty() || !(heard || entries.hasEntries());
         stalledTicks = waiting ? stalledTicks + 1 : 0;
+        List<String> silent = pushes.takeSilent();
+        if (!heard) {
+            // The order has stalled. If a frozen broker is why, its last batches must not be fetched from it.
+            silent.forEach(this::shun);
+        }
         pushes.tick(endless && heard && allCut);
     }
 

@@ -10,9 +10,11 @@ import io.weft.protocol.net.Session;
 import io.weft.protocol.segment.FetchMessages;
 import io.weft.protocol.segment.Records;
 import io.weft.protocol.wire.MalformedException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,17 @@ final class Pushes {
         }
     }
 
+    /** The brokers that have pushed nothing since the last call, if any other has. */
+    List<String> takeSilent() {
+        List<String> silent = new ArrayList<>();
+        for (Link link : links.values()) {
+            if (!link.pushed.getAndSet(false)) {
+                silent.add(link.address);
+            }
+        }
+        return silent.size() < links.size() ? silent : List.of();
+    }
+
     void close() {
         disconnect();
         ahead.close();
@@ -69,6 +82,7 @@ final class Pushes {
         private final String address;
         private final Loop loop;
         private final Records checksums = new Records();
+        private final AtomicBoolean pushed = new AtomicBoolean();
         private @Nullable Session session;
 
         Link(String address, int worker) {
@@ -97,6 +111,7 @@ final class Pushes {
             int offset = body.readInt();
             MalformedException.require(
                     checksums.intactPrefix(body, segment, offset) == body.readableBytes(), "a damaged push");
+            pushed.lazySet(true);
             ahead.put(segment, offset, Chunk.keep(body));
         }
     }
