@@ -41,6 +41,9 @@ publishers still waited 252.
   save up credit for a large one to ride inline.
 - **With no leader every index server is silent**, so a reader could leave a good one for the frozen one. That is our reading
   of the two stalls of 333 and 337 ms, and was not traced. It now keeps the last one open, and takes whichever speaks first.
+- **A reader asked the frozen leader for that node's own last batches**, once their pushed copies had been crowded out during
+  the election. We saw 377 to 411 ms in three trials of three. It now avoids a broker whose pushes stopped with the order. One
+  of `PushTest`'s six seeds showed it, and went from 287 to 160 ms.
 - **A killed process is not instant evidence.** Its sockets closed 90 to 112 ms after the signal on a busy machine, with
   300 MiB resident.
 - **The code is cold.** A new leader took 7 to 49 ms from its election to its first move, and the new owner 6 to 45 ms more.
@@ -48,6 +51,10 @@ publishers still waited 252.
 "p99 normal after" was 1 s in 23 of the 24 trials of each commit, so the earlier trials that never recovered were not
 reproduced. Those ran at twice the rate, while the virtual CPUs waited for the host, and beside a node that had been
 restarted seconds before.
+
+The first three fixes came after the table above, and were not timed on a quiet machine. At `b4589f6`, on disk at 200,000/s
+and a load average of 104 to 114, three trials each gave at worst 175 and 335 ms for a killed and a paused broker, 480 and 540
+for a shard, and 635 and 411 for the leader. Even there, the 18 faults drew exactly 18 verdicts.
 
 ## Partitions, and the soak's 9.6 s
 

@@ -108,6 +108,22 @@ class PushTest {
         return frame.type() == FrameType.APPEND && frame.service() == Service.FETCH;
     }
 
+    /** The buffer is too small for all that is pushed during the election, so the frozen node's batches must be fetched. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void aReaderWaitsOnlyOnceForAFrozenLeaderThatIsABrokerToo(int seed) {
+        Scene busy = new Scene(seed, 0).valueBytes(1024).start();
+        App app = busy.app("app", reader -> reader.bufferBytes(256 << 10));
+        busy.startLoad(Duration.ofNanos(500_000));
+        busy.run(800);
+
+        busy.cluster.machine(busy.cluster.status().rootLeader()).pause();
+        busy.run(600);
+
+        System.out.println("Longest wait of a reader: " + app.longestStall().toMillis() + " ms (simulated)");
+        assertThat(app.longestStall()).isLessThan(Duration.ofMillis(220));
+    }
+
     /** From now on, how many frames of a type each machine gets. */
     private Map<SimMachine, Integer> count(FrameType type) {
         Map<SimMachine, Integer> counts = new HashMap<>();
