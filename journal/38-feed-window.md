@@ -47,3 +47,5 @@ most stripes arrived in 4 to 20 ms, and all waited for the slowest, at 20 to 30 
 and are faster, which points at the sending of whole stripes. I did not find out more.
 
 **Cost.** A reader that is behind can have servers fill 64 stripes for it, and can exceed its credit by a frame for each.
+
+The limit of 64 pulls later became four for each server ([82](82-spreading-stripes.md)), and [83](83-measuring-reads.md) has more on the reader with no filter.
