@@ -26,3 +26,6 @@ its lead 18 ms after its last shard had moved, before the new owner had started,
 waited for its next tick before it asked a successor, and once moved a shard because it found its own node silent. A node
 now waits 400 ms between the steps, asks as soon as a follower has the whole log, and never suspects itself. The script
 also started one `weft status` after another without a pause, which took CPU from what it measured.
+
+One run after that, on tmpfs at 100,000/s and a load of 54 to 70, had no error and a longest stall of 328 ms. Its ack p50 was
+16 ms, which shows how busy the machine was. That misses the 250 ms, and it was not repeated on a quiet machine.
