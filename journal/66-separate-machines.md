@@ -25,6 +25,19 @@ The figures that stand are in [docs/scale.md](../docs/scale.md), with the hardwa
    a time. With 24 relays at 15,600 messages a second, the median delivery took 2,976 ms with the default ring, 5,190 ms with stripes
    of 64 positions, and 173 ms with rings of one. The default is unchanged, as it suits a log that is faster than one link.
 
+## Before the second attempt
+
+We went back to study 5 and 6, and to run 1,000 machines. Seven requests in an hour, for 4 to 25 machines, were refused, so
+these were found without any. The eighth was granted and then grew to 1,000 ([69](69-a-thousand-machines.md)), too late to fix what it showed.
+
+8. **Herding**, found in the first runs' records and reproduced in the simulator, is the likely reason for stopping at 40% of
+   the link, and may be part of 5 and 6 ([67](67-uneven-brokers.md)).
+9. **First-run code** was confirmed as a part of 5, on one core ([68](68-one-core.md)).
+10. **The epoch tree's bytes.** A voter sent 21 MB/s at 19,000 batches a second, with no reader anywhere. At 1,000 brokers that
+    would have been more than its link, so nodes now follow the epochs only on demand ([65](65-a-thousand-simulated-nodes.md)).
+
+## Notes on the first runs
+
 Also seen: a voter that had just restarted was declared dead once while it started, and joined again within 0.3 s. In the run with
 96 brokers, the script got no leader from `weft status` while the first seed was restarting, and so did not kill the leader.
 

@@ -1,6 +1,6 @@
 # A node on one core
 
-No machine with one core could be had, so each node was pinned to one core of a shared 32-core machine, over loopback. Others kept
+No machine with one core could be had at first, so each node was pinned to one core of a shared 32-core machine, over loopback. Others kept
 that machine at a load average of 40 to 90, so times from different runs differ by a factor of two for no other reason.
 
 ## Why a shard's failover is longer there
@@ -24,3 +24,8 @@ place of 7. Loading only the roles' packages, 5 s later (`alternatives/preload-c
 it is left out. A cache of classes from a training run, which JDK 25 offers, is the next thing to try.
 
 In the run with 1,311 ms, a second shard was moved off a live node that was only late in answering.
+
+## Afterwards
+
+`bench/scale small` is this set-up as a command. At 762a6d4 it gave 232 ms for a shard's owner and 549 ms for the leader, and a node took 171 MiB.
+Real machines with one core came later, and brokers ran on them in 140 to 260 MiB ([69](69-a-thousand-machines.md)).
