@@ -32,6 +32,9 @@ import java.util.Set;
 public final class Feed {
     private static final int BROKER_LOOPS = 4;
 
+    /** A loop that pulls stripes connects to every broker, so a broker of a large cluster pulls on fewer loops. */
+    private static final int BROKER_CONNECTIONS = 256;
+
     private final Rings rings;
     private final Stripes stripes;
     private final Cluster cluster;
@@ -74,14 +77,18 @@ public final class Feed {
         List<Host.Lane> lanes = new ArrayList<>();
         for (int i = 0; i < count; i++) {
             Loop loop = host.newLoop("feed-" + i);
-            feeds.add(new Feed(host, agent.cluster(loop), count));
-            lanes.add(new Host.Lane(loop, new FeedLane(loop, demand -> route(feeds, demand), sentBytes).routes()));
+            Feed feed = new Feed(host, agent.cluster(loop), count);
+            feeds.add(feed);
+            lanes.add(new Host.Lane(loop, new FeedLane(loop, demand -> feed.route(feeds, demand), sentBytes).routes()));
         }
         host.serve(Service.FEED, lanes);
     }
 
-    private static void route(List<Feed> feeds, Demand demand) {
-        Feed owner = feeds.get(feeds.get(0).stripes.laneOf(demand.from(), feeds.size()));
+    private void route(List<Feed> feeds, Demand demand) {
+        int most = cluster.self().has(Role.RELAY)
+                ? feeds.size()
+                : Math.max(1, BROKER_CONNECTIONS / cluster.view().members().size());
+        Feed owner = feeds.get(stripes.laneOf(demand.from(), Math.min(most, feeds.size())));
         owner.cluster.loop().execute(() -> owner.read(demand));
     }
 
