@@ -80,6 +80,25 @@ G1's young pauses are 5 to 12 ms, and up to 40 ms on a noisy machine. ZGC remove
 (see above) and it used more CPU. A fixed, pre-touched young generation left pauses of 5 to 20 ms. Huge pages for `malloc`
 gave 2.03 M/s against 1.96 M/s on tmpfs, which is noise. G1 stays.
 
+We tried again once the rest had changed, since a node under load pauses for 6 to 26 ms every 3.5 s, and since the compilers
+were still at work after 20 s. These are cold clusters at 350k/s on disk, 14 s after 10 s of warm-up, in this order, as other
+work on the machine was ending. "Early" is `-XX:CompileThresholdScaling=0.2 -XX:CICompilerCount=6`.
+
+| Ack p50 / p99 ms (CPU s/GB) | First pass | Second pass, backwards |
+| --- | --- | --- |
+| G1 | 13.7 / 43 (20) | 8.1 / 26 (23) |
+| ZGC | 11.4 / 31 (23) | |
+| ZGC, early | 9.0 / 27 (21) | 9.2 / 24 (20) |
+| G1, early | 9.5 / 24 (21) | 7.3 / 19 (21) |
+| G1, early, JDK 17 | | 8.0 / 21 (20) |
+| G1, JDK 17 | 8.7 / 24 (25) | 8.1 / 18 (22) |
+| ZGC, early, JDK 17 | 8.2 / 20 (22) | 9.3 / 28 (20) |
+
+I had been sure that the pauses set the p99. Without them it was no lower. Compiling early saves about a tenth of the CPU in
+a cluster's first half minute, but it made the first seconds worse when three clusters shared 16 cores. Neither is in the product.
+What makes the p99 of one second 10 ms and of the next 35 is **not known**. A log of every task over 4 ms found one cause, the
+46 ms that the first Raft snapshot took on the root's loop. Its code is now loaded at start.
+
 ## What is left
 
 On tmpfs about 45% of the servers' CPU is the kernel moving payloads: `pwrite` 13%, sends 13%, receives 12% and `sendfile`

@@ -38,3 +38,9 @@ This is extrapolation. Nothing was run at that size.
 | The root's loop | 43,000 frames/s | About 430,000, on one thread |
 | Whoever assembles the whole log connects to every broker | 922 connections | About 10,000 for each feed server and direct reader. A first ring of relays bounds how many do so, but not how many each has |
 | The view holds every member and open segment on every node, and finding a parent takes time in proportion to it | | A mass restart costs each node work that grows with the square of the cluster |
+
+## Feed loops multiplied the connections
+
+Giving a broker up to four loops for filtered reads made `ScaleTest` fail: 59, 431 and 1,625 connections for fetching at 50,
+200 and 1,000 nodes. Each loop that pulls stripes connects to every broker. A broker now pulls on at most 256 divided by the
+number of nodes, and the figures are 59, 241 and 1,032 (bad5014). The large sizes are not in CI, so this went unseen for an hour.

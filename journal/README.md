@@ -18,6 +18,8 @@ The first working version is the tag `first-working`, commit `8f1126a`.
 
 - [The Raft library](10-raft-library.md)
 - [The restart rule for voters](11-restart-rule.md)
+- [Where an acknowledgement's time goes at the root](12-the-commit-path.md)
+- [Acting on suspicion](13-shorter-stalls.md)
 
 ## The root
 
@@ -30,6 +32,8 @@ The first working version is the tag `first-working`, commit `8f1126a`.
 - [Segment files, and how bytes reach them](20-segment-files.md)
 - [When a writer leaves a replica](21-leaving-a-replica.md)
 - [The catalog](22-catalog.md)
+- [One copy in memory, three on the disk](23-one-copy-in-memory.md)
+- [A file for each segment, or one journal for each disk](24-one-journal-for-each-disk.md)
 
 ## Shards
 
@@ -52,12 +56,15 @@ The first working version is the tag `first-working`, commit `8f1126a`.
 - [Relays and filtered reads](36-relays.md)
 - [Groups](37-groups.md)
 - [How many stripes a reader pulls at once](38-feed-window.md)
+- [Tail reads: index first, or bytes first](39-pushing-ahead.md)
 
 ## Transport, process and security
 
 - [Moving bytes without copying them](40-transport.md)
 - [The process and its launcher](41-process.md)
 - [Security](42-security.md)
+- [Bounding answers](43-large-answers.md)
+- [Checking what the transport assumes about Netty](44-what-netty-really-does.md)
 
 ## The benchmark
 
@@ -84,6 +91,9 @@ The first working version is the tag `first-working`, commit `8f1126a`.
 
 - [A thousand simulated nodes](65-a-thousand-simulated-nodes.md)
 - [What stopped Weft on separate machines](66-separate-machines.md)
+- [Brokers of uneven speed](67-uneven-brokers.md)
+- [A node on one core](68-one-core.md)
+- [A thousand machines](69-a-thousand-machines.md)
 
 ## Speed beyond the main job
 
@@ -91,7 +101,21 @@ The first working version is the tag `first-working`, commit `8f1126a`.
 - [What servers allocate](74-what-servers-allocate.md)
 - [Outcomes in the publisher's row](75-outcomes-in-the-row.md)
 - [Going wide](76-going-wide.md)
+- [One table for a shard](77-one-table-for-a-shard.md)
+- [One publisher's loop, and thousands of connections](78-one-publisher-and-own-connections.md)
+- [Tiny batches again, and what holds a closed loop](79-tiny-batches-and-the-closed-loop.md)
+
+## The first review
+
+- [What a reading of the finished code found](81-review-of-the-finished-code.md)
+
+## Reading at scale
+
+- [Who serves a stripe, and how many are under way](82-spreading-stripes.md)
+- [Measuring the read side](83-measuring-reads.md)
 
 ## Review
 
-- [What a reading of the finished code found](81-review-of-the-finished-code.md)
+- [Three ways in which the Kafka listener gave a wrong answer or lost records](85-kafka-retries-and-hasty-producers.md)
+- [What a new user's awkward input found](86-a-new-users-trial.md)
+- [Running the tests side by side](87-tests-side-by-side.md)
