@@ -58,3 +58,6 @@ None was kept. `--version` built every command's model, and now builds none.
 **`publish`** looked for line ends a byte at a time, and now takes eight. That search is now 4% of its working threads, and no
 gain showed in the whole: 7.4 CPU seconds before and 8.2 after, with a profiler attached, for 500 MB. The compilers take as much as the
 main thread and the loop together, in `read` too.
+
+At `bad5014` the four filtered readers fell behind again, and read 19% of 1.94 M/s. A run with no rate does not wait for them,
+so they keep up only when the publishers happen to be slower. That is not mended.
