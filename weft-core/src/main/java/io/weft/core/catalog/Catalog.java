@@ -9,8 +9,8 @@ import io.weft.core.catalog.CatalogMessages.RetireSegments;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.epoch.Epoch;
+import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
-import io.weft.core.epoch.SliceBody;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;
@@ -109,15 +109,16 @@ public final class Catalog implements RootPart {
     }
 
     @Override
-    public @Nullable Failure checkSlice(ShardInfo shard, Propose slice) {
+    public @Nullable Failure checkSlice(ShardInfo shard, Proposal slice) {
         if (slice.messages() > 0 && closed.orphans() > 0) {
             return new Failure(Failure.Code.UNAVAILABLE, lossMessage());
         }
-        if (slice.body() instanceof SliceBody.Stored stored
-                && !isOpen(stored.ref().segment())) {
+        RecordRef stored = slice.stored();
+        if (stored != null && !isOpen(stored.segment())) {
             return new Failure(Failure.Code.NOT_FOUND, "the slice's segment has been closed");
         }
-        for (long segment : slice.segments()) {
+        for (int i = 0; i < slice.segments(); i++) {
+            long segment = slice.segment(i);
             if (!isOpen(segment)) {
                 return new Failure(Failure.Code.FENCED, "the slice refers to closed segment " + segment);
             }
@@ -126,13 +127,14 @@ public final class Catalog implements RootPart {
     }
 
     @Override
-    public void onSliceGranted(ShardInfo shard, Propose slice, Propose.Grant grant) {
+    public void onSliceGranted(ShardInfo shard, Proposal slice, Propose.Grant grant) {
         long lastPosition = grant.firstPosition() + slice.messages() - 1;
-        for (int i = 0; i < slice.segments().length; i++) {
-            unclosed.reference(slice.segments()[i], slice.segmentEnds()[i], lastPosition);
+        for (int i = 0; i < slice.segments(); i++) {
+            unclosed.reference(slice.segment(i), slice.segmentEnd(i), lastPosition);
         }
-        if (slice.body() instanceof SliceBody.Stored stored) {
-            reference(stored.ref(), grant.epoch());
+        RecordRef stored = slice.stored();
+        if (stored != null) {
+            reference(stored, grant.epoch());
         }
     }
 

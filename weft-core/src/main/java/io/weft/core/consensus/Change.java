@@ -1,5 +1,8 @@
 package io.weft.core.consensus;
 
+import io.netty.buffer.ByteBuf;
+import io.weft.protocol.wire.Handwritten;
+import io.weft.protocol.wire.Wire;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +35,29 @@ sealed interface Change {
             long index,
             int term,
             byte @Nullable [] data,
-            @Nullable Members members) implements Change {
+            @Nullable Members members) implements Change, Handwritten {
+        static final Reader<Entry> READER = Entry::read;
+
+        static Entry read(ByteBuf in) {
+            return new Entry(
+                    in.readLong(),
+                    in.readInt(),
+                    in.readBoolean() ? Wire.readBytes(in) : null,
+                    in.readBoolean() ? Wire.read(in, Members.class) : null);
+        }
+
+        @Override
+        public void write(ByteBuf out) {
+            out.writeLong(index).writeInt(term).writeBoolean(data != null);
+            if (data != null) {
+                Wire.writeBytes(out, data);
+            }
+            out.writeBoolean(members != null);
+            if (members != null) {
+                Wire.write(out, Members.class, members);
+            }
+        }
+
         @Override
         public int weight() {
             return 32 + (data == null ? 0 : data.length);

@@ -1,6 +1,9 @@
 package io.weft.core.consensus;
 
 import io.microraft.RaftEndpoint;
+import io.netty.buffer.ByteBuf;
+import io.weft.protocol.wire.Handwritten;
+import io.weft.protocol.wire.Wire;
 
 /**
  * Who Raft takes a node to be. A node that restarts while the others carry on gets a new identity, so nothing that it
@@ -10,7 +13,19 @@ import io.microraft.RaftEndpoint;
  *     but never votes
  * @param seat the node whose place among the voters this identity was created to take, often its own
  */
-record Identity(int node, long serial, String address, int seat) implements RaftEndpoint {
+record Identity(int node, long serial, String address, int seat) implements RaftEndpoint, Handwritten {
+    static final Reader<Identity> READER = Identity::read;
+
+    static Identity read(ByteBuf in) {
+        return new Identity(in.readInt(), in.readLong(), Wire.readString(in), in.readInt());
+    }
+
+    @Override
+    public void write(ByteBuf out) {
+        Wire.writeString(out.writeInt(node).writeLong(serial), address);
+        out.writeInt(seat);
+    }
+
     Identity vacated() {
         return new Identity(node, 0, address, node);
     }

@@ -1,7 +1,11 @@
 package io.weft.core.consensus;
 
+import io.netty.buffer.ByteBuf;
 import io.weft.core.consensus.Change.Entry;
+import io.weft.protocol.wire.Handwritten;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Wire;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +17,23 @@ final class Messages {
     record Envelope(Identity from, Identity to, int term, Body body) {}
 
     /** An envelope on the wire, with the address that its sender has now. */
-    record Letter(String replyTo, Envelope envelope) {}
+    record Letter(String replyTo, Envelope envelope) implements Handwritten {
+        static final Reader<Letter> READER = Letter::read;
+
+        private static Letter read(ByteBuf in) {
+            return new Letter(
+                    Wire.readString(in),
+                    new Envelope(Identity.read(in), Identity.read(in), in.readInt(), Wire.read(in, Body.class)));
+        }
+
+        @Override
+        public void write(ByteBuf out) {
+            Wire.writeString(out, replyTo);
+            envelope.from.write(out);
+            envelope.to.write(out);
+            Wire.write(out.writeInt(envelope.term), Body.class, envelope.body);
+        }
+    }
 
     /** What an envelope carries. */
     sealed interface Body {
@@ -29,10 +49,39 @@ final class Messages {
 
     /** With {@code compacted}, the leader has no earlier entries, so a follower that does not match copies its image. */
     record Append(long prevIndex, int prevTerm, long commitIndex, List<Entry> entries, long flow, boolean compacted)
-            implements Body {}
+            implements Body, Handwritten {
+        static final Reader<Append> READER = Append::read;
+
+        private static Append read(ByteBuf in) {
+            return new Append(
+                    in.readLong(), in.readInt(), in.readLong(), readEntries(in), in.readLong(), in.readBoolean());
+        }
+
+        private static List<Entry> readEntries(ByteBuf in) {
+            Entry[] entries = new Entry[Wire.readLength(in, Long.BYTES)];
+            Arrays.setAll(entries, i -> Entry.read(in));
+            return Arrays.asList(entries);
+        }
+
+        @Override
+        public void write(ByteBuf out) {
+            out.writeLong(prevIndex).writeInt(prevTerm).writeLong(commitIndex).writeInt(entries.size());
+            for (int i = 0; i < entries.size(); i++) {
+                entries.get(i).write(out);
+            }
+            out.writeLong(flow).writeBoolean(compacted);
+        }
+    }
 
     /** The sender's log is synced, and equal to the leader's, up to {@code lastIndex}. */
-    record Appended(long lastIndex, long flow) implements Body {}
+    record Appended(long lastIndex, long flow) implements Body, Handwritten {
+        static final Reader<Appended> READER = in -> new Appended(in.readLong(), in.readLong());
+
+        @Override
+        public void write(ByteBuf out) {
+            out.writeLong(lastIndex).writeLong(flow);
+        }
+    }
 
     /** The entry before {@code nextIndex} differs or is missing. The one at {@code hint} is worth trying. */
     record Mismatch(long nextIndex, long hint, long flow) implements Body {}

@@ -29,8 +29,10 @@ import io.weft.core.consensus.Messages.Body;
 import io.weft.core.consensus.Messages.Mismatch;
 import io.weft.core.consensus.Messages.TakeOver;
 import io.weft.core.consensus.Messages.Vote;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between Weft's records and MicroRaft's objects. A snapshot is one chunk to it: the list of its pieces. */
@@ -142,7 +144,7 @@ final class Model {
     /** The offer of a snapshot goes out as an append after it, since followers fetch whole images themselves. */
     static Body body(RaftMessage message) {
         if (message instanceof AppendEntriesRequest m) {
-            List<Entry> entries = m.getLogEntries().stream().map(Model::entry).toList();
+            List<Entry> entries = map(m.getLogEntries(), Model::entry);
             return new Append(
                     m.getPreviousLogIndex(),
                     m.getPreviousLogTerm(),
@@ -176,7 +178,7 @@ final class Model {
                     .setPreviousLogIndex(m.prevIndex())
                     .setPreviousLogTerm(m.prevTerm())
                     .setCommitIndex(m.commitIndex())
-                    .setLogEntries(m.entries().stream().map(Model::logEntry).toList())
+                    .setLogEntries(map(m.entries(), Model::logEntry))
                     .setFlowControlSequenceNumber(m.flow())
                     .build();
         } else if (body instanceof Appended m) {
@@ -197,6 +199,15 @@ final class Model {
                     .build();
         }
         return electionMessage(from, term, body);
+    }
+
+    /** A stream would cost more than the one entry that an append usually has. */
+    private static <A, B> List<B> map(List<A> from, Function<A, B> convert) {
+        List<B> mapped = new ArrayList<>(from.size());
+        for (int i = 0; i < from.size(); i++) {
+            mapped.add(convert.apply(from.get(i)));
+        }
+        return mapped;
     }
 
     private static RaftMessage electionMessage(Identity from, int term, Body body) {

@@ -6,12 +6,13 @@ import io.weft.protocol.net.Loop;
 public interface EpochSource {
     /**
      * Delivers every epoch from {@code firstEpoch} on, in order and once, on the given loop, retrying for as long as it
-     * takes. Slices whose buckets overlap the given range are all inline. Others may not be. Call it on that loop.
+     * takes. Slices whose buckets overlap the given range are all at hand. Others are empty. Call it on that loop.
      */
     Subscription follow(Loop loop, long firstEpoch, int firstBucket, int endBucket, Listener listener);
 
     /** Gets the epochs of one subscription. */
     interface Listener {
+        /** Borrows the epoch, whose bytes are used again after the call. */
         void onEpoch(Epoch epoch);
 
         /** The next epoch has been trimmed, which ends the subscription. Start again from newer checkpoints. */

@@ -1,5 +1,7 @@
 package io.weft.core.epoch;
 
+import io.netty.buffer.ByteBuf;
+import io.weft.protocol.wire.Handwritten;
 import io.weft.protocol.wire.Request;
 
 /**
@@ -20,9 +22,36 @@ public record Propose(
         long viewVersion,
         long[] segments,
         int[] segmentEnds)
-        implements Request<Propose.Grant> {
+        implements Request<Propose.Grant>, Handwritten {
     /** How many slices a shard may have without a grant. The root remembers as many grants, for repeats. */
     public static final int MAX_IN_FLIGHT = 16;
 
-    public record Grant(long epoch, long firstPosition) {}
+    /** The root reads it as a {@link Proposal}. */
+    @Override
+    public void write(ByteBuf out) {
+        out.writeInt(shard).writeLong(generation).writeLong(sliceNumber).writeInt(messages);
+        if (body instanceof SliceBody.Inline inline) {
+            ByteBuf bytes = inline.bytes();
+            SliceCursor.writeInline(out, bytes, bytes.readerIndex(), bytes.readableBytes());
+        } else {
+            SliceCursor.writeStored(out, ((SliceBody.Stored) body).ref());
+        }
+        out.writeLong(viewVersion).writeInt(segments.length);
+        for (long segment : segments) {
+            out.writeLong(segment);
+        }
+        out.writeInt(segmentEnds.length);
+        for (int end : segmentEnds) {
+            out.writeInt(end);
+        }
+    }
+
+    public record Grant(long epoch, long firstPosition) implements Handwritten {
+        static final Reader<Grant> READER = in -> new Grant(in.readLong(), in.readLong());
+
+        @Override
+        public void write(ByteBuf out) {
+            out.writeLong(epoch).writeLong(firstPosition);
+        }
+    }
 }

@@ -20,16 +20,9 @@ public final class Slice {
         out.writeByte(VERSION).writeInt(entries);
     }
 
-    public static ByteBuf entries(ByteBuf slice) {
-        return slice.slice(slice.readerIndex() + HEADER_BYTES, entryBytes(slice));
-    }
-
-    public static ByteBuf shardRecords(ByteBuf slice) {
-        return slice.slice().skipBytes(HEADER_BYTES + entryBytes(slice));
-    }
-
-    private static int entryBytes(ByteBuf slice) {
-        require(slice.getByte(slice.readerIndex()) == VERSION, "unknown slice version");
-        return slice.getInt(slice.readerIndex() + 1) * Entries.BYTES;
+    /** Where the entries end, and the shard's records begin, in the slice at an index. */
+    public static int entriesEnd(ByteBuf bytes, int index) {
+        require(bytes.getByte(index) == VERSION, "unknown slice version");
+        return index + HEADER_BYTES + bytes.getInt(index + 1) * Entries.BYTES;
     }
 }

@@ -26,10 +26,6 @@ record ArchiveRecord(int version, List<Epoch> epochs, List<Span> spans) {
         return Wire.fromBytes(bytes, ArchiveRecord.class);
     }
 
-    byte[] encode() {
-        return Wire.toBytes(ArchiveRecord.class, this);
-    }
-
     /** The span that this record makes once it is stored. */
     Span storedAt(RecordRef ref) {
         if (spans.isEmpty()) {

@@ -1,5 +1,7 @@
 package io.weft.core.index;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.host.Host;
@@ -11,6 +13,7 @@ import io.weft.core.segment.SegmentWriter;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Wire;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,7 @@ final class Archiver {
     private final SegmentWriter writer;
     private final Fetcher fetcher;
     private final Archive archive;
+    private final ByteBuf encoded = Unpooled.buffer();
     private @Nullable ArchiveRecord underWay;
 
     Archiver(Host host, Cluster cluster, Leadership leadership, EpochLog log) {
@@ -62,7 +66,8 @@ final class Archiver {
         List<Epoch> epochs = log.unarchived(BLOCK_BYTES);
         if (!run.isEmpty() || epochs.stream().mapToLong(EpochWindow::bytes).sum() >= leastBytes) {
             underWay = run.isEmpty() ? ArchiveRecord.block(epochs) : ArchiveRecord.page(run);
-            writer.append(underWay.encode(), 0);
+            Wire.write(encoded.clear(), ArchiveRecord.class, underWay);
+            writer.append(encoded, 0);
         }
     }
 

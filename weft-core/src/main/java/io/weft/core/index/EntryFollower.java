@@ -1,11 +1,10 @@
 package io.weft.core.index;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
+import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Slice;
-import io.weft.core.epoch.SliceBody;
 import io.weft.protocol.index.Entries;
 import io.weft.protocol.index.IndexMessages.FollowEntries;
 import io.weft.protocol.index.IndexMessages.FollowFailed;
@@ -20,6 +19,7 @@ final class EntryFollower {
     private final Cluster cluster;
     private final Epochs epochs;
     private final Session session;
+    private final Granted slice = new Granted();
     private long position;
     private long creditBytes;
     private boolean ended;
@@ -48,8 +48,7 @@ final class EntryFollower {
                 session.tell(new FollowFailed(new Failure(
                         Failure.Code.TRIMMED,
                         "position " + position + " has been trimmed: the first position kept is " + start)));
-            } else if (epochs.read(Key.POSITION, position, slice -> slice.messages() > 0)
-                    instanceof Lookup.Found found) {
+            } else if (epochs.read(Key.POSITION, position, each -> each.messages() > 0) instanceof Lookup.Found found) {
                 send(found.epochs());
             } else {
                 // If it is trimmed, the view that says so is on its way, and names the first position kept.
@@ -66,32 +65,33 @@ final class EntryFollower {
 
     private void send(List<Epoch> run) {
         ByteBuf frame = frame();
-        for (Epoch epoch : run) {
-            long slicePosition = epoch.firstPosition();
-            for (Epoch.Granted slice : epoch.slices()) {
-                if (slicePosition + slice.messages() > position && creditBytes > 0 && slice.messages() > 0) {
-                    write(frame, slice, slicePosition);
+        for (int i = 0; i < run.size(); i++) {
+            slice.start(run.get(i));
+            while (creditBytes > 0 && slice.next()) {
+                if (slice.endPosition() > position && slice.messages() > 0) {
+                    write(frame);
                 }
-                slicePosition += slice.messages();
             }
         }
         session.connection().send(frame);
     }
 
-    /** Writes a slice's entries from the one that holds the reader's position. */
-    private void write(ByteBuf frame, Epoch.Granted slice, long slicePosition) {
-        ByteBuf entries = Slice.entries(Unpooled.wrappedBuffer(((SliceBody.Inline) slice.body()).bytes()));
-        long first = slicePosition;
-        while (first + Entries.messages(entries, entries.readerIndex()) <= position) {
-            first += Entries.messages(entries, entries.readerIndex());
-            entries.skipBytes(Entries.BYTES);
+    /** Writes the slice's entries from the one that holds the reader's position. */
+    private void write(ByteBuf frame) {
+        epochs.open(slice);
+        ByteBuf bytes = slice.body();
+        int at = slice.bodyIndex() + Slice.HEADER_BYTES;
+        int end = Slice.entriesEnd(bytes, slice.bodyIndex());
+        long first = slice.firstPosition();
+        for (; first + Entries.messages(bytes, at) <= position; at += Entries.BYTES) {
+            first += Entries.messages(bytes, at);
         }
         if (frame.readableBytes() == Connection.HEADER_BYTES) {
             frame.writeLong(first);
         }
-        creditBytes -= entries.readableBytes();
-        frame.writeBytes(entries);
-        position = slicePosition + slice.messages();
+        creditBytes -= end - at;
+        frame.writeBytes(bytes, at, end - at);
+        position = slice.endPosition();
     }
 
     private ByteBuf frame() {

@@ -49,7 +49,7 @@ final class EpochFeed {
     /** Adds an epoch to the window. One without slices begins a generation, whose shard waits for it. */
     void add(Epoch epoch) {
         window.add(epoch);
-        if (epoch.slices().isEmpty()) {
+        if (epoch.slices() == 0) {
             dueEnd = window.endEpoch();
         }
     }

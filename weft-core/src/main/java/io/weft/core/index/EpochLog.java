@@ -5,7 +5,7 @@ import io.weft.core.catalog.Catalog;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.epoch.Epoch;
-import io.weft.core.epoch.Propose;
+import io.weft.core.epoch.Proposal;
 import io.weft.core.host.Host;
 import io.weft.core.index.EpochMessages.AddSpan;
 import io.weft.core.index.EpochMessages.AskDirectory;
@@ -78,7 +78,7 @@ public final class EpochLog implements RootPart {
     }
 
     @Override
-    public @Nullable Failure checkSlice(ShardInfo shard, Propose slice) {
+    public @Nullable Failure checkSlice(ShardInfo shard, Proposal slice) {
         if (unarchived.bytes() > MOST_UNARCHIVED_BYTES) {
             return new Failure(Failure.Code.UNAVAILABLE, "the epoch log cannot be written: check the brokers' disks");
         }

@@ -1,24 +1,30 @@
 package io.weft.core.index;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.weft.core.epoch.Epoch;
-import io.weft.core.epoch.SliceBody;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The latest epochs, consecutive, in memory. Its owner decides when the oldest go. */
+/**
+ * The latest epochs, consecutive, in memory. Its owner decides when the oldest go.
+ *
+ * <p>Their bytes are packed into blocks that are used again, so the collector has little to copy.
+ */
 final class EpochWindow {
     private static final int OVERHEAD_BYTES = 96;
+    private static final int BLOCK_BYTES = 64 << 10;
+    private static final int MOST_SPARE_BLOCKS = 128;
 
     private final List<Epoch> epochs = new ArrayList<>();
+    private final ArrayDeque<ByteBuf> blocks = new ArrayDeque<>();
+    private final ArrayDeque<ByteBuf> spares = new ArrayDeque<>();
     private long bytes;
 
-    /** About how much memory an epoch takes. */
+    /** At least the memory that an epoch takes. The root refuses slices by this measure, so it must never change. */
     static int bytes(Epoch epoch) {
-        int bytes = OVERHEAD_BYTES;
-        for (Epoch.Granted slice : epoch.slices()) {
-            bytes += OVERHEAD_BYTES + (slice.body() instanceof SliceBody.Inline inline ? inline.bytes().length : 0);
-        }
-        return bytes;
+        return OVERHEAD_BYTES * (1 + epoch.slices()) + epoch.inlineBytes();
     }
 
     /** A view, which is valid until the window changes. */
@@ -34,13 +40,13 @@ final class EpochWindow {
         return epochs.isEmpty() ? 0 : epochs.get(epochs.size() - 1).number() + 1;
     }
 
-    /** Ignores an epoch that it has seen, and starts afresh after a gap. */
+    /** Copies an epoch in. It ignores one that it has seen, and starts afresh after a gap. */
     void add(Epoch epoch) {
         if (epoch.number() > endEpoch()) {
             clear();
         }
         if (epoch.number() >= endEpoch()) {
-            epochs.add(epoch);
+            epochs.add(epoch.copyTo(blockFor(epoch.encodedBytes())));
             bytes += bytes(epoch);
         }
     }
@@ -60,10 +66,30 @@ final class EpochWindow {
         List<Epoch> dropped = epochs.subList(0, Key.NUMBER.searchEpochs(epochs, Math.min(epoch, endEpoch() - 1)));
         dropped.forEach(old -> bytes -= bytes(old));
         dropped.clear();
+        freeBlocks();
     }
 
     void clear() {
         epochs.clear();
+        blocks.clear();
+        spares.clear();
         bytes = 0;
+    }
+
+    private ByteBuf blockFor(int length) {
+        if (blocks.isEmpty() || blocks.getLast().writableBytes() < length) {
+            boolean reuse = length <= BLOCK_BYTES && !spares.isEmpty();
+            blocks.add(reuse ? spares.removeLast() : Unpooled.buffer(Math.max(BLOCK_BYTES, length)));
+        }
+        return blocks.getLast();
+    }
+
+    private void freeBlocks() {
+        while (!epochs.isEmpty() && !epochs.get(0).liesIn(blocks.getFirst())) {
+            ByteBuf block = blocks.removeFirst();
+            if (block.capacity() == BLOCK_BYTES && spares.size() < MOST_SPARE_BLOCKS) {
+                spares.add(block.clear());
+            }
+        }
     }
 }

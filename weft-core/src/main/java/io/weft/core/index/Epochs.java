@@ -1,15 +1,17 @@
 package io.weft.core.index;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
-import io.weft.core.epoch.SliceBody;
+import io.weft.core.epoch.Granted;
 import io.weft.core.index.EpochMessages.AskDirectory;
 import io.weft.core.index.EpochMessages.Directory;
 import io.weft.protocol.segment.Fetcher;
-import java.util.ArrayList;
+import io.weft.protocol.segment.RecordRef;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All epochs, as one index server sees them: the latest in a window, and the rest in the epoch log. Followers keep only
@@ -24,7 +26,8 @@ final class Epochs {
     private final Runnable onProgress;
     private final EpochWindow window;
     private final Archive archive;
-    private final RecordCache<SliceBody.Inline> slices;
+    private final RecordCache<ByteBuf> slices;
+    private final Granted cursor = new Granted();
     private Directory directory = new Directory(0, 0, List.of());
     private boolean askingDirectory;
 
@@ -35,7 +38,7 @@ final class Epochs {
         this.onProgress = onProgress;
         Fetcher fetcher = new Fetcher(cluster.loop(), cluster::askRoot);
         this.archive = new Archive(fetcher, cacheBytes, onProgress);
-        this.slices = new RecordCache<>(fetcher, cacheBytes, SliceBody.Inline::new, onProgress);
+        this.slices = new RecordCache<>(fetcher, cacheBytes, Unpooled::wrappedBuffer, onProgress);
     }
 
     /** Drops the oldest quarter of the window once it is full. */
@@ -76,31 +79,35 @@ final class Epochs {
                 : exact(new Lookup.Found(recent.subList(first, recent.size())), key, value);
     }
 
-    /** As {@link #find}, but gives a bounded run of epochs in which the wanted slices are all inline. */
-    Lookup read(Key key, long value, Predicate<Epoch.Granted> wanted) {
+    /** As {@link #find}, but gives a bounded run of epochs whose wanted slices can all be {@link #open}ed. */
+    Lookup read(Key key, long value, Predicate<Granted> wanted) {
         Lookup lookup = find(key, value);
         if (!(lookup instanceof Lookup.Found found)) {
             return lookup;
         }
-        List<Epoch> ready = new ArrayList<>();
-        boolean unbroken = true;
+        List<Epoch> run = found.epochs();
+        int ready = 0;
         long bytes = 0;
         // It goes on past an epoch that must wait, so that the slices of later ones are fetched meanwhile.
-        for (int i = 0; i < found.epochs().size() && bytes < Math.min(STEP_BYTES, cacheBytes); i++) {
-            Epoch epoch = found.epochs().get(i);
-            Epoch inlined = inline(epoch, wanted);
-            unbroken &= inlined != null;
-            if (unbroken) {
-                ready.add(inlined);
+        for (int i = 0; i < run.size() && bytes < Math.min(STEP_BYTES, cacheBytes); i++) {
+            Epoch epoch = run.get(i);
+            if (fetch(epoch, wanted) && ready == i) {
+                ready++;
             }
-            bytes += EpochWindow.bytes(epoch) + storedBytes(epoch);
+            bytes += EpochWindow.bytes(epoch) + epoch.storedBytes();
         }
-        if (!ready.isEmpty()) {
-            return new Lookup.Found(ready);
+        if (ready > 0) {
+            return ready == run.size() ? found : new Lookup.Found(run.subList(0, ready));
         }
-        boolean trimmed = found.epochs().get(0).slices().stream()
-                .anyMatch(slice -> slice.body() instanceof SliceBody.Stored stored && slices.isTrimmed(stored.ref()));
-        return trimmed ? Lookup.Missing.TRIMMED : Lookup.Missing.NOT_YET;
+        return hasTrimmedSlice(run.get(0)) ? Lookup.Missing.TRIMMED : Lookup.Missing.NOT_YET;
+    }
+
+    /** Gives a cursor the bytes of its slice, which a {@link #read} in this task wanted. */
+    void open(Granted slice) {
+        RecordRef stored = slice.stored();
+        if (stored != null) {
+            slice.setBody(Objects.requireNonNull(slices.get(stored)));
+        }
     }
 
     /** An epoch that lies beyond the number or position that was looked for means that the right one is gone. */
@@ -111,32 +118,26 @@ final class Epochs {
         return beyond ? Lookup.Missing.TRIMMED : lookup;
     }
 
-    private static long storedBytes(Epoch epoch) {
-        long bytes = 0;
-        for (Epoch.Granted slice : epoch.slices()) {
-            bytes += slice.body() instanceof SliceBody.Stored stored
-                    ? stored.ref().length()
-                    : 0;
+    /** Fetches the wanted slices that are not at hand, and returns whether there were none. */
+    private boolean fetch(Epoch epoch, Predicate<Granted> wanted) {
+        boolean complete = true;
+        cursor.start(epoch);
+        while (epoch.storedBytes() > 0 && cursor.next()) {
+            RecordRef stored = cursor.stored();
+            complete &= stored == null || !wanted.test(cursor) || slices.get(stored) != null;
         }
-        return bytes;
+        return complete;
     }
 
-    private @Nullable Epoch inline(Epoch epoch, Predicate<Epoch.Granted> wanted) {
-        if (storedBytes(epoch) == 0) {
-            return epoch;
-        }
-        List<Epoch.Granted> inlined = new ArrayList<>();
-        for (Epoch.Granted slice : epoch.slices()) {
-            SliceBody body = slice.body() instanceof SliceBody.Stored stored && wanted.test(slice)
-                    ? slices.get(stored.ref())
-                    : slice.body();
-            if (body != null) {
-                inlined.add(slice.with(body));
+    private boolean hasTrimmedSlice(Epoch epoch) {
+        cursor.start(epoch);
+        while (cursor.next()) {
+            RecordRef stored = cursor.stored();
+            if (stored != null && slices.isTrimmed(stored)) {
+                return true;
             }
         }
-        return inlined.size() < epoch.slices().size()
-                ? null
-                : new Epoch(epoch.number(), epoch.firstPosition(), epoch.wallMs(), inlined);
+        return false;
     }
 
     private void refreshDirectory() {

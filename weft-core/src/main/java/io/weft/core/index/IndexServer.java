@@ -3,6 +3,7 @@ package io.weft.core.index;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.Tree;
+import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.host.Host;
 import io.weft.core.index.EpochMessages.NewEpochs;
@@ -102,8 +103,12 @@ public final class IndexServer {
             pumpShards();
             readers.values().forEach(EntryFollower::heartbeat);
         } else {
-            news.epochs().forEach(children::add);
-            if (news.epochs().stream().anyMatch(epoch -> epoch.slices().isEmpty())) {
+            boolean generationBegan = false;
+            for (Epoch epoch : news.epochs()) {
+                children.add(epoch);
+                generationBegan |= epoch.slices() == 0;
+            }
+            if (generationBegan) {
                 pumpShards();
             }
             pump.request();

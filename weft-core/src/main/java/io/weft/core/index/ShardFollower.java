@@ -1,17 +1,23 @@
 package io.weft.core.index;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.EpochSource;
+import io.weft.core.epoch.Granted;
 import io.weft.protocol.net.Loop;
-import java.util.List;
+import java.util.function.Predicate;
 
-/** A shard's place in the epochs. It hands one bounded run at a time from the index's loop to the shard's. */
+/** A shard's place in the epochs. It hands a copy of one bounded run at a time from the index's loop to the shard's. */
 final class ShardFollower implements EpochSource.Subscription {
     private final Loop indexLoop;
     private final Loop shardLoop;
-    private final int firstBucket;
-    private final int endBucket;
+    private final Predicate<Granted> wanted;
     private final EpochSource.Listener listener;
+    private final Granted slice = new Granted();
+    /** The shard's loop owns it while a run is being handed over. */
+    private final ByteBuf run = Unpooled.buffer();
+
     private volatile boolean cancelled;
     private long nextEpoch;
     private boolean handing;
@@ -26,8 +32,7 @@ final class ShardFollower implements EpochSource.Subscription {
         this.indexLoop = indexLoop;
         this.shardLoop = shardLoop;
         this.nextEpoch = firstEpoch;
-        this.firstBucket = firstBucket;
-        this.endBucket = endBucket;
+        this.wanted = each -> each.overlaps(firstBucket, endBucket);
         this.listener = listener;
     }
 
@@ -44,20 +49,34 @@ final class ShardFollower implements EpochSource.Subscription {
         if (handing || cancelled) {
             return;
         }
-        Lookup lookup = epochs.read(
-                Key.NUMBER, nextEpoch, slice -> slice.firstBucket() < endBucket && slice.endBucket() > firstBucket);
+        Lookup lookup = epochs.read(Key.NUMBER, nextEpoch, wanted);
         handing = lookup != Lookup.Missing.NOT_YET;
         if (lookup instanceof Lookup.Found found) {
             nextEpoch += found.epochs().size();
-            shardLoop.execute(() -> deliver(found.epochs(), epochs));
+            run.clear();
+            found.epochs().forEach(epoch -> copy(epoch, epochs));
+            shardLoop.execute(() -> deliver(epochs));
         } else if (handing) {
             shardLoop.execute(this::deliverTrimmed);
         }
     }
 
-    private void deliver(List<Epoch> run, Epochs epochs) {
-        for (int i = 0; i < run.size() && !cancelled; i++) {
-            listener.onEpoch(run.get(i));
+    private void copy(Epoch epoch, Epochs epochs) {
+        Epoch.begin(run, epoch.number(), epoch.firstPosition(), epoch.wallMs(), epoch.slices());
+        slice.start(epoch);
+        while (slice.next()) {
+            if (wanted.test(slice)) {
+                epochs.open(slice);
+            } else {
+                slice.setBody(Unpooled.EMPTY_BUFFER);
+            }
+            slice.write(run);
+        }
+    }
+
+    private void deliver(Epochs epochs) {
+        while (run.isReadable() && !cancelled) {
+            listener.onEpoch(Epoch.read(run));
         }
         indexLoop.execute(() -> {
             handing = false;

@@ -1,6 +1,7 @@
 package io.weft.core.root;
 
 import io.micrometer.core.instrument.Gauge;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.cluster.ClusterView;
@@ -143,7 +144,13 @@ public final class Root implements Requests {
     }
 
     private void route(Consensus consensus) {
-        onLeader(Propose.class, Spell::propose);
+        routes.onEncodedRequest(Propose.class, (ByteBuf proposal, Reply<Propose.Grant> reply) -> {
+            if (spell == null) {
+                reply.fail(Spell.NOT_LEADER);
+            } else {
+                spell.propose(proposal, reply);
+            }
+        });
         onLeader(
                 Accuse.class,
                 (Spell leading, Accuse report, Reply<Heard> reply) ->

@@ -1,12 +1,15 @@
 package io.weft.core.root;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.cluster.WholeView;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.epoch.Epoch;
+import io.weft.core.epoch.Granted;
+import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.wire.Failure;
@@ -32,7 +35,11 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     private final Map<Integer, Function<byte[], Object>> commands = new HashMap<>();
     private final Turns turns = new Turns();
     private final List<ViewChange> changes = new ArrayList<>();
-    private Observer observer = (entryId, outcomes, changed) -> {};
+    private final List<Object> outcomes = new ArrayList<>();
+    private final Proposal proposal = new Proposal();
+    private final ByteBuf epochBytes = Unpooled.buffer();
+    private int grantedSlices;
+    private Observer observer = (entryId, results, changed) -> {};
     private ClusterView view = ClusterView.EMPTY;
     private long nextEpoch;
     private long end;
@@ -43,7 +50,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
 
     /** Hears what an entry did. A snapshot that was loaded counts as entry 0, with no outcomes and no changes. */
     interface Observer {
-        /** There is one outcome, a reply or a {@link Failure}, for each slice and then for each command. */
+        /** There is one outcome, a reply or a {@link Failure}, for each slice and then for each command. The list is borrowed. */
         void onApplied(long entryId, List<Object> outcomes, List<ViewChange> changes);
     }
 
@@ -80,30 +87,31 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
 
     @Override
     public void apply(byte[] bytes) {
-        Entry entry = Entry.fromBytes(bytes);
-        wallMs = Math.max(wallMs, entry.wallMs());
-        List<Object> outcomes = new ArrayList<>();
-        List<Epoch.Granted> granted = new ArrayList<>();
-        long firstPosition = end;
-        for (Propose slice : entry.slices()) {
-            outcomes.add(order(slice, granted));
+        ByteBuf entry = Entry.open(bytes);
+        long id = entry.readLong();
+        wallMs = Math.max(wallMs, entry.readLong());
+        outcomes.clear();
+        beginEpoch();
+        for (int slices = entry.readInt(); slices > 0; slices--) {
+            outcomes.add(order(proposal.read(entry)));
         }
-        if (!granted.isEmpty()) {
-            finishEpoch(firstPosition, granted);
+        if (grantedSlices > 0) {
+            finishEpoch();
         }
-        for (Entry.Command command : entry.commands()) {
-            outcomes.add(execute(command));
+        for (int left = entry.readInt(); left > 0; left--) {
+            outcomes.add(execute(Wire.read(entry, Entry.Command.class)));
             if (generationBegan) {
                 generationBegan = false;
-                finishEpoch(end, List.of());
+                beginEpoch();
+                finishEpoch();
             }
         }
-        List<ViewChange> changed = List.copyOf(changes);
+        List<ViewChange> changed = changes.isEmpty() ? List.of() : List.copyOf(changes);
         changes.clear();
-        observer.onApplied(entry.id(), outcomes, changed);
+        observer.onApplied(id, outcomes, changed);
     }
 
-    private Object order(Propose slice, List<Epoch.Granted> granted) {
+    private Object order(Proposal slice) {
         Turns.Turn turn = turns.of(slice);
         if (turn == null) {
             return new Failure(Failure.Code.FENCED, "shard " + slice.shard() + " has a new generation");
@@ -124,21 +132,22 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         Propose.Grant grant = new Propose.Grant(nextEpoch, end);
         turn.grant(slice, grant);
         end += slice.messages();
-        granted.add(new Epoch.Granted(
-                shard.firstBucket(),
-                shard.endBucket(),
-                shard.generation(),
-                slice.sliceNumber(),
-                slice.messages(),
-                slice.body()));
+        Granted.write(epochBytes, shard.firstBucket(), shard.endBucket(), slice);
+        grantedSlices++;
         for (RootPart part : parts) {
             part.onSliceGranted(shard, slice, grant);
         }
         return grant;
     }
 
-    private void finishEpoch(long firstPosition, List<Epoch.Granted> granted) {
-        Epoch epoch = new Epoch(nextEpoch++, firstPosition, wallMs, granted);
+    private void beginEpoch() {
+        Epoch.begin(epochBytes.clear(), nextEpoch, end, wallMs, 0);
+        grantedSlices = 0;
+    }
+
+    private void finishEpoch() {
+        Epoch epoch = Epoch.finish(epochBytes, grantedSlices);
+        nextEpoch++;
         viewConfirmedByShards = turns.lowestViewVersion();
         for (RootPart part : parts) {
             part.onEpoch(epoch);

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.epoch.Epoch;
+import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
@@ -37,14 +38,14 @@ public interface RootPart {
     default void loadBlocks(ByteBuf in) {}
 
     /** Returns why a slice that is next in turn must not be granted, or null. It must change nothing. */
-    default @Nullable Failure checkSlice(ShardInfo shard, Propose slice) {
+    default @Nullable Failure checkSlice(ShardInfo shard, Proposal slice) {
         return null;
     }
 
     /** Runs once for each slice, never for a repeat. */
-    default void onSliceGranted(ShardInfo shard, Propose slice, Propose.Grant grant) {}
+    default void onSliceGranted(ShardInfo shard, Proposal slice, Propose.Grant grant) {}
 
-    /** Runs for each epoch, after its slices. A change of generation makes an epoch with no slices. */
+    /** Runs for each epoch, after its slices. A change of generation makes an epoch with no slices. It is borrowed. */
     default void onEpoch(Epoch epoch) {}
 
     /** Runs once for each incarnation, when it has been declared dead, replaced by a new one, or removed. */

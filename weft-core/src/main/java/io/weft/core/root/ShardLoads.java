@@ -1,8 +1,8 @@
 package io.weft.core.root;
 
-import io.weft.core.epoch.Propose;
-import io.weft.core.epoch.SliceBody;
+import io.weft.core.epoch.Proposal;
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.segment.RecordRef;
 import java.util.Arrays;
 
 /**
@@ -16,10 +16,9 @@ final class ShardLoads {
     private final long[] last = new long[Buckets.COUNT];
     private final long[] lasting = new long[Buckets.COUNT];
 
-    void count(Propose slice) {
-        counted[slice.shard()] += slice.body() instanceof SliceBody.Stored stored
-                ? stored.ref().length()
-                : ((SliceBody.Inline) slice.body()).bytes().length;
+    void count(Proposal slice) {
+        RecordRef stored = slice.stored();
+        counted[slice.shard()] += stored == null ? slice.bodyBytes() : stored.length();
     }
 
     /** Only load that has lasted for two periods counts, so a burst moves nothing. */

@@ -6,6 +6,7 @@ import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.cluster.ViewChange;
+import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
@@ -73,7 +74,7 @@ final class Shards implements RootPart {
     }
 
     @Override
-    public void onSliceGranted(ShardInfo shard, Propose slice, Propose.Grant grant) {
+    public void onSliceGranted(ShardInfo shard, Proposal slice, Propose.Grant grant) {
         loads.count(slice);
     }
 

@@ -1,22 +1,25 @@
 package io.weft.core.root;
 
 import io.micrometer.core.instrument.Timer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.weft.core.consensus.Consensus;
+import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
-import io.weft.core.epoch.SliceBody;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Wire;
+import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's present spell as leader. It gathers proposals and commands into entries, and answers them when they have
@@ -34,7 +37,6 @@ final class Spell implements Leadership {
 
     private static final int MAX_ENTRY_BYTES = 2 << 20;
     private static final int MAX_COMMANDS_IN_ENTRY = 32;
-    private static final int BYTES_FOR_EACH = 96;
 
     /** For slices, and for commands. Beyond it a request fails as unavailable, and its sender tries again. */
     private static final int MAX_QUEUED = 8192;
@@ -44,15 +46,20 @@ final class Spell implements Leadership {
     private final Timer commits;
     private final OncePerTurn flush;
     private final OncePerTurn viewChanged;
-    private final ArrayDeque<Queued<Propose>> slices = new ArrayDeque<>();
-    private final ArrayDeque<Queued<Entry.Command>> commands = new ArrayDeque<>();
-    private final Map<Long, List<Consumer<Object>>> inFlight = new LinkedHashMap<>();
+    private final Proposal checked = new Proposal();
+    /** The bytes of the queued slices, as their shards sent them. */
+    private final ByteBuf proposals = Unpooled.buffer();
+
+    private final ArrayDeque<Queued> slices = new ArrayDeque<>();
+    private final ArrayDeque<Queued> commands = new ArrayDeque<>();
+    private final Long2ObjectMap<List<Queued>> inFlight = new Long2ObjectArrayMap<>();
     private final List<Runnable> viewListeners = new ArrayList<>();
     private final List<Runnable> endListeners = new ArrayList<>();
     private long nextEntryId;
     private boolean active = true;
 
-    private record Queued<T>(T item, int bytes, Consumer<Object> onOutcome) {}
+    /** A command, or with none, a slice. */
+    private record Queued(Entry.@Nullable Command command, int bytes, Consumer<Object> onOutcome) {}
 
     Spell(Loop loop, Consensus consensus, Timer commits) {
         this.commits = commits;
@@ -64,10 +71,14 @@ final class Spell implements Leadership {
         this.nextEntryId = loop.random().nextLong(1, Long.MAX_VALUE / 2);
     }
 
-    void propose(Propose slice, Reply<Propose.Grant> reply) {
-        int bytes = slice.segments().length * (Long.BYTES + Integer.BYTES)
-                + (slice.body() instanceof SliceBody.Inline inline ? inline.bytes().length : 0);
-        enqueue(slices, new Queued<>(slice, bytes, outcome(Propose.Grant.class, reply::send, reply::fail)));
+    /** Borrows an encoded {@link Propose}. */
+    void propose(ByteBuf proposal, Reply<Propose.Grant> reply) {
+        int start = proposal.readerIndex();
+        checked.read(proposal);
+        int bytes = proposal.readerIndex() - start;
+        if (enqueue(slices, new Queued(null, bytes, outcome(Propose.Grant.class, reply::send, reply::fail)))) {
+            proposals.writeBytes(proposal, start, bytes);
+        }
     }
 
     @Override
@@ -75,7 +86,7 @@ final class Spell implements Leadership {
         Entry.Command encoded = Entry.Command.of(command);
         enqueue(
                 commands,
-                new Queued<>(encoded, encoded.body().length, outcome(Wire.replyType(command), onApplied, onFailure)));
+                new Queued(encoded, encoded.encodedBytes(), outcome(Wire.replyType(command), onApplied, onFailure)));
     }
 
     private static <R> Consumer<Object> outcome(Class<R> type, Consumer<R> onReply, Consumer<Failure> onFailure) {
@@ -88,49 +99,53 @@ final class Spell implements Leadership {
         };
     }
 
-    private <T> void enqueue(ArrayDeque<Queued<T>> queue, Queued<T> queued) {
+    private boolean enqueue(ArrayDeque<Queued> queue, Queued queued) {
         if (active && queue.size() < MAX_QUEUED) {
-            queue.add(queued);
             flush.request();
-        } else {
-            Failure failure =
-                    active ? new Failure(Failure.Code.UNAVAILABLE, "the root is busy: try again") : NOT_LEADER;
-            loop.execute(() -> queued.onOutcome.accept(failure));
+            return queue.add(queued);
         }
+        Failure failure = active ? new Failure(Failure.Code.UNAVAILABLE, "the root is busy: try again") : NOT_LEADER;
+        loop.execute(() -> queued.onOutcome.accept(failure));
+        return false;
     }
 
     private void flush() {
         while (inFlight.size() < MAX_ENTRIES_IN_FLIGHT && !(slices.isEmpty() && commands.isEmpty())) {
-            Entry entry = new Entry(nextEntryId++, loop.wallMs(), new ArrayList<>(), new ArrayList<>());
-            List<Consumer<Object>> waiting = new ArrayList<>();
-            int bytes = board(slices, MAX_QUEUED, entry.slices(), waiting)
-                    + board(commands, MAX_COMMANDS_IN_ENTRY, entry.commands(), waiting);
-            long id = entry.id();
+            List<Queued> waiting = new ArrayList<>();
+            int sliceBytes = board(slices, MAX_QUEUED, waiting);
+            int sliceCount = waiting.size();
+            board(commands, MAX_COMMANDS_IN_ENTRY, waiting);
+            List<Entry.Command> boarded = new ArrayList<>();
+            for (int i = sliceCount; i < waiting.size(); i++) {
+                boarded.add(waiting.get(i).command);
+            }
+            long id = nextEntryId++;
+            byte[] entry = Entry.encode(id, loop.wallMs(), sliceCount, proposals, sliceBytes, boarded);
+            proposals.discardSomeReadBytes();
             inFlight.put(id, waiting);
             long sentNs = loop.nowNs();
-            consensus.replicate(entry.toBytes(bytes), applied -> {
+            consensus.replicate(entry, applied -> {
                 commits.record(loop.nowNs() - sentNs, TimeUnit.NANOSECONDS);
                 abandon(id);
             });
         }
     }
 
-    private static <T> int board(ArrayDeque<Queued<T>> queue, int most, List<T> into, List<Consumer<Object>> waiting) {
+    private static int board(ArrayDeque<Queued> queue, int most, List<Queued> into) {
         int bytes = 0;
-        while (!queue.isEmpty() && into.size() < most && bytes < MAX_ENTRY_BYTES) {
-            Queued<T> queued = queue.remove();
-            into.add(queued.item);
-            waiting.add(queued.onOutcome);
-            bytes += queued.bytes + BYTES_FOR_EACH;
+        for (int left = most; left > 0 && !queue.isEmpty() && bytes < MAX_ENTRY_BYTES; left--) {
+            Queued queued = queue.remove();
+            into.add(queued);
+            bytes += queued.bytes;
         }
         return bytes;
     }
 
     void onApplied(long entryId, List<Object> outcomes) {
-        List<Consumer<Object>> waiting = inFlight.remove(entryId);
+        List<Queued> waiting = inFlight.remove(entryId);
         if (waiting != null) {
             for (int i = 0; i < waiting.size(); i++) {
-                waiting.get(i).accept(outcomes.get(i));
+                waiting.get(i).onOutcome.accept(outcomes.get(i));
             }
             flush.request();
         }
@@ -138,9 +153,9 @@ final class Spell implements Leadership {
 
     /** Fails those who still wait for an entry. There are none if it was applied. */
     private void abandon(long entryId) {
-        List<Consumer<Object>> waiting = inFlight.remove(entryId);
+        List<Queued> waiting = inFlight.remove(entryId);
         if (waiting != null) {
-            waiting.forEach(waiter -> waiter.accept(NOT_LEADER));
+            waiting.forEach(waiter -> waiter.onOutcome.accept(NOT_LEADER));
             flush.request();
         }
     }

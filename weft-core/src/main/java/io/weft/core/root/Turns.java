@@ -2,6 +2,7 @@ package io.weft.core.root;
 
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.ShardInfo;
+import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,7 @@ final class Turns {
 
     /** The turn of the slice's shard, or null if its generation is not the current one. */
     @Nullable
-    Turn of(Propose slice) {
+    Turn of(Proposal slice) {
         Turn turn = turns.get(slice.shard());
         return turn != null && turn.shard.generation() == slice.generation() ? turn : null;
     }
@@ -90,7 +91,7 @@ final class Turns {
             return new Propose.Grant(epochs[slot], positions[slot]);
         }
 
-        void grant(Propose slice, Propose.Grant grant) {
+        void grant(Proposal slice, Propose.Grant grant) {
             int slot = (int) (next++ % epochs.length);
             epochs[slot] = grant.epoch();
             positions[slot] = grant.firstPosition();

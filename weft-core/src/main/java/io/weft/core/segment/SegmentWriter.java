@@ -145,8 +145,13 @@ public final class SegmentWriter {
     }
 
     public void append(byte[] payload, long token) {
-        ByteBuf bytes = Unpooled.wrappedBuffer(payload);
-        append(bytes, 0, payload.length, payload.length == 0 ? 0 : records.crc(bytes, 0, payload.length), token);
+        append(Unpooled.wrappedBuffer(payload), token);
+    }
+
+    /** Copies all that a buffer holds, from its start. */
+    public void append(ByteBuf payload, long token) {
+        int length = payload.writerIndex();
+        append(payload, 0, length, length == 0 ? 0 : records.crc(payload, 0, length), token);
     }
 
     /** The bytes that have been appended and not yet reported. */

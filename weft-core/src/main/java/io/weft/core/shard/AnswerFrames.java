@@ -27,9 +27,9 @@ final class AnswerFrames {
         this.brokers = brokers;
     }
 
-    /** An empty one for the answers after these. */
-    AnswerFrames successor() {
-        AnswerFrames next = new AnswerFrames(brokers);
+    /** An empty one for the answers after these: one that has been sent, if there is any. */
+    AnswerFrames successor(@Nullable AnswerFrames sent) {
+        AnswerFrames next = sent != null ? sent : new AnswerFrames(brokers);
         next.expectedBytes = usualBytes();
         return next;
     }

@@ -1,15 +1,15 @@
 package io.weft.core.shard;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.EpochSource;
-import io.weft.core.epoch.SliceBody;
+import io.weft.core.epoch.Granted;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.Records;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,6 +63,8 @@ final class Follower {
         final BucketRange buckets = new BucketRange(firstBucket, endBucket, context.tenant());
         final Checkpoints.@Nullable Checkpoint[] loaded = new Checkpoints.Checkpoint[buckets.size()];
         final Prefetcher prefetcher = new Prefetcher(buckets);
+        final Granted slice = new Granted();
+        final IntPredicate lacks = this::lacks;
         final Queue<Checkpoints.Run> unfetched = new ArrayDeque<>();
         final Fetcher fetcher = new Fetcher(context.loop(), context.cluster()::askRoot);
         EpochSource.@Nullable Subscription subscription;
@@ -132,19 +134,17 @@ final class Follower {
             if (epoch.number() != nextEpoch) {
                 throw new IllegalStateException("got epoch " + epoch.number() + " in place of " + nextEpoch);
             }
-            long position = epoch.firstPosition();
-            for (Epoch.Granted slice : epoch.slices()) {
-                if (slice.firstBucket() < endBucket && slice.endBucket() > firstBucket) {
-                    ByteBuf bytes = Unpooled.wrappedBuffer(((SliceBody.Inline) slice.body()).bytes());
-                    SliceRecords.replay(bytes, position, buckets, prefetcher, bucket -> lacks(bucket, slice));
+            slice.start(epoch);
+            while (slice.next()) {
+                if (slice.overlaps(firstBucket, endBucket)) {
+                    SliceRecords.replay(slice, buckets, prefetcher, lacks);
                 }
-                position += slice.messages();
             }
             nextEpoch++;
             onProgress.run();
         }
 
-        private boolean lacks(int bucket, Epoch.Granted slice) {
+        private boolean lacks(int bucket) {
             if (!buckets.has(bucket)) {
                 return false;
             }

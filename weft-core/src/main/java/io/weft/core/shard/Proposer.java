@@ -87,7 +87,7 @@ final class Proposer {
     void add(SealedSlice slice) {
         Pending added = new Pending(slice);
         pending.add(added);
-        int savedBytes = context.settings().inlineBytes() - slice.bytes().length;
+        int savedBytes = context.settings().inlineBytes() - slice.bytes().readableBytes();
         if (creditBytes + savedBytes >= 0) {
             creditBytes = Math.min(mostCreditBytes, creditBytes + savedBytes);
             context.metrics().inlineSlices().increment();
@@ -118,6 +118,7 @@ final class Proposer {
             writer.close();
         }
         for (Pending abandoned : pending) {
+            abandoned.slice.bytes().release();
             abandoned.slice.answers().sendBack();
             abandoned.slice.waiters().forEach(waiter -> waiter.onDeposed().run());
         }
@@ -185,6 +186,7 @@ final class Proposer {
         pauseNs = FIRST_PAUSE_NS;
         while (!pending.isEmpty() && pending.get(0).grant != null) {
             Pending first = pending.remove(0);
+            first.slice.bytes().release();
             proposed = Math.max(0, proposed - 1);
             onGranted.accept(first.slice, Objects.requireNonNull(first.grant));
         }

@@ -1,14 +1,15 @@
 package io.weft.core.shard;
 
+import io.netty.buffer.ByteBuf;
 import io.weft.core.epoch.Propose;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A slice that will not change any more, with everything that waits for its grant. See {@link Propose} for the rest. */
+/** A slice that will not change any more, with everything that waits for its grant. See {@link Propose} for the rest. Its proposer releases the bytes. */
 record SealedSlice(
         long number,
         int messages,
-        byte[] bytes,
+        ByteBuf bytes,
         long viewVersion,
         long[] segments,
         int[] segmentEnds,

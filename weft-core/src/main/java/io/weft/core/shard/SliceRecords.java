@@ -1,6 +1,7 @@
 package io.weft.core.shard;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Slice;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.index.Entries;
@@ -36,12 +37,11 @@ final class SliceRecords {
     }
 
     /** Applies a granted slice to the buckets that are wanted and do not have it already. */
-    static void replay(
-            ByteBuf slice, long firstPosition, BucketRange buckets, Prefetcher prefetcher, IntPredicate lacks) {
-        ByteBuf entries = Slice.entries(slice);
-        ByteBuf in = Slice.shardRecords(slice);
+    static void replay(Granted slice, BucketRange buckets, Prefetcher prefetcher, IntPredicate lacks) {
+        ByteBuf in = slice.body().slice(slice.bodyIndex(), slice.bodyBytes());
+        in.readerIndex(Slice.entriesEnd(in, 0));
         Publishers table = buckets.publishers;
-        long position = firstPosition;
+        long position = slice.firstPosition();
         int entry = 0;
         int prefetched = 0;
         while (in.isReadable()) {
@@ -59,7 +59,8 @@ final class SliceRecords {
             MalformedException.require(type == ORDER || type == SKIP, "unknown record in a slice");
             long publisher = in.readLong();
             int kept = in.readUnsignedShort();
-            int messages = type == SKIP ? in.readInt() : Entries.messages(entries, Entries.BYTES * entry++);
+            int messages =
+                    type == SKIP ? in.readInt() : Entries.messages(in, Slice.HEADER_BYTES + Entries.BYTES * entry++);
             if (lacks.test(Buckets.ofPublisher(publisher))) {
                 int row = table.require(publisher);
                 table.keepNewest(row, kept);

@@ -14,6 +14,7 @@ import io.weft.protocol.net.Reply;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.wire.Failure;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -44,8 +45,9 @@ final class Slices {
     private final ByteBuf entries = Unpooled.buffer();
     private final ByteBuf records = Unpooled.buffer();
     private final Long2IntLinkedOpenHashMap segmentEnds = new Long2IntLinkedOpenHashMap();
+    private final ArrayDeque<AnswerFrames> sentAnswers = new ArrayDeque<>();
     private AnswerFrames answers;
-    private List<SealedSlice.Waiter> waiters = new ArrayList<>();
+    private final List<SealedSlice.Waiter> waiters = new ArrayList<>();
     private int messages;
     private boolean wanted;
 
@@ -158,10 +160,10 @@ final class Slices {
 
     private void seal() {
         int count = entries.writerIndex() / Entries.BYTES;
-        byte[] bytes = new byte[Slice.HEADER_BYTES + entries.writerIndex() + records.writerIndex()];
-        ByteBuf out = Unpooled.wrappedBuffer(bytes).clear();
-        Slice.writeHeader(out, count);
-        out.writeBytes(entries).writeBytes(records);
+        ByteBuf bytes =
+                loop.allocator().directBuffer(Slice.HEADER_BYTES + entries.writerIndex() + records.writerIndex());
+        Slice.writeHeader(bytes, count);
+        bytes.writeBytes(entries).writeBytes(records);
         SealedSlice slice = new SealedSlice(
                 nextNumber++,
                 messages,
@@ -170,13 +172,13 @@ final class Slices {
                 segmentEnds.keySet().toLongArray(),
                 segmentEnds.values().toIntArray(),
                 answers,
-                waiters,
+                waiters.isEmpty() ? List.of() : List.copyOf(waiters),
                 loop.nowNs());
         entries.clear();
         records.clear();
         segmentEnds.clear();
-        answers = answers.successor();
-        waiters = new ArrayList<>();
+        answers = answers.successor(sentAnswers.poll());
+        waiters.clear();
         messages = 0;
         wanted = false;
         metrics.released().increment(count);
@@ -186,6 +188,7 @@ final class Slices {
     private void onGranted(SealedSlice slice, Propose.Grant grant) {
         grants.add(grant.firstPosition(), slice.messages());
         slice.answers().sendCommitted(grants);
+        sentAnswers.push(slice.answers());
         slice.waiters().forEach(waiter -> waiter.onGranted().accept(grant));
         metrics.commit().record(loop.nowNs() - slice.sealedNs(), NANOSECONDS);
         sealIfRoom.request();

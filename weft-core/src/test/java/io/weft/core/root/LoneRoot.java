@@ -1,5 +1,7 @@
 package io.weft.core.root;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.MemberMessages.Join;
 import io.weft.core.cluster.ShardInfo;
@@ -22,7 +24,7 @@ final class LoneRoot implements Requests {
     private List<Object> outcomes = List.of();
 
     LoneRoot() {
-        machine.observe((entryId, results, changes) -> outcomes = results);
+        machine.observe((entryId, results, changes) -> outcomes = List.copyOf(results));
         for (RootPart part : List.of(members, shards)) {
             machine.add(part);
             part.register(this);
@@ -57,12 +59,14 @@ final class LoneRoot implements Requests {
     }
 
     Object apply(Request<?> command) {
-        machine.apply(new Entry(1, 0, List.of(), List.of(Entry.Command.of(command))).toBytes(64));
+        machine.apply(Entry.encode(1, 0, 0, Unpooled.buffer(), 0, List.of(Entry.Command.of(command))));
         return outcomes.get(0);
     }
 
     List<Object> propose(Propose... slices) {
-        machine.apply(new Entry(1, 0, List.of(slices), List.of()).toBytes(64));
+        ByteBuf proposals = Unpooled.buffer();
+        List.of(slices).forEach(slice -> slice.write(proposals));
+        machine.apply(Entry.encode(1, 0, slices.length, proposals, proposals.readableBytes(), List.of()));
         return outcomes;
     }
 

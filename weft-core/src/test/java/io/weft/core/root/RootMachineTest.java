@@ -31,7 +31,7 @@ class RootMachineTest {
     }
 
     private static Propose slice(ShardInfo shard, long number, int messages, long viewVersion) {
-        SliceBody body = new SliceBody.Inline(new byte[0]);
+        SliceBody body = new SliceBody.Inline(Unpooled.EMPTY_BUFFER);
         return new Propose(
                 shard.id(), shard.generation(), number, messages, body, viewVersion, new long[0], new int[0]);
     }

@@ -1,20 +1,21 @@
 package io.weft.protocol.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Wire;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** What one side of a {@link Session} does with the requests, notices and raw frames that it gets. */
 public final class Routes {
-    private final Map<Integer, BiConsumer<Session, ByteBuf>> requests = new HashMap<>();
-    private final Map<Integer, BiConsumer<Session, ByteBuf>> notices = new HashMap<>();
+    private final IntObjectMap<BiConsumer<Session, ByteBuf>> requests = new IntObjectHashMap<>();
+    private final IntObjectMap<BiConsumer<Session, ByteBuf>> notices = new IntObjectHashMap<>();
     private final Map<FrameType, BiConsumer<Session, ByteBuf>> frames = new EnumMap<>(FrameType.class);
     private Consumer<Session> onWritable = session -> {};
     private BiConsumer<Session, Failure> onClose = (session, cause) -> {};
@@ -27,6 +28,12 @@ public final class Routes {
     }
 
     public <R, Q extends Request<R>> Routes onRequest(Class<Q> type, BiConsumer<Q, Reply<R>> handler) {
+        return onEncodedRequest(type, (ByteBuf body, Reply<R> reply) -> handler.accept(Wire.read(body, type), reply));
+    }
+
+    /** The same for a handler that reads the request itself, under the rules of {@link Receiver#onFrame}. */
+    public <R, Q extends Request<R>> Routes onEncodedRequest(Class<Q> type, BiConsumer<ByteBuf, Reply<R>> handler) {
+        Class<R> replyType = Wire.replyType(type);
         return add(requests, Wire.tag(type), (session, body) -> {
             int id = body.readInt();
             if (body.readableBytes() > maxRequestBytes) {
@@ -36,8 +43,7 @@ public final class Routes {
                                 "a request may have " + maxRequestBytes + " bytes: send less at once");
                 return;
             }
-            Q request = Wire.read(body, type);
-            handler.accept(request, new Reply<>(session, id, Wire.replyType(request)));
+            handler.accept(body, new Reply<>(session, id, replyType));
         });
     }
 

@@ -51,7 +51,8 @@ public final class Records {
 
     /** A view with the buffer's own indexes, good for as long as the buffer is. */
     public static ByteBuffer view(ByteBuf bytes) {
-        return bytes.nioBuffer(0, bytes.writerIndex()).slice();
+        ByteBuffer view = bytes.nioBuffer(0, bytes.writerIndex());
+        return view.position() == 0 ? view : view.slice();
     }
 
     public static void setHeader(ByteBuf out, int index, long segment, int offset, int payloadBytes, int payloadCrc) {

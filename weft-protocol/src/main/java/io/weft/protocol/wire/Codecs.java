@@ -1,11 +1,14 @@
 package io.weft.protocol.wire;
 
 import static io.weft.protocol.wire.MalformedException.require;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.weft.protocol.wire.Wire.readLength;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import io.weft.protocol.wire.Wire.Codec;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -13,7 +16,6 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the codec of a type, as {@link Wire} describes. */
 final class Codecs {
-    private static final Codec BYTES = codec(Codecs::writeBytes, Codecs::readBytes);
+    private static final Codec BYTES = codec(Wire::writeBytes, Wire::readBytes);
     private static final Codec INT = Codecs.<Integer>codec(ByteBuf::writeInt, ByteBuf::readInt);
     private static final Codec LONG = Codecs.<Long>codec(ByteBuf::writeLong, ByteBuf::readLong);
     private static final Map<Type, Codec> SIMPLE = Map.ofEntries(
@@ -34,15 +36,16 @@ final class Codecs {
             Map.entry(long.class, LONG),
             Map.entry(Long.class, LONG),
             Map.entry(byte[].class, BYTES),
+            Map.entry(ByteBuf.class, codec(Codecs::writeView, in -> in.readSlice(readLength(in, 1)))),
             Map.entry(int[].class, codec(Codecs::writeInts, Codecs::readInts)),
             Map.entry(long[].class, codec(Codecs::writeLongs, Codecs::readLongs)),
-            Map.entry(String.class, codec(Codecs::writeString, in -> new String(readBytes(in), UTF_8))));
+            Map.entry(String.class, codec(Wire::writeString, Wire::readString)));
 
     /** A record has one codec wherever it is nested, since making one and running it cold takes milliseconds. */
     private static final ClassValue<Codec> RECORDS = new ClassValue<>() {
         @Override
         protected Codec computeValue(Class<?> type) {
-            return new RecordCodec(type);
+            return Handwritten.class.isAssignableFrom(type) ? handwritten(type) : new RecordCodec(type);
         }
     };
 
@@ -59,13 +62,27 @@ final class Codecs {
         if (type instanceof Class<?> plain && plain.isEnum()) {
             return enumeration(plain.getEnumConstants());
         }
-        if (type instanceof Class<?> plain && plain.isRecord()) {
+        if (type instanceof Class<?> plain && (plain.isRecord() || Handwritten.class.isAssignableFrom(plain))) {
             return RECORDS.get(plain);
         }
         if (type instanceof Class<?> plain && plain.isSealed()) {
             return sealed(plain);
         }
         throw new IllegalArgumentException("no wire form for " + type);
+    }
+
+    private static Codec handwritten(Class<?> type) {
+        Function<ByteBuf, Object> reader;
+        try {
+            Field field = type.getDeclaredField("READER");
+            field.setAccessible(true);
+            reader = ((Handwritten.Reader<?>) field.get(null))::read;
+        } catch (NoSuchFieldException e) {
+            reader = new RecordCodec(type)::read;
+        } catch (IllegalAccessException e) {
+            throw new IllegalArgumentException(e);
+        }
+        return codec((out, value) -> ((Handwritten) value).write(out), reader);
     }
 
     private static Codec enumeration(Object[] constants) {
@@ -80,7 +97,9 @@ final class Codecs {
         return Codecs.<List<?>>codec(
                 (out, values) -> {
                     out.writeInt(values.size());
-                    values.forEach(value -> element.write(out, value));
+                    for (Object value : values) {
+                        element.write(out, value);
+                    }
                 },
                 in -> {
                     List<Object> values = new ArrayList<>();
@@ -92,7 +111,7 @@ final class Codecs {
     }
 
     private static Codec sealed(Class<?> type) {
-        Map<Integer, Codec> byTag = new HashMap<>();
+        IntObjectMap<Codec> byTag = new IntObjectHashMap<>();
         for (Class<?> member : type.getPermittedSubclasses()) {
             if (byTag.put(Wire.tag(member), RECORDS.get(member)) != null) {
                 throw new IllegalArgumentException("two members of " + type + " share a tag");
@@ -112,25 +131,8 @@ final class Codecs {
                 });
     }
 
-    /** A length is checked against the bytes at hand before anything is allocated for it. */
-    private static int readLength(ByteBuf in, int elementBytes) {
-        int length = in.readInt();
-        require(length >= 0 && length <= in.readableBytes() / elementBytes, "length beyond the end of the frame");
-        return length;
-    }
-
-    private static void writeString(ByteBuf out, String text) {
-        writeBytes(out, text.getBytes(UTF_8));
-    }
-
-    private static void writeBytes(ByteBuf out, byte[] bytes) {
-        out.writeInt(bytes.length).writeBytes(bytes);
-    }
-
-    private static byte[] readBytes(ByteBuf in) {
-        byte[] bytes = new byte[readLength(in, 1)];
-        in.readBytes(bytes);
-        return bytes;
+    private static void writeView(ByteBuf out, ByteBuf bytes) {
+        out.writeInt(bytes.readableBytes()).writeBytes(bytes, bytes.readerIndex(), bytes.readableBytes());
     }
 
     private static void writeInts(ByteBuf out, int[] values) {

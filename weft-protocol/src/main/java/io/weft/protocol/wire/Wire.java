@@ -1,5 +1,8 @@
 package io.weft.protocol.wire;
 
+import static io.weft.protocol.wire.MalformedException.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -14,6 +17,8 @@ import java.lang.reflect.Type;
  * byte), strings, {@code byte[]}, {@code int[]}, {@code long[]} and lists (each after a 4-byte length), records, and
  * sealed interfaces of records (after the record's tag). A {@code @Nullable} component follows a presence byte. The tag
  * is the hash of the record's simple name, so names and components are part of the format.
+ *
+ * <p>A {@code ByteBuf} is written as a {@code byte[]} is, and read as a view of the input. See also {@link Handwritten}.
  */
 public final class Wire {
     private static final ClassValue<Codec> CODECS = new ClassValue<>() {
@@ -62,6 +67,35 @@ public final class Wire {
         return read(Unpooled.wrappedBuffer(bytes), type);
     }
 
+    public static void writeString(ByteBuf out, String text) {
+        if (ByteBufUtil.utf8Bytes(text) == text.length()) {
+            ByteBufUtil.writeAscii(out.writeInt(text.length()), text);
+        } else {
+            writeBytes(out, text.getBytes(UTF_8));
+        }
+    }
+
+    public static String readString(ByteBuf in) {
+        return in.readString(readLength(in, 1), UTF_8);
+    }
+
+    public static void writeBytes(ByteBuf out, byte[] bytes) {
+        out.writeInt(bytes.length).writeBytes(bytes);
+    }
+
+    public static byte[] readBytes(ByteBuf in) {
+        byte[] bytes = new byte[readLength(in, 1)];
+        in.readBytes(bytes);
+        return bytes;
+    }
+
+    /** A length is checked against the bytes at hand before anything is allocated for it. */
+    public static int readLength(ByteBuf in, int elementBytes) {
+        int length = in.readInt();
+        require(length >= 0 && length <= in.readableBytes() / elementBytes, "length beyond the end of the frame");
+        return length;
+    }
+
     public static int tag(Class<?> type) {
         return type.getSimpleName().hashCode();
     }
@@ -69,6 +103,11 @@ public final class Wire {
     @SuppressWarnings("unchecked")
     public static <R> Class<R> replyType(Request<R> request) {
         return (Class<R>) REPLIES.get(request.getClass());
+    }
+
+    @SuppressWarnings("unchecked")
+    public static <R> Class<R> replyType(Class<? extends Request<R>> type) {
+        return (Class<R>) REPLIES.get(type);
     }
 
     /** Writes and reads one type. */

@@ -77,6 +77,6 @@ class FormatsTest {
     }
 
     private static List<String> forms() {
-        return WireTypes.ALL.stream().map(WireTypes::form).sorted().toList();
+        return WireTypes.ALL.stream().map(WireTypes::form).distinct().sorted().toList();
     }
 }

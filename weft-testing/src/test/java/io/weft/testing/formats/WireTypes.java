@@ -46,7 +46,7 @@ public final class WireTypes {
     }
 
     private static String name(Type type) {
-        return type.getTypeName().replaceAll("\\w+\\.", "");
+        return type.getTypeName().replaceAll("\\w+\\.", "").replace("ByteBuf", "byte[]");
     }
 
     private static String join(Stream<String> parts, String between) {
@@ -56,6 +56,8 @@ public final class WireTypes {
     private static List<Class<?>> find() {
         Set<Class<?>> found = new TreeSet<>(Comparator.comparing(Class::getName));
         add(FrameType.class, found);
+        add(Entry.class, found);
+        add(Epoch.class, found);
         for (JavaClass user : new ClassFileImporter()
                 .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
                 .importPackages("io.weft.protocol", "io.weft.client", "io.weft.core", "io.weft.node")) {
@@ -70,7 +72,7 @@ public final class WireTypes {
     private static void add(Type type, Set<Class<?>> found) {
         if (type instanceof ParameterizedType list) {
             add(list.getActualTypeArguments()[0], found);
-        } else if (type instanceof Class<?> plain && plain.getName().startsWith("io.weft.") && found.add(plain)) {
+        } else if (type instanceof Class<?> plain && isDeclared(plain) && found.add(plain)) {
             if (plain.isRecord()) {
                 Stream.of(plain.getRecordComponents()).forEach(part -> add(part.getGenericType(), found));
                 replies(plain).forEach(reply -> add(reply, found));
@@ -78,6 +80,10 @@ public final class WireTypes {
                 Stream.of(plain.getPermittedSubclasses()).forEach(member -> add(member, found));
             }
         }
+    }
+
+    private static boolean isDeclared(Class<?> type) {
+        return type.getName().startsWith("io.weft.") && type != io.weft.core.epoch.Epoch.class;
     }
 
     private static Stream<Type> replies(Class<?> type) {

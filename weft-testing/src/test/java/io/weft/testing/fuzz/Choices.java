@@ -1,9 +1,13 @@
 package io.weft.testing.fuzz;
 
+import io.netty.buffer.Unpooled;
+import io.weft.core.epoch.Epoch;
+import io.weft.protocol.wire.Wire;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -85,6 +89,7 @@ final class Choices {
             case "double" -> (double) number();
             case "String" -> among(TEXTS);
             case "byte[]" -> new byte[below(40)];
+            case "ByteBuf" -> Unpooled.wrappedBuffer(among(TEXTS).getBytes(StandardCharsets.UTF_8));
             case "int[]" ->
                 IntStream.range(0, below(5)).map(i -> (int) number()).toArray();
             case "long[]" -> longs(among(List.of(0, 1, 4, 256)));
@@ -100,6 +105,10 @@ final class Choices {
     private Object composite(Class<?> type) throws ReflectiveOperationException {
         if (type.isEnum()) {
             return among(List.of(type.getEnumConstants()));
+        }
+        if (type == Epoch.class) {
+            Class<?> declared = io.weft.testing.formats.Epoch.class;
+            return Wire.fromBytes(Wire.toBytes(declared, composite(declared)), type);
         }
         if (!type.isRecord()) {
             return value(among(List.of(type.getPermittedSubclasses())));

@@ -1,5 +1,6 @@
 package io.weft.testing.root;
 
+import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.epoch.Propose;
@@ -46,7 +47,7 @@ final class Proposer {
 
     /** It goes on until the root itself fences it, whatever the view says, as a node with a stale view would. */
     private void propose(ShardInfo shard, long number) {
-        SliceBody body = new SliceBody.Inline(new byte[0]);
+        SliceBody body = new SliceBody.Inline(Unpooled.EMPTY_BUFFER);
         Propose slice = new Propose(
                 shard.id(), shard.generation(), number, 1 + (int) (number % 7), body, 0, new long[0], new int[0]);
         cluster.askRoot(

@@ -1,14 +1,13 @@
 package io.weft.testing.shard;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.NodeAgent;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.EpochSource;
+import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Slice;
-import io.weft.core.epoch.SliceBody;
 import io.weft.core.host.Settings;
 import io.weft.core.index.IndexServer;
 import io.weft.core.shard.Descriptors;
@@ -221,9 +220,12 @@ final class ShardRig {
     private final class LogReader implements EpochSource.Listener {
         @Override
         public void onEpoch(Epoch epoch) {
-            for (Epoch.Granted slice : epoch.slices()) {
-                ByteBuf entries = Slice.entries(Unpooled.wrappedBuffer(((SliceBody.Inline) slice.body()).bytes()));
-                for (int at = 0; at < entries.writerIndex(); at += Entries.BYTES) {
+            Granted slice = new Granted();
+            slice.start(epoch);
+            while (slice.next()) {
+                ByteBuf entries = slice.body();
+                int end = Slice.entriesEnd(entries, slice.bodyIndex());
+                for (int at = slice.bodyIndex() + Slice.HEADER_BYTES; at < end; at += Entries.BYTES) {
                     log.add(broker.senderOf(new RecordRef(
                             Entries.segment(entries, at), Entries.offset(entries, at), Entries.length(entries, at))));
                 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.CatalogMessages.AskCopies;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CatalogMessages.CopiesMissing;
@@ -14,6 +15,7 @@ import io.weft.core.catalog.CatalogMessages.RetireSegments;
 import io.weft.core.catalog.CatalogMessages.ShedCopies;
 import io.weft.core.catalog.CatalogMessages.Turn;
 import io.weft.core.cluster.ShardInfo;
+import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.SliceBody;
 import io.weft.core.host.Setting;
@@ -216,8 +218,11 @@ class CatalogTest {
                 .segments();
     }
 
-    private static Propose slice(long segment) {
-        return new Propose(0, 1, 0, 1, new SliceBody.Inline(new byte[0]), 0, new long[] {segment}, new int[] {50});
+    private static Proposal slice(long segment) {
+        ByteBuf bytes = Unpooled.buffer();
+        new Propose(0, 1, 0, 1, new SliceBody.Inline(Unpooled.EMPTY_BUFFER), 0, new long[] {segment}, new int[] {50})
+                .write(bytes);
+        return new Proposal().read(bytes);
     }
 
     private void assertRefused(Request<?> request, Failure.Code code) {

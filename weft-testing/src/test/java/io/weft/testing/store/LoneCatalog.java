@@ -76,7 +76,9 @@ final class LoneCatalog implements RootState, Requests {
     /** Has every shard confirm a view. */
     void confirm(long viewVersion) {
         confirmed = viewVersion;
-        catalog.onEpoch(new Epoch(0, end, 0, List.of()));
+        ByteBuf epoch = Unpooled.buffer();
+        Epoch.begin(epoch, 0, end, 0, 0);
+        catalog.onEpoch(Epoch.read(epoch));
     }
 
     /** Replaces the catalog's state with its own snapshot, and returns the snapshot. */
