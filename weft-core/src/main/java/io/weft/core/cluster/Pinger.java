@@ -89,13 +89,13 @@ public final class Pinger {
         return target != null && target.hasAnswered && target.missed == 0;
     }
 
-    /** Whether another member that used to answer has left the last two pings unanswered, or more on a busy machine. */
-    public boolean isSuspect(long incarnation) {
+    /** Whether another member that used to answer has left two pings and so many more unanswered, or more on a busy machine. */
+    public boolean isSuspect(long incarnation, int morePings) {
         Target target = targets.get(incarnation);
         return target != null
                 && target.member.id() != node
                 && target.hasAnswered
-                && target.missed >= 2 + target.extraTicks;
+                && target.missed >= 2 + morePings + target.extraTicks;
     }
 
     private boolean isCutOff() {

@@ -6,6 +6,7 @@ import io.weft.core.cluster.Pinger;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.root.Shards.Rearrange;
 import io.weft.core.root.Shards.Slot;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,10 +17,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Gives a shard to its standby on the leader's mere suspicion, well before the {@link Coroner} has a verdict. A wrong
  * suspicion costs much less than a wrong verdict: the node keeps its incarnation and its segments, and the {@link
- * ShardPlanner} balances the shards again.
+ * ShardPlanner} balances the shards again. Each recent suspect that has not been found dead makes the next suspicion wait
+ * longer, so a cluster that is only busy is not made busier by moves.
  */
 final class Relief {
     private static final Logger LOG = LoggerFactory.getLogger(Relief.class);
+    private static final long MEMORY_NS = 10_000_000_000L;
 
     private final Leadership leadership;
     private final RootState state;
@@ -27,6 +30,9 @@ final class Relief {
 
     /** The generations whose move is on its way. */
     private final Set<Long> moving = new HashSet<>();
+
+    /** The shards that were moved of late, as they were before. */
+    private final List<ShardInfo> moved = new ArrayList<>();
 
     Relief(Leadership leadership, RootState state, Pinger pinger) {
         this.leadership = leadership;
@@ -55,7 +61,7 @@ final class Relief {
 
     /** Pings have just been sent, and get so long to be answered. */
     void onPinged(long waitNs) {
-        if (state.view().shards().stream().anyMatch(shard -> pinger.isSuspect(shard.incarnation()))) {
+        if (state.view().shards().stream().anyMatch(shard -> pinger.isSuspect(shard.incarnation(), 0))) {
             leadership.loop().schedule(waitNs, this::relieveSuspects);
         }
     }
@@ -63,9 +69,16 @@ final class Relief {
     /** The standby must have answered, so a leader that hears nobody moves nothing. */
     private void relieveSuspects() {
         ClusterView view = state.view();
+        int wrongSuspects = (int) moved.stream()
+                .filter(shard -> view.isUp(shard.node(), shard.incarnation()))
+                .map(ShardInfo::node)
+                .distinct()
+                .count();
         for (ShardInfo shard : view.shards()) {
             Member standby = view.members().get(shard.standby());
-            if (pinger.isSuspect(shard.incarnation()) && standby != null && pinger.hasAnswered(standby.incarnation())) {
+            if (pinger.isSuspect(shard.incarnation(), wrongSuspects)
+                    && standby != null
+                    && pinger.hasAnswered(standby.incarnation())) {
                 move(shard, standby);
             }
         }
@@ -79,6 +92,8 @@ final class Relief {
                     new Rearrange(List.of(shard.generation()), List.of(slot)),
                     done -> {
                         moving.remove(shard.generation());
+                        moved.add(shard);
+                        leadership.loop().schedule(MEMORY_NS, () -> moved.remove(shard));
                         LOG.info("Moved shard {} to its standby, because node {} is silent", shard.id(), shard.node());
                     },
                     failure -> moving.remove(shard.generation()));

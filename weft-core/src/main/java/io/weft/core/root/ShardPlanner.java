@@ -12,6 +12,7 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Sessions;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -32,6 +33,9 @@ final class ShardPlanner {
     /** How long a node must have been up to be balanced onto, and how long the first shards wait for nodes. */
     private static final long STEADY_NS = 2_000_000_000L;
 
+    /** After a failover nothing is balanced for {@link #STEADY_NS}, and for up to this long if more of them follow. */
+    private static final long MOST_CALM_NS = 32_000_000_000L;
+
     /** The epoch that new owners must reach moves on this often, so that warm means close behind the tail. */
     private static final long MARK_NS = 300_000_000L;
 
@@ -47,6 +51,9 @@ final class ShardPlanner {
     private final long leadingSinceNs;
     private Map<Long, Long> upSinceNs = Map.of();
     private SortedMap<Integer, Member> members = ClusterView.EMPTY.members();
+    private List<Long> generations;
+    private long calmNs;
+    private long calmUntilNs;
     private boolean busy;
 
     ShardPlanner(Leadership leadership, RootState state, Shards shards, Consensus consensus, int firstShards) {
@@ -57,6 +64,8 @@ final class ShardPlanner {
         this.consensus = consensus;
         this.firstShards = firstShards;
         this.leadingSinceNs = loop.nowNs();
+        this.generations = generations(state.view());
+        this.calmUntilNs = loop.nowNs();
     }
 
     void start() {
@@ -76,6 +85,7 @@ final class ShardPlanner {
         if (busy || !leadership.isActive() || (view.shards().isEmpty() && awaitsMoreNodes(view))) {
             return;
         }
+        noteFailover(view);
         int wanted = shards.wanted() == 0 ? firstShards : shards.wanted();
         Rearrange step = new ShardPlan(view, wanted, shards::pinOf, shards.loads()::of).next(this::isSteady);
         if (step != null) {
@@ -95,8 +105,22 @@ final class ShardPlanner {
         }
     }
 
+    /** Publishers need the time to catch up, and a move that suspicion undoes again helps nobody. */
+    private void noteFailover(ClusterView view) {
+        if (!generations(view).equals(generations)) {
+            generations = generations(view);
+            calmNs = loop.nowNs() - calmUntilNs < calmNs ? Math.min(MOST_CALM_NS, 2 * calmNs) : STEADY_NS;
+            calmUntilNs = loop.nowNs() + calmNs;
+        }
+    }
+
+    private static List<Long> generations(ClusterView view) {
+        return view.shards().stream().map(ShardInfo::generation).toList();
+    }
+
     private boolean isSteady(Member member) {
-        return loop.nowNs() - upSinceNs.getOrDefault(member.incarnation(), loop.nowNs()) >= STEADY_NS;
+        return loop.nowNs() >= calmUntilNs
+                && loop.nowNs() - upSinceNs.getOrDefault(member.incarnation(), loop.nowNs()) >= STEADY_NS;
     }
 
     /** Shards that were crowded onto the first nodes to join would have to move again, one at a time. */
@@ -158,10 +182,7 @@ final class ShardPlanner {
 
         private boolean isStillPossible(ClusterView view) {
             return step.slots().stream().allMatch(slot -> view.isUp(slot.node(), slot.incarnation()))
-                    && view.shards().stream()
-                            .map(ShardInfo::generation)
-                            .toList()
-                            .containsAll(step.generations());
+                    && generations(view).containsAll(step.generations());
         }
 
         private void onAnswer(boolean warm) {
@@ -183,6 +204,7 @@ final class ShardPlanner {
                     step,
                     done -> {
                         LOG.info("Placed shards: {}", step.slots());
+                        generations = generations(state.view());
                         busy = false;
                         plan();
                     },

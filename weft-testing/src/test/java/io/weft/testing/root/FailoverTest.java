@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -233,6 +234,61 @@ class FailoverTest {
         assertThat(after.shards()).extracting(Status.Shard::node).doesNotHaveDuplicates();
         assertThat(load.takeLongestWait()).isLessThan(ofMillis(190));
         finish();
+    }
+
+    @Test
+    void shardsAreNotBalancedWhilePublishersCatchUp() {
+        start(2);
+        int node = node(Victim.SHARD, cluster.status());
+        pauseBriefly(node);
+
+        world.run(ofMillis(1500));
+
+        assertThat(cluster.status().shards()).noneMatch(shard -> shard.node() == node);
+        finish();
+    }
+
+    @Test
+    void wrongSuspicionsMakeTheLeaderMorePatient() {
+        start(2);
+        Status.Report before = cluster.status();
+        List<Integer> owners = before.shards().stream()
+                .map(Status.Shard::node)
+                .filter(node -> node != before.rootLeader())
+                .toList();
+
+        for (int owner : owners) {
+            pauseBriefly(owner);
+            world.run(ofMillis(100));
+        }
+
+        List<Status.Shard> after = cluster.status().shards();
+        assertThat(owners.subList(2, 4)).allMatch(owner -> after.stream().anyMatch(shard -> shard.node() == owner));
+        finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void aLeaderThatCannotReachHalfOfTheNodesHandsOver(int seed) {
+        start(seed);
+        int leader = cluster.status().rootLeader();
+        List<SimMachine> beyond = Stream.of((leader + 2) % 5 + 1, (leader + 3) % 5 + 1, 6)
+                .map(cluster::machine)
+                .toList();
+
+        world.network().partition(List.of(cluster.machine(leader)), beyond);
+        world.run(ofSeconds(4));
+
+        assertThat(load.takeLongestWait()).isLessThan(ofSeconds(1));
+        assertThat(cluster.status().rootLeader()).isNotEqualTo(leader);
+        world.network().heal();
+        finish();
+    }
+
+    private void pauseBriefly(int node) {
+        cluster.machine(node).pause();
+        world.run(ofMillis(170));
+        cluster.machine(node).resume();
     }
 
     private int node(Victim victim, Status.Report report) {
