@@ -8,6 +8,13 @@ final class Latency {
     /** Follows the quicker samples, so that one slow broker does not set the standard that it is judged by. */
     private long usualNs = 10 * MS;
 
+    private long patientUntilNs = Long.MIN_VALUE;
+
+    /** A broker that was left for its silence has spoken. The patience grows until that happens about once a second. */
+    void onFalseAlarm(long nowNs) {
+        patientUntilNs = Math.min(Math.max(patientUntilNs, nowNs) + 1_000 * MS, nowNs + 16_000 * MS);
+    }
+
     void add(long sampleNs) {
         smoothedNs += (sampleNs - smoothedNs) / (sampleNs > smoothedNs ? 16 : 64);
         usualNs += (sampleNs - usualNs) / (sampleNs > usualNs ? 128 : 16);
@@ -19,8 +26,8 @@ final class Latency {
     }
 
     /** How long a broker may say nothing, not even to a ping. */
-    long silenceNs() {
-        return Math.min(90 * MS + 2 * usualNs, 150 * MS);
+    long silenceNs(long nowNs) {
+        return Math.min(90 * MS + 2 * usualNs, 150 * MS) + (Math.max(patientUntilNs, nowNs) - nowNs) / 32;
     }
 
     /** How long to wait before asking about a batch that later ones are known to wait for. */

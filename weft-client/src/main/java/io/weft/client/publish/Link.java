@@ -50,6 +50,8 @@ final class Link implements Receiver {
     /** What a loop's links to one broker know together. */
     static final class Broker {
         private long heardNs = Long.MIN_VALUE;
+        private long probedNs = Long.MIN_VALUE;
+        private boolean leftForSilence;
     }
 
     private final PublishLoop home;
@@ -239,6 +241,10 @@ final class Link implements Receiver {
         }
         quietSinceNs = nowNs;
         broker.heardNs = nowNs;
+        if (broker.leftForSilence) {
+            broker.leftForSilence = false;
+            home.latency().onFalseAlarm(nowNs);
+        }
         sampled = false;
         int runBytes = Prefetcher.RUN * Reports.BYTES;
         for (int at = body.readerIndex() + Reports.HEADER_BYTES; at < body.writerIndex(); at += runBytes) {
@@ -353,7 +359,7 @@ final class Link implements Receiver {
     }
 
     private void watch(long nowNs) {
-        long patienceNs = home.latency().silenceNs() + (nowNs < allowanceUntilNs ? allowanceNs : 0);
+        long patienceNs = home.latency().silenceNs(nowNs) + (nowNs < allowanceUntilNs ? allowanceNs : 0);
         // A broker with thousands of connections is slow to come round to each. Pings and resends would slow it more.
         long sinceNs = Math.max(quietSinceNs, Math.min(broker.heardNs, quietSinceNs + CONNECT_NS));
         long quietNs = nowNs - sinceNs;
@@ -361,13 +367,26 @@ final class Link implements Receiver {
             alarm.ringBy(wantedNs + IDLE_NS);
         } else if (quietNs >= patienceNs) {
             ping();
+            broker.leftForSilence = true;
             goDown(silence());
             alarm.ringBy(nowNs + CONNECT_NS);
         } else if (quietNs >= PING_NS) {
             ping();
+            probe(nowNs);
             alarm.ringBy(Math.min(nowNs + PING_NS, sinceNs + patienceNs));
         } else {
             alarm.ringBy(sinceNs + PING_NS);
+        }
+    }
+
+    /** A ping waits behind the batches, so on a full link only another connection can show that the broker is there. */
+    private void probe(long nowNs) {
+        if (nowNs >= broker.probedNs + PING_NS / 2) {
+            broker.probedNs = nowNs;
+            Link probe = home.probes().to(endpoint.address()).want(nowNs);
+            if (probe.isUp()) {
+                probe.ping();
+            }
         }
     }
 

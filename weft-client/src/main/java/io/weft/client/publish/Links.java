@@ -35,11 +35,14 @@ final class Links {
     Link want(int index, long nowNs) {
         Link link = byIndex[index];
         if (link == null) {
-            link = byAddress.computeIfAbsent(
-                    brokers.get(index), address -> new Link(home, this, new Endpoint(address, Service.BROKER, lane)));
+            link = to(brokers.get(index));
             byIndex[index] = link;
         }
         return link.want(nowNs);
+    }
+
+    Link to(String address) {
+        return byAddress.computeIfAbsent(address, key -> new Link(home, this, new Endpoint(key, Service.BROKER, lane)));
     }
 
     /** The publishers that have no link that is up. */

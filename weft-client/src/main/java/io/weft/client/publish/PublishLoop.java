@@ -42,6 +42,7 @@ public final class PublishLoop {
     private final Map<String, Link.Broker> knownBrokers = new HashMap<>();
     private final OncePerTurn runWoken;
     private final Timers timers;
+    private final Links probes;
     private final Prefetcher prefetcher = new Prefetcher();
     /** The publishers that callers have given work since they last had none, so each is in it about once. */
     private final Queue<Pipeline> called = new MpscUnboundedAtomicArrayQueue<>(CALLED_IN_A_TURN);
@@ -66,6 +67,7 @@ public final class PublishLoop {
         this.loop = context.loop();
         this.timers = new Timers(loop);
         this.number = number;
+        this.probes = new Links(this, number);
         this.maxBufferBytes = maxBufferBytes;
         this.checkMayBlock = checkMayBlock;
         this.runWoken = new OncePerTurn(loop, this::runWoken);
@@ -111,6 +113,7 @@ public final class PublishLoop {
                 if (shared != null) {
                     shared.close();
                 }
+                probes.close();
                 onClosed.run();
             }
         };
@@ -128,6 +131,11 @@ public final class PublishLoop {
 
     List<String> brokers() {
         return brokers;
+    }
+
+    /** Links that carry nothing but pings. */
+    Links probes() {
+        return probes;
     }
 
     Link.Broker broker(String address) {

@@ -79,6 +79,11 @@ final class BrokerLane {
             public void onSent(long segment, int offset, ByteBuf records) {
                 pusher.push(segment, offset, records);
             }
+
+            @Override
+            public boolean awaitsOrder(long segment) {
+                return ring.refersTo(segment);
+            }
         });
         this.shards = new ShardLinks(loop, ring, this::onAnswer);
         this.topics = new KnownTopics(cluster, settings.get(BrokerSettings.TOPICS_MAX));

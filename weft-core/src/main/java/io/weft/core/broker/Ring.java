@@ -160,6 +160,10 @@ final class Ring {
                 .toList();
     }
 
+    boolean refersTo(long segment) {
+        return slots.stream().anyMatch(slot -> slot.state != State.FREE && slot.segment == segment);
+    }
+
     /** A quarter of the slots are kept free, so the search is short. */
     private Slot nextFree() {
         while (3 * slots.size() <= 4 * (usedSlots + parked)) {

@@ -37,6 +37,8 @@ final class Repairs {
     private static final long PLAN_NS = 200_000_000;
     private static final long REST_NS = 1_000_000_000;
     private static final long ORDER_SLACK_NS = 20_000_000_000L;
+    /** Repair yields to appends, so on a busy broker it may copy only this many bytes a second. */
+    private static final long YIELDING_RATE = 4 << 20;
 
     private final Leadership leadership;
     private final RootState root;
@@ -151,7 +153,7 @@ final class Repairs {
     }
 
     private void order(Member target, Closed segment) {
-        long timeoutNs = ORDER_SLACK_NS + 4_000_000_000L * segment.length() / bytesPerSecond;
+        long timeoutNs = ORDER_SLACK_NS + 4_000_000_000L * segment.length() / Math.min(bytesPerSecond, YIELDING_RATE);
         sessions.to(new Endpoint(target.address(), Service.STORE, StoreMessages.SYSTEM_LANE))
                 .call(
                         new StoreMessages.Repair(segment.id(), segment.kind(), segment.length(), segment.mark()),

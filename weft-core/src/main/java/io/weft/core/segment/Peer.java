@@ -2,6 +2,7 @@ package io.weft.core.segment;
 
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Session;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,17 @@ final class Peer {
     final Replica replica;
     final Endpoint endpoint;
 
+    /** Asks behind the appends, so it is answered once they have arrived. */
+    final Probe behind;
+
+    /** Asks on a connection of its own, so it is answered however full the link or slow the disk is. */
+    final Probe beside;
+
     @Nullable
     Session session;
+
+    @Nullable
+    Session besideSession;
 
     /** A moving average of the time from an append to its sync, or 0 if none has been timed. */
     long latencyNs;
@@ -36,7 +46,9 @@ final class Peer {
     boolean full;
     boolean asking;
 
-    Peer(Replica replica, Endpoint endpoint) {
+    Peer(Loop loop, Replica replica, Endpoint endpoint) {
+        this.behind = new Probe(loop);
+        this.beside = new Probe(loop);
         this.replica = replica;
         this.endpoint = endpoint;
     }
@@ -52,5 +64,11 @@ final class Peer {
             session.close();
             session = null;
         }
+        if (besideSession != null) {
+            besideSession.close();
+            besideSession = null;
+        }
+        behind.reset();
+        beside.reset();
     }
 }

@@ -14,21 +14,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One writer's opinion of the replicas: which to use, and when to leave one. Besides keeping
  * to the {@link Placement}, it affects only speed.
  *
- * <p>A replica is judged against the others of its segment, so nobody is blamed when every disk is busy. The patience
- * is at least three times the longest sync of late, and each move beyond f in a short time doubles it, so a writer
- * cannot storm. A slow replica is left only if there is
- * somewhere else to go.
+ * <p>A replica that is late is asked two questions, to tell three causes apart. If it answers neither, it is frozen and is
+ * left soon. If it answers only beside the appends, its link is full, and a move would add to the load. If it answers
+ * both, its disk is slow: it is judged against the others of its segment, and gets at least three times the longest sync
+ * of late. Each move beyond f in a short time doubles the patience, so a writer cannot storm. A slow replica is left only
+ * if there is somewhere else to go.
  */
 final class Peers {
     /** How often {@link #laggard} is called while appends are outstanding. */
     static final long CHECK_NS = 15_000_000;
 
+    private static final long LATE_NS = 30_000_000;
     private static final long PATIENCE_NS = 90_000_000;
     private static final long ALL_SILENT_NS = 2_000_000_000L;
     private static final long HUNG_NS = 10_000_000_000L;
@@ -48,6 +51,9 @@ final class Peers {
     private int recentMoves;
     private long lastMoveNs;
     private boolean changed = true;
+
+    /** A replica to leave. One that is not stalled is only slow, and may finish what it was sent. */
+    record Laggard(Peer peer, boolean stalled) {}
 
     Peers(Cluster cluster, Routes routes, int lane, int copies) {
         this.cluster = cluster;
@@ -91,6 +97,8 @@ final class Peers {
         }
         for (Peer peer : peers.values()) {
             peer.peakLatencyNs -= peer.peakLatencyNs / 16;
+            peer.behind.fade();
+            peer.beside.fade();
             if (peer.shunned && nowNs - peer.shunnedSinceNs > peer.shunNs) {
                 peer.shunned = false;
                 changed = true;
@@ -156,16 +164,15 @@ final class Peers {
         changed = true;
         if (!full) {
             shun(peer, nowNs);
+            peer.disconnect();
         }
     }
 
     /** Shuns and returns a replica that the segment should be left for, if there is one. */
     @Nullable
-    Peer laggard(OpenSegment segment, long nowNs) {
-        long patienceNs = PATIENCE_NS << Math.min(5, Math.max(0, recentMoves - copies + 1));
-        for (Peer peer : peers.values()) {
-            patienceNs = Math.max(patienceNs, Math.min(3 * peer.peakLatencyNs, ALL_SILENT_NS / 2));
-        }
+    Laggard laggard(OpenSegment segment, long nowNs) {
+        long patienceNs = patienceNs(PATIENCE_NS, peer -> peer.peakLatencyNs);
+        long answerNs = patienceNs(PATIENCE_NS - LATE_NS, peer -> peer.beside.peakNs());
         for (int i = 0; i < segment.peers.length; i++) {
             Peer peer = segment.peers[i];
             long waitNs = segment.waitNs(i, nowNs);
@@ -178,20 +185,34 @@ final class Peers {
                     slowestOtherNs = Math.max(slowestOtherNs, otherNs);
                 }
             }
-            boolean stalled = waitNs > Math.max(patienceNs, Math.min(4 * othersNs, ALL_SILENT_NS));
+            if (waitNs > LATE_NS) {
+                peer.behind.ask(() -> session(peer));
+                peer.beside.ask(() -> besideSession(peer));
+            }
+            boolean frozen = Math.min(waitNs, peer.beside.waitNs(nowNs)) > answerNs;
+            boolean queued = peer.behind.waitNs(nowNs) > LATE_NS && waitNs < ALL_SILENT_NS;
+            boolean stalled =
+                    frozen || (!queued && waitNs > Math.max(patienceNs, Math.min(4 * othersNs, ALL_SILENT_NS)));
             peer.stalledChecks = stalled ? peer.stalledChecks + 1 : 0;
             // A local copy is always the quickest, so being slower than all the others weighs much more.
             int weight = peer.latencyNs > 8 * slowestOtherNs ? 3 : 1;
-            peer.slowChecks = peer.latencyNs > Math.max(SLOW_NS, 8 * othersNs) ? peer.slowChecks + weight : 0;
+            // Where the other links are about as full, so would the next one be.
+            boolean crowded = 2 * peer.behind.peakNs() > peer.latencyNs && peer.latencyNs < 2 * slowestOtherNs;
+            boolean slow = peer.latencyNs > Math.max(SLOW_NS, 8 * othersNs) && !crowded;
+            peer.slowChecks = slow ? peer.slowChecks + weight : 0;
             // With nowhere else to go, a new connection may still get through where the old one hangs.
             boolean hung = waitNs > HUNG_NS;
             // Two checks, since after a pause of this loop the answer may be waiting in the socket.
-            if ((peer.stalledChecks >= 2 && (hung || canDoWithout(peer)))
-                    || (peer.slowChecks >= SLOW_CHECKS && choose(List.of(peer.replica)) != null)) {
+            if (peer.slowChecks >= SLOW_CHECKS && choose(List.of(peer.replica)) != null) {
+                shun(peer, nowNs);
+                return new Laggard(peer, false);
+            }
+            if (peer.stalledChecks >= 2 && (hung || canDoWithout(peer))) {
                 recentMoves++;
                 lastMoveNs = nowNs;
                 shun(peer, nowNs);
-                return peer;
+                peer.disconnect();
+                return new Laggard(peer, true);
             }
         }
         return null;
@@ -199,6 +220,14 @@ final class Peers {
 
     void close() {
         peers.values().forEach(Peer::disconnect);
+    }
+
+    private long patienceNs(long leastNs, ToLongFunction<Peer> peakNs) {
+        long patienceNs = leastNs << Math.min(5, Math.max(0, recentMoves - copies + 1));
+        for (Peer peer : peers.values()) {
+            patienceNs = Math.max(patienceNs, Math.min(3 * peakNs.applyAsLong(peer), ALL_SILENT_NS / 2));
+        }
+        return patienceNs;
     }
 
     private void shun(Peer peer, long nowNs) {
@@ -210,7 +239,6 @@ final class Peers {
         peer.peakLatencyNs = 0;
         peer.stalledChecks = 0;
         peer.slowChecks = 0;
-        peer.disconnect();
         changed = true;
     }
 
@@ -236,7 +264,8 @@ final class Peers {
 
     private Peer peer(Replica replica) {
         String address = Objects.requireNonNull(members.get(replica.node())).address();
-        return peers.computeIfAbsent(replica, key -> new Peer(key, new Endpoint(address, Service.STORE, lane)));
+        return peers.computeIfAbsent(
+                replica, key -> new Peer(cluster.loop(), key, new Endpoint(address, Service.STORE, lane)));
     }
 
     private Session session(Peer peer) {
@@ -244,6 +273,13 @@ final class Peers {
             peer.session = Session.connect(cluster.loop(), peer.endpoint, routes);
         }
         return peer.session;
+    }
+
+    private Session besideSession(Peer peer) {
+        if (peer.besideSession == null || !peer.besideSession.isOpen()) {
+            peer.besideSession = Session.connect(cluster.loop(), peer.endpoint, new Routes());
+        }
+        return peer.besideSession;
     }
 
     private static Replica replica(Member member) {

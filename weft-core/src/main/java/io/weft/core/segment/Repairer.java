@@ -19,13 +19,20 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries out repair orders on a broker, one at a time and at a paced rate.
+ * Carries out repair orders on a broker, one at a time and at a paced rate. While appends arrive too, a step is
+ * short and is followed by a rest, so that repair fills no link or disk however slow that is.
  *
  * <p>A copy that is already here is checked and used if it is good. Otherwise the records are fetched, each run from any
  * replica on which it passes its check, into a new file. The catalog is told only when the file and its name are synced.
  */
 final class Repairer {
-    private static final int STEP_BYTES = 2 << 20;
+    private static final int LEAST_STEP_BYTES = 64 << 10;
+    private static final int MOST_STEP_BYTES = 2 << 20;
+    private static final long STEP_NS = 20_000_000L;
+    /** Beside appends, a rest is this many times as long as its step. */
+    private static final int REST_STEPS = 3;
+
+    private static final long MOST_REST_NS = 500_000_000L;
     private static final long FETCH_TIMEOUT_NS = 5_000_000_000L;
 
     private final Cluster cluster;
@@ -38,6 +45,8 @@ final class Repairer {
     private final Fetcher fetcher;
     private final long bytesPerSecond;
     private final Counter repairedBytes;
+    private int stepBytes = LEAST_STEP_BYTES;
+    private long writtenBytes;
     private boolean busy;
 
     Repairer(
@@ -69,6 +78,16 @@ final class Repairer {
         new Task(new Closed(order.segment(), order.kind(), order.length(), order.mark()), reply).start();
     }
 
+    /** Sizes the next step by how long the last one took, and returns how long to rest before it. */
+    private long restNs(long stepNs) {
+        boolean besideAppends = shelf.writtenBytes() != writtenBytes;
+        writtenBytes = shelf.writtenBytes();
+        stepBytes = besideAppends && stepNs > STEP_NS
+                ? Math.max(LEAST_STEP_BYTES, stepBytes / 2)
+                : Math.min(MOST_STEP_BYTES, stepBytes + stepBytes / 4);
+        return besideAppends ? Math.min(REST_STEPS * stepNs, MOST_REST_NS) : 0;
+    }
+
     /** One order. */
     private final class Task {
         private final Closed segment;
@@ -78,6 +97,7 @@ final class Repairer {
         /** The new file, until the shelf has it. */
         private @Nullable Copy making;
 
+        private long stepSinceNs;
         private boolean whole;
 
         Task(Closed segment, Reply<Done> reply) {
@@ -109,6 +129,7 @@ final class Repairer {
                 onDisk(keeperDisk, () -> install(copy), installed -> report());
                 return;
             }
+            stepSinceNs = loop.nowNs();
             Fetcher.Fetch[] fetch = new Fetcher.Fetch[1];
             Loop.Timer timeout = loop.schedule(FETCH_TIMEOUT_NS, () -> {
                 fetch[0].cancel();
@@ -117,7 +138,7 @@ final class Repairer {
             fetch[0] = fetcher.fetchSome(
                     segment.id(),
                     offset,
-                    STEP_BYTES,
+                    stepBytes,
                     segment.length(),
                     records -> {
                         timeout.cancel();
@@ -147,7 +168,8 @@ final class Repairer {
                     },
                     done -> {
                         long dueNs = startedNs + end * 1_000_000_000L / bytesPerSecond;
-                        loop.schedule(Math.max(0, dueNs - loop.nowNs()), () -> fetch(copy, end));
+                        long nowNs = loop.nowNs();
+                        loop.schedule(Math.max(restNs(nowNs - stepSinceNs), dueNs - nowNs), () -> fetch(copy, end));
                     });
         }
 

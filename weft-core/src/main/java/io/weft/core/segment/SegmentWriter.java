@@ -43,6 +43,7 @@ public final class SegmentWriter {
     private static final int MAX_CHUNK_BYTES = 512 << 10;
     private static final int MOST_GATHERED_BYTES = 128 << 10;
     private static final int MAX_IDLE_CHUNKS = 256;
+    private static final int MAX_LINGERS = 25;
     private static final long MAX_SYSTEM_SEGMENT_BYTES = 32 << 20;
     private static final long REVIEW_NS = 200_000_000;
     private static final long IDLE_NS = 10_000_000_000L;
@@ -90,6 +91,11 @@ public final class SegmentWriter {
 
         /** Borrows records that are on their way to the replicas, and may never be reported at this place. */
         default void onSent(long segment, int offset, ByteBuf records) {}
+
+        /** Whether records of a finished segment still wait to be ordered. If so, it stays open for some seconds more. */
+        default boolean awaitsOrder(long segment) {
+            return false;
+        }
     }
 
     /** A writer of batches registers its segments at once, and any other at its first append. */
@@ -276,8 +282,17 @@ public final class SegmentWriter {
 
     private void retire(OpenSegment segment) {
         active.remove(segment);
-        long id = segment.id();
-        loop.schedule(lingerNs, () -> spares.retire(id));
+        linger(segment.id(), MAX_LINGERS);
+    }
+
+    private void linger(long segment, int times) {
+        loop.schedule(lingerNs, () -> {
+            if (times > 1 && listener.awaitsOrder(segment)) {
+                linger(segment, times - 1);
+            } else {
+                spares.retire(segment);
+            }
+        });
     }
 
     private void onSynced(Session session, ByteBuf body) {
@@ -341,9 +356,13 @@ public final class SegmentWriter {
         }
     }
 
-    private void moveFrom(Peer peer, String reason) {
+    private void noteMove(Peer peer, String reason) {
         LOG.info("Writing elsewhere than to node {}: {}", peer.replica.node(), reason);
         moves.increment();
+    }
+
+    private void moveFrom(Peer peer, String reason) {
+        noteMove(peer, reason);
         abandon(segment -> Arrays.asList(segment.peers).contains(peer));
     }
 
@@ -391,9 +410,12 @@ public final class SegmentWriter {
     private void check() {
         checking = false;
         OpenSegment oldest = backlog.isEmpty() ? current : backlog.getFirst().segment;
-        Peer laggard = oldest == null ? null : peers.laggard(oldest, loop.nowNs());
-        if (laggard != null) {
-            moveFrom(laggard, "it is slow or silent");
+        Peers.Laggard laggard = oldest == null ? null : peers.laggard(oldest, loop.nowNs());
+        if (laggard != null && laggard.stalled()) {
+            moveFrom(laggard.peer(), "it is stalled or silent");
+        } else if (laggard != null) {
+            noteMove(laggard.peer(), "it is slow");
+            finishCurrent();
         }
         flush.request();
     }

@@ -182,6 +182,53 @@ class BrokerChoiceTest {
     }
 
     @Test
+    void aBrokerBehindAFullLinkIsNotSilent() {
+        List<Sender> senders = warmSenders();
+
+        countPayloads(frame -> Sender.payloadsIn(frame).isEmpty() ? Verdict.DELIVER : Verdict.delay(ofMillis(170)));
+        senders.forEach(Sender::send);
+        Sender.assertAllOrdered(cluster, senders);
+
+        assertThat(weft.publishStats().resends()).isZero();
+    }
+
+    @Test
+    void falseAlarmsAboutSomeBrokersMakeAClientPatientWithAll() {
+        List<Sender> senders = warmSenders();
+        long[] resends = new long[6];
+
+        for (int broker = 1; broker <= 5; broker++) {
+            cluster.world().network().partition(List.of(app), List.of(cluster.machine(broker)));
+            senders.forEach(Sender::send);
+            cluster.world().run(ofMillis(135));
+            cluster.world().network().heal();
+            cluster.world().run(ofMillis(20));
+            resends[broker] = weft.publishStats().resends();
+        }
+        Sender.assertAllOrdered(afterRunning(1), senders);
+
+        assertThat(resends[1]).isPositive();
+        assertThat(resends[5]).isEqualTo(resends[3]);
+    }
+
+    @Test
+    void aSegmentThatFillsUpWaitsForItsBatchesToBeOrdered() {
+        SimCluster small = new SimCluster(5, 2).start();
+        Weft client = small.client("app");
+        List<Sender> senders = Sender.open(small, client.publisher(), 20);
+        small.world()
+                .network()
+                .intercept(frame ->
+                        frame.type() == FrameType.DESCRIPTORS ? Verdict.delay(ofMillis(700)) : Verdict.DELIVER);
+
+        senders.forEach(sender -> sender.sendFor(ofSeconds(1), 20, 4096));
+        small.world().run(ofSeconds(1));
+        Sender.assertAllOrdered(small, senders);
+
+        assertThat(client.publishStats().resends()).isZero();
+    }
+
+    @Test
     void aDroppedOutcomeIsAskedForWithoutThePayload() {
         List<Sender> senders = warmSenders();
         int[] drops = {1};

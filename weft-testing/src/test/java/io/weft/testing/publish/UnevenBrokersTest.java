@@ -5,121 +5,72 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.client.PublishStats;
-import io.weft.client.Weft;
-import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
-import io.weft.testing.sim.SimMachine;
-import io.weft.testing.sim.SimNetwork.Frame;
-import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /**
- * Brokers whose links differ by a factor of two, as rented machines do, under a load that the slowest could not take an
- * even share of. Times are simulated. {@code -Dweft.share} changes the load.
+ * An {@link UnevenCluster} under a load that its slowest broker could not take an even share of. Times are simulated.
+ * {@code -Dweft.share} changes the load.
  */
 class UnevenBrokersTest {
-    private static final int BROKERS = 24;
-    private static final int CLIENTS = 6;
-    private static final int PUBLISHERS_OF_EACH_CLIENT = 100;
-    private static final int BATCH_BYTES = 4096;
-    /** What the mean broker can send and receive together. */
-    private static final double MEAN_BYTES_PER_S = 12e6;
-
-    private final SimCluster cluster = new SimCluster(3, 2)
-            .set("segment.bytes", "4MiB")
-            .set("retention.bytes", "64MiB")
-            .set("index.cache.bytes", "1MiB")
-            .set("ring.bytes", "1MiB");
-    private final Map<SimMachine, Wire> wires = new HashMap<>();
-    private final List<Weft> clients = new ArrayList<>();
-    private final List<Sender> senders = new ArrayList<>();
-
-    /** A machine's link, on which payloads queue in both directions. */
-    private static final class Wire {
-        final double bytesPerS;
-        long busyUntilNs;
-
-        Wire(double bytesPerS) {
-            this.bytesPerS = bytesPerS;
-        }
-
-        long carry(int bytes, long nowNs) {
-            busyUntilNs = Math.max(busyUntilNs, nowNs) + (long) (bytes * 1e9 / bytesPerS);
-            return busyUntilNs - nowNs;
-        }
-    }
+    private static final double SHARE = Double.parseDouble(System.getProperty("weft.share", "0.7"));
 
     @Test
     void loadFollowsSpeedAndAShardsFailoverStartsNoStormOfResends() {
-        load(Double.parseDouble(System.getProperty("weft.share", "0.7")), ofSeconds(7));
+        UnevenCluster uneven = new UnevenCluster(3, SHARE, ofSeconds(7));
+        SimCluster cluster = uneven.cluster;
         cluster.world().run(ofSeconds(2));
-        Sender.takeP99Ns(senders);
-        cluster.world().run(ofSeconds(2));
-        long steadyNs = Sender.takeP99Ns(senders);
+        Duration steady = uneven.p99Over(ofSeconds(2));
 
-        Status.Report status = cluster.status();
-        int owner = status.shards().stream()
-                .map(Status.Shard::node)
-                .filter(node -> node != status.rootLeader())
-                .findFirst()
-                .orElseThrow();
-        cluster.machine(owner).cutPower();
+        cluster.machine(uneven.shardOwner()).cutPower();
         cluster.world().run(ofSeconds(3));
-        Sender.assertAllOrdered(cluster, senders);
-        long failoverNs = Sender.takeP99Ns(senders);
+        Sender.assertAllOrdered(cluster, uneven.senders);
+        Duration failover = ofNanos(Sender.takeP99Ns(uneven.senders));
 
         System.out.printf(
                 "p99 %d ms, with a failover %d ms, %.3f resent (simulated)%n",
-                steadyNs / 1_000_000, failoverNs / 1_000_000, resentShare());
-        assertThat(ofNanos(steadyNs)).isLessThan(ofMillis(150));
-        assertThat(ofNanos(failoverNs)).isLessThan(ofMillis(500));
-        assertThat(resentShare()).isLessThan(0.01);
+                steady.toMillis(), failover.toMillis(), uneven.resentShare());
+        assertThat(steady).isLessThan(ofMillis(150));
+        assertThat(failover).isLessThan(ofMillis(500));
+        assertThat(uneven.resentShare()).isLessThan(0.01);
     }
 
-    /** Offers a share of what the links could carry if each broker's load followed its speed. */
-    private void load(double share, Duration duration) {
-        cluster.ids().forEach(voter -> cluster.set(voter, "roles", "root,sequencer"));
-        for (int i = 0; i < BROKERS; i++) {
-            int node = cluster.addNode("broker");
-            cluster.set(node, "machine", "m" + (100 + node));
-            double speed = (2 + 2.0 * (i * 7 % BROKERS) / (BROKERS - 1)) / 3;
-            wires.put(cluster.machine(node), new Wire(speed * MEAN_BYTES_PER_S));
-        }
-        cluster.world().network().setDelay(ofMillis(1));
-        cluster.start().world().network().intercept(this::queue);
-        for (int i = 0; i < CLIENTS; i++) {
-            clients.add(cluster.client("app" + i));
-            senders.addAll(Sender.open(cluster, clients.get(i).publisher(), PUBLISHERS_OF_EACH_CLIENT));
-        }
-        // A batch crosses brokers' links five times: it is received three times and sent twice.
-        double batchesPerS = share * BROKERS * MEAN_BYTES_PER_S / (5 * BATCH_BYTES);
-        senders.forEach(sender -> sender.sendFor(duration, batchesPerS / senders.size(), BATCH_BYTES));
+    @Test
+    void repairLeavesRoomForPublishers() {
+        UnevenCluster uneven = new UnevenCluster(3, SHARE, ofSeconds(6));
+        loseTwoBrokers(uneven.cluster);
+        uneven.cluster.world().run(ofSeconds(1));
+
+        assertThat(uneven.p99Over(ofSeconds(2))).isLessThan(ofMillis(250));
+        assertThat(uneven.cluster.metric("weft.store.repaired.bytes")).isGreaterThan(4e6);
+        Sender.assertAllOrdered(uneven.cluster, uneven.senders);
     }
 
-    /** Small frames pass the queues, as they would on connections of their own. */
-    private Verdict queue(Frame frame) {
-        int bytes = frame.body().readableBytes();
-        long waitNs = 0;
-        if (frame.from() != frame.to() && bytes >= BATCH_BYTES) {
-            for (SimMachine machine : List.of(frame.from(), frame.to())) {
-                Wire wire = wires.get(machine);
-                waitNs = Math.max(
-                        waitNs,
-                        wire == null ? 0 : wire.carry(bytes, cluster.world().nowNs()));
-            }
-        }
-        return Verdict.delay(ofNanos(waitNs));
+    /** Around the lost brokers there is more load than their neighbours can take. */
+    @Test
+    void moreThanTheBrokersCanTakeQueuesAndIsNotSentAgain() {
+        UnevenCluster uneven = new UnevenCluster(3, 0.8, ofSeconds(8));
+        SimCluster cluster = uneven.cluster;
+        int owner = uneven.shardOwner();
+        int leader = cluster.status().rootLeader();
+        loseTwoBrokers(cluster);
+        cluster.world().run(ofSeconds(1));
+        cluster.machine(owner).cutPower();
+        cluster.world().run(ofSeconds(1));
+        cluster.machine(leader).cutPower();
+        cluster.world().run(ofSeconds(3));
+        Sender.assertAllOrdered(cluster, uneven.senders);
+
+        System.out.printf(
+                "%.3f resent, %.0f moves (simulated)%n", uneven.resentShare(), cluster.metric("weft.store.moves"));
+        assertThat(uneven.resentShare()).isLessThan(0.03);
+        assertThat(cluster.metric("weft.store.moves")).isLessThan(20);
     }
 
-    private double resentShare() {
-        List<PublishStats> stats = clients.stream().map(Weft::publishStats).toList();
-        return stats.stream().mapToDouble(PublishStats::resends).sum()
-                / stats.stream().mapToDouble(PublishStats::batches).sum();
+    private static void loseTwoBrokers(SimCluster cluster) {
+        cluster.world().run(ofSeconds(3));
+        cluster.machine(10).kill();
+        cluster.machine(21).cutPower();
     }
 }

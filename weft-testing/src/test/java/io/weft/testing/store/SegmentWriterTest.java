@@ -3,6 +3,8 @@ package io.weft.testing.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.protocol.admin.AdminMessages.Trim;
+import io.weft.protocol.net.FrameType;
+import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,42 @@ class SegmentWriterTest {
 
         assertThat(load.longestWaitMs).isBetween(90L, 150L);
         rig.rootAnswers = true;
+        rig.verify();
+    }
+
+    @Test
+    void leavesASilentReplicaAsSoonOnSlowDisks() {
+        StoreRig rig = new StoreRig(2, 2, 5, "segment.bytes", "8MiB");
+        rig.ids().forEach(node -> rig.machine(node).disk().setSyncTime(Duration.ofMillis(60)));
+        StoreRig.Load load = rig.new Load(1);
+        rig.run(2000);
+        rig.rootAnswers = false;
+        double moves = rig.counter(MOVES);
+        rig.machine(2).pause();
+        rig.run(180);
+
+        assertThat(rig.counter(MOVES)).isEqualTo(moves + 1);
+        load.finish();
+        rig.rootAnswers = true;
+        rig.verify();
+    }
+
+    @Test
+    void staysWithAReplicaWhoseLinkIsFullForAWhile() {
+        StoreRig rig = new StoreRig(2, 2, 5, "segment.bytes", "8MiB");
+        StoreRig.Load load = rig.new Load(1);
+        rig.run(1000);
+        rig.world
+                .network()
+                .intercept(frame -> frame.type() == FrameType.APPEND && frame.to() == rig.machine(2)
+                        ? Verdict.delay(Duration.ofMillis(400))
+                        : Verdict.DELIVER);
+        rig.run(500);
+        rig.world.network().intercept(frame -> Verdict.DELIVER);
+        load.finish();
+
+        assertThat(load.longestWaitMs).isGreaterThan(400);
+        assertThat(rig.counter(MOVES)).isZero();
         rig.verify();
     }
 
