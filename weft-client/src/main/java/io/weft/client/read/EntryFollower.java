@@ -23,10 +23,13 @@ import org.jspecify.annotations.Nullable;
  * no gap and no repeat, whichever servers sent them, and that passes its limit by at most one frame.
  */
 final class EntryFollower {
+    /** The limit begins this low and doubles, since a follow that ends soon would be sent much that it never uses. */
+    private static final int FIRST_LIMIT_BYTES = 512 * Entries.BYTES;
+
     private final Patience patience = new Patience(2, 100);
     private final ReadContext context;
     private final long to;
-    private final int limitBytes;
+    private final int mostBytes;
     private final Runnable onNews;
     private final Consumer<String> onSilent;
     private final Routes routes = new Routes()
@@ -46,6 +49,7 @@ final class EntryFollower {
     private @Nullable Left left;
 
     private @Nullable Failure failure;
+    private int limitBytes;
     private int creditBytes;
     private int server;
     private String address = "";
@@ -57,11 +61,12 @@ final class EntryFollower {
     EntryFollower(ReadContext context, long from, long to, int limitBytes, Runnable onNews, Consumer<String> onSilent) {
         this.context = context;
         this.to = to;
-        this.limitBytes = (int) Math.min(limitBytes / Entries.BYTES + 1, to - from) * Entries.BYTES;
+        this.mostBytes = (int) Math.min(limitBytes / Entries.BYTES + 1, to - from) * Entries.BYTES;
+        this.limitBytes = Math.min(mostBytes, FIRST_LIMIT_BYTES);
         this.onNews = onNews;
         this.onSilent = onSilent;
         this.nextPosition = from;
-        this.server = context.loop().random().nextInt(1 << 20);
+        this.server = context.firstIndexServer();
         connect();
     }
 
@@ -147,8 +152,10 @@ final class EntryFollower {
     private void grantCredit() {
         int room = limitBytes - queue.readableBytes() - creditBytes;
         if (session != null && room >= limitBytes / 4) {
-            creditBytes += room;
-            session.tell(new MoreEntries(room));
+            int growth = Math.min(limitBytes, mostBytes - limitBytes);
+            limitBytes += growth;
+            creditBytes += room + growth;
+            session.tell(new MoreEntries(room + growth));
         }
     }
 

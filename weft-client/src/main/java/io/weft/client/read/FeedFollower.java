@@ -8,6 +8,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +18,19 @@ import org.jspecify.annotations.Nullable;
  * next in rank. While stripes pass quickly, their pulls take turns on all the workers' loops.
  *
  * <p>Three quarters of the buffer are the credit of the open pulls. None is opened while the reader holds the rest. A pull
- * gets about what recent stripes took, so a reader whose stripes are small, as filtered ones are, can pull more at once.
+ * gets about what recent stripes took, and more if it runs out. Once it has all, it counts for what it holds. So a reader
+ * whose stripes are small, as filtered ones are, reads as far past a slow server as its buffer can hold.
  */
 final class FeedFollower implements ChunkSource {
     private static final int MIN_LEGS = 2;
     private static final int MANY_LEGS = 64;
     private static final int MAX_LEGS = 1024;
     private static final int LEGS_FOR_A_SERVER = 4;
+
+    /** How many times as many legs may wait, whole, for an earlier one. */
+    private static final int MOST_WAITING = 4;
+
+    private static final int MOST_PATIENCE = 8;
 
     /** This many always fit the buffer. */
     private static final int USUAL_LEGS = 10;
@@ -47,10 +54,11 @@ final class FeedFollower implements ChunkSource {
     private long heldBytes;
     private long grantedBytes;
 
-    /** The most that a recent stripe took. */
+    /** What recent stripes took on average. */
     private long stripeBytes;
 
-    private int wantedLegs = MIN_LEGS;
+    private int wantedLegs;
+    private int wholeLegs;
     private int worker;
     private boolean quick;
     private int stalledTicks;
@@ -73,7 +81,8 @@ final class FeedFollower implements ChunkSource {
         this.bufferBytes = bufferBytes;
         this.listener = listener;
         this.plannedPosition = from;
-        this.stripeBytes = creditOfOneIn(USUAL_LEGS);
+        this.wantedLegs = Math.max(MIN_LEGS, legsForAllServers() / MANY_LEGS);
+        this.stripeBytes = creditOfOneIn(Math.max(USUAL_LEGS, 2 * wantedLegs));
         this.laggard = new Laggard(creditOfOneIn(USUAL_LEGS));
         this.spread = new Spread(loop.random().nextDouble(), filter.isAll() ? 1 : 0, loop.nowNs());
         this.ticker = loop.every(TICK_NS, this::tick);
@@ -107,16 +116,32 @@ final class FeedFollower implements ChunkSource {
     }
 
     private void openLegs() {
-        int creditBytes = (int) Math.max(creditOfOneIn(mostLegs()), stripeBytes);
+        int creditBytes =
+                (int) Math.min(creditOfOneIn(USUAL_LEGS), Math.max(creditOfOneIn(mostLegs()), stripeBytes * 5 / 4));
         long roomBytes = Math.max(creditOfOneIn(1), creditBytes) - creditBytes;
-        while (hasRoom() && legs.size() < wantedLegs && grantedBytes <= roomBytes && plannedPosition < to) {
-            long end = Math.min(to, new Stripes(plan.stripePositions()).endOf(plannedPosition));
-            Leg leg = new Leg(plannedPosition, end, creditBytes);
-            grantedBytes += creditBytes;
+        while (hasRoom() && wantsLeg() && grantedBytes <= roomBytes && plannedPosition < to) {
+            int stretch = stretch();
+            long end = Math.min(to, stripes(stretch).endOf(plannedPosition));
+            Leg leg = new Leg(plannedPosition, end, stretch);
+            leg.charge(creditBytes);
             plannedPosition = end;
             legs.add(leg);
             leg.open();
         }
+    }
+
+    private boolean wantsLeg() {
+        return legs.size() - wholeLegs < wantedLegs && wholeLegs < MOST_WAITING * mostLegs();
+    }
+
+    /** Only readers that all choose the first server may pull stripes together, since each of those is read from the brokers. */
+    private int stretch() {
+        int servers = plan.ring().size();
+        return filter.isAll() || spread.place(servers) > 0 ? 1 : Stripes.stretchFor(servers);
+    }
+
+    private Stripes stripes(int stretch) {
+        return new Stripes(plan.stripePositions()).stretched(stretch);
     }
 
     private void tick() {
@@ -133,10 +158,10 @@ final class FeedFollower implements ChunkSource {
 
     /** If the log stops just as a reader catches up, its many pulls would cost the servers heartbeats for nothing. */
     private void dropIdleLegs() {
-        while (legs.size() > USUAL_LEGS && !legs.getLast().received) {
+        while (legs.size() > USUAL_LEGS && legs.getLast().receivedBytes == 0) {
             Leg last = legs.removeLast();
             last.drop();
-            grantedBytes -= last.creditBytes;
+            last.charge(0);
             plannedPosition = last.deliveredPosition;
             wantedLegs = USUAL_LEGS;
         }
@@ -161,11 +186,21 @@ final class FeedFollower implements ChunkSource {
         openLegs();
     }
 
+    /** The window must widen without waiting for the slowest server, so it does when a stripe overtakes another. */
+    private void onWhole(Leg leg) {
+        wholeLegs++;
+        leg.charge(Math.min(leg.receivedBytes, bufferBytes));
+        stripeBytes += (Math.min(creditOfOneIn(USUAL_LEGS), leg.receivedBytes) - stripeBytes) / 8;
+        if (leg != legs.peek()) {
+            wantedLegs = Math.min(mostLegs(), wantedLegs + 2);
+        }
+    }
+
     /** A reader pulls more stripes at once while they pass quickly or it is behind, and fewer at a quiet tail. */
     private void finish(Leg head) {
         legs.poll();
-        grantedBytes -= head.creditBytes;
-        stripeBytes = Math.min(creditOfOneIn(USUAL_LEGS), Math.max(head.deliveredBytes, stripeBytes - stripeBytes / 8));
+        wholeLegs--;
+        head.charge(0);
         laggard.onStripeDone(head.server);
         spread.onStripeDone(loop.nowNs());
         quick = head.ticks <= 1;
@@ -190,11 +225,10 @@ final class FeedFollower implements ChunkSource {
     }
 
     private void handOver(Leg leg, Chunk chunk) {
-        int cost = Chunks.cost(chunk.firstPosition(), chunk.endPosition(), chunk.bytes());
+        int cost = cost(chunk);
         spread.onChunk(chunk);
         heldBytes += cost;
         leg.heldBytes += cost;
-        leg.deliveredBytes += cost;
         stalledTicks = 0;
         chunk.afterRelease(() -> loop.execute(() -> {
             heldBytes -= cost;
@@ -204,13 +238,24 @@ final class FeedFollower implements ChunkSource {
         listener.onChunk(chunk);
     }
 
-    private @Nullable String usableServer(long position) {
-        Stripes stripes = new Stripes(plan.stripePositions());
-        String server = stripes.serverOf(
-                position,
-                plan.ring(),
-                client::isUsable,
-                spread.place(plan.ring().size()));
+    /** Its later stripes would each hold up the reader in turn, so they move too. */
+    private void leave(String server) {
+        client.avoid(server);
+        legs.stream()
+                .filter(leg -> leg.server.equals(server) && leg.pull != null && leg.failure == null && !leg.isWhole())
+                .toList()
+                .forEach(Leg::moveOn);
+    }
+
+    private static int cost(Chunk chunk) {
+        int itemBytes = chunk.bytes() + chunk.batches() * Chunks.ITEM_HEADER_BYTES;
+        return Chunks.cost(chunk.firstPosition(), chunk.endPosition(), itemBytes);
+    }
+
+    private @Nullable String usableServer(long position, int stretch) {
+        Stripes stripes = stripes(stretch);
+        int place = stretch > 1 ? 0 : spread.place(plan.ring().size());
+        String server = stripes.serverOf(position, plan.ring(), client::isUsable, place);
         return server != null ? server : stripes.serverOf(position, plan.spares(), client::isUsable, 0);
     }
 
@@ -223,39 +268,50 @@ final class FeedFollower implements ChunkSource {
     /** The part of one stripe that is wanted, with the chunks that wait for earlier stripes. */
     private final class Leg implements Listener {
         private final long end;
-        private final int creditBytes;
+        private final int stretch;
         private final ArrayDeque<Chunk> ready = new ArrayDeque<>();
         private long deliveredPosition;
-        private long deliveredBytes;
+        private int creditBytes;
+        private long receivedBytes;
         private @Nullable RemotePull pull;
         private @Nullable Failure failure;
-        private boolean received;
         private long heldBytes;
         private int ticks;
+
+        /** Doubles each time it leaves a slow server, in case the stripe takes that long on any. */
+        private int patience = 1;
+
         private String server = "";
 
-        Leg(long from, long end, int creditBytes) {
-            this.creditBytes = creditBytes;
+        Leg(long from, long end, int stretch) {
+            this.stretch = stretch;
             this.deliveredPosition = from;
             this.end = end;
+        }
+
+        /** Sets the share of the buffer that it counts for. */
+        void charge(long bytes) {
+            grantedBytes += bytes - creditBytes;
+            creditBytes = (int) bytes;
         }
 
         void open() {
             if (pull != null || failure != null || !hasRoom()) {
                 return;
             }
-            String usable = usableServer(deliveredPosition);
+            String usable = usableServer(deliveredPosition, stretch);
             String chosen = usable != null ? usable : anyServer();
             if (chosen != null) {
                 server = chosen;
                 ticks = 0;
                 worker = quick ? (worker + 1) % workers.size() : 0;
                 long from = deliveredPosition;
+                int credit = creditBytes;
                 pull = new RemotePull(
                         loop,
                         workers.get(worker),
                         this,
-                        (feeds, heard) -> new Pull(feeds, chosen, from, end, filter, creditBytes, heard));
+                        (feeds, heard) -> new Pull(feeds, chosen, from, end, filter, credit, stretch, heard));
             }
         }
 
@@ -266,14 +322,16 @@ final class FeedFollower implements ChunkSource {
             }
             ready.forEach(Chunk::release);
             ready.clear();
-            received = false;
+            receivedBytes = 0;
+        }
+
+        boolean isWhole() {
+            return !ready.isEmpty() && ready.getLast().endPosition() == end;
         }
 
         /** Whether it has all, or as much as its credit allows, before its turn has come. */
         boolean isFull() {
-            return !ready.isEmpty()
-                    && (ready.getLast().endPosition() == end
-                            || ready.stream().mapToLong(Chunk::bytes).sum() >= creditBytes / 2);
+            return !ready.isEmpty() && receivedBytes >= creditBytes / 2;
         }
 
         /** Runs at each tick while this is the first leg. */
@@ -281,10 +339,13 @@ final class FeedFollower implements ChunkSource {
             if (pull == null) {
                 return;
             }
-            ticks++;
-            boolean overtaken = legs.stream().anyMatch(leg -> leg.received && !leg.server.equals(server));
+            if (++ticks % patience != 0) {
+                return;
+            }
+            boolean overtaken = legs.stream().anyMatch(leg -> leg.receivedBytes > 0 && !leg.server.equals(server));
             if (laggard.isSlow(server, overtaken && heldBytes < creditBytes / 2) && hasOtherInRing()) {
-                onFailure(new Failure(Failure.Code.UNAVAILABLE, server + " is slow"));
+                patience = Math.min(MOST_PATIENCE, 2 * patience);
+                leave(server);
             }
         }
 
@@ -295,9 +356,16 @@ final class FeedFollower implements ChunkSource {
 
         @Override
         public void onChunk(Chunk chunk) {
-            received = true;
+            receivedBytes += cost(chunk);
             laggard.onBytes(server, chunk.bytes());
             ready.add(chunk);
+            long spareBytes = bufferBytes - grantedBytes - FeedFollower.this.heldBytes;
+            if (isWhole()) {
+                onWhole(this);
+            } else if (this != legs.peek() && receivedBytes >= creditBytes && receivedBytes <= spareBytes / 2) {
+                Objects.requireNonNull(pull).grant((int) receivedBytes);
+                charge(creditBytes + receivedBytes);
+            }
             deliver();
         }
 
@@ -307,11 +375,14 @@ final class FeedFollower implements ChunkSource {
                 failure = cause;
                 deliver();
             } else {
-                client.avoid(server);
-                drop();
-                if (usableServer(deliveredPosition) != null) {
-                    open();
-                }
+                leave(server);
+            }
+        }
+
+        void moveOn() {
+            drop();
+            if (usableServer(deliveredPosition, stretch) != null) {
+                open();
             }
         }
     }

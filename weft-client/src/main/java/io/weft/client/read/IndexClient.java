@@ -25,11 +25,11 @@ public final class IndexClient {
     private int favourite;
     private boolean closed;
 
-    IndexClient(Loop loop, Supplier<List<String>> servers) {
+    IndexClient(Loop loop, Supplier<List<String>> servers, int first) {
         this.loop = loop;
         this.servers = servers;
         this.sessions = new Sessions(loop, new Routes());
-        this.favourite = loop.random().nextInt(1 << 20);
+        this.favourite = first;
     }
 
     public <R> void ask(Request<R> request, long timeoutNs, Consumer<R> onReply, Consumer<Failure> onFailure) {

@@ -36,8 +36,16 @@ public final class Pull implements ChunkSource {
     private int silentTicks;
     private boolean closed;
 
+    /** {@code stretch} is how many times longer than usual the server may be silent. */
     public Pull(
-            FeedClient client, String server, long from, long to, Filter filter, int limitBytes, Listener listener) {
+            FeedClient client,
+            String server,
+            long from,
+            long to,
+            Filter filter,
+            int limitBytes,
+            int stretch,
+            Listener listener) {
         this.client = client;
         this.server = server;
         this.link = client.linkTo(server);
@@ -48,7 +56,7 @@ public final class Pull implements ChunkSource {
         this.nextPosition = from;
         this.creditBytes = limitBytes;
         this.linkFrames = link.frames;
-        this.ticker = client.loop().every(TICK_NS, this::tick);
+        this.ticker = client.loop().every(stretch * TICK_NS, this::tick);
         link.pulls.put(id, this);
         link.session.tell(new OpenPull(id, from, to, filter, limitBytes));
     }
@@ -108,10 +116,16 @@ public final class Pull implements ChunkSource {
 
     private void onReleased(int cost) {
         releasedBytes += cost;
-        if (!closed && releasedBytes >= limitBytes / 4) {
-            link.session.tell(new MoreChunks(id, releasedBytes));
-            creditBytes += releasedBytes;
+        if (releasedBytes >= limitBytes / 4) {
+            grant(releasedBytes);
             releasedBytes = 0;
+        }
+    }
+
+    void grant(int bytes) {
+        if (!closed) {
+            link.session.tell(new MoreChunks(id, bytes));
+            creditBytes += bytes;
         }
     }
 

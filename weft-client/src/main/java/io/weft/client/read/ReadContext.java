@@ -13,6 +13,7 @@ public final class ReadContext {
 
     private final Loop loop;
     private final Supplier<List<String>> indexServers;
+    private final boolean ranked;
     private final AtomicLong fetchingBytes = new AtomicLong();
     private @Nullable IndexClient index;
     private @Nullable Fetcher fetcher;
@@ -20,8 +21,18 @@ public final class ReadContext {
 
     /** {@code indexServers} gives the addresses of those that are up, or none while they are not known. */
     public ReadContext(Loop loop, Supplier<List<String>> indexServers) {
+        this(loop, indexServers, false);
+    }
+
+    private ReadContext(Loop loop, Supplier<List<String>> indexServers, boolean ranked) {
         this.loop = loop;
         this.indexServers = indexServers;
+        this.ranked = ranked;
+    }
+
+    /** A context that tries its index servers from the first on, where others begin at random. */
+    public static ReadContext ranked(Loop loop, Supplier<List<String>> indexServers) {
+        return new ReadContext(loop, indexServers, true);
     }
 
     public Loop loop() {
@@ -37,9 +48,14 @@ public final class ReadContext {
         return indexServers.get();
     }
 
+    /** Where in that list to begin, modulo its size. */
+    int firstIndexServer() {
+        return ranked ? 0 : loop.random().nextInt(1 << 20);
+    }
+
     public IndexClient index() {
         if (index == null) {
-            index = new IndexClient(loop, indexServers);
+            index = new IndexClient(loop, indexServers, firstIndexServer());
         }
         return index;
     }

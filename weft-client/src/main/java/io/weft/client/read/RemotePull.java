@@ -29,6 +29,10 @@ final class RemotePull implements ChunkSource.Listener {
         hop(away, () -> pull = open.apply(worker.feeds(), this));
     }
 
+    void grant(int bytes) {
+        hop(away, () -> Objects.requireNonNull(pull).grant(bytes));
+    }
+
     /** No call to the listener follows. */
     void close() {
         closed = true;

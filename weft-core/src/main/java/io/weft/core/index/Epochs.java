@@ -31,12 +31,12 @@ final class Epochs {
     private Directory directory = new Directory(0, 0, List.of());
     private boolean askingDirectory;
 
-    Epochs(Cluster cluster, EpochWindow window, long cacheBytes, Runnable onProgress) {
+    Epochs(Cluster cluster, Fetcher.Locator places, EpochWindow window, long cacheBytes, Runnable onProgress) {
         this.cluster = cluster;
         this.window = window;
         this.cacheBytes = cacheBytes;
         this.onProgress = onProgress;
-        Fetcher fetcher = new Fetcher(cluster.loop(), cluster::askRoot);
+        Fetcher fetcher = new Fetcher(cluster.loop(), places);
         this.archive = new Archive(fetcher, cacheBytes, onProgress);
         this.slices = new RecordCache<>(fetcher, cacheBytes, Unpooled::wrappedBuffer, onProgress);
     }

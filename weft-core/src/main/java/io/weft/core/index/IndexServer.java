@@ -47,7 +47,9 @@ public final class IndexServer {
     private IndexServer(Host host, Cluster cluster, List<ShardFollower> shards) {
         this.cluster = cluster;
         this.shards = shards;
-        this.epochs = new Epochs(cluster, window, host.settings().get(IndexSettings.CACHE_BYTES), this::onFetched);
+        Places places = new Places(cluster, readerRoutes);
+        this.epochs =
+                new Epochs(cluster, places, window, host.settings().get(IndexSettings.CACHE_BYTES), this::onFetched);
         this.questions = new Questions(cluster, epochs, readerRoutes);
         this.pump = new OncePerTurn(cluster.loop(), this::pump);
         this.upstream = new Upstream(cluster, window, this::demand, this::onEpochs);

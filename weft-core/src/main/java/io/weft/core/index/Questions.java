@@ -1,52 +1,37 @@
 package io.weft.core.index;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Member;
 import io.weft.core.index.EpochMessages.AskProgress;
 import io.weft.core.index.EpochMessages.Progress;
-import io.weft.core.segment.SegmentInfo;
 import io.weft.protocol.index.IndexMessages.AskBounds;
 import io.weft.protocol.index.IndexMessages.Bounds;
 import io.weft.protocol.index.IndexMessages.Found;
 import io.weft.protocol.index.IndexMessages.SeekTime;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
-import io.weft.protocol.segment.Locate;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
- * Answers readers' questions about bounds, times and the places of segments, so that the root hears each question from
+ * Answers readers' questions about bounds and times, so that the root hears each question from
  * a node once, however many readers ask it.
  */
 final class Questions {
     /** Beyond this many that wait, a question is refused as unavailable. */
     private static final int MOST_WAITING = 65_536;
 
-    private static final int MOST_PLACES = 8192;
-
     private final Cluster cluster;
     private final Epochs epochs;
     private final List<Seek> seeks = new ArrayList<>();
-    private final Map<Long, Locate.Replicas> places = new LinkedHashMap<>(16, 0.75f, true);
-    private final Map<Long, List<Reply<Locate.Replicas>>> locating = new HashMap<>();
     private List<Asker> askers = new ArrayList<>();
     private boolean asking;
-    private int waitingForPlaces;
 
     Questions(Cluster cluster, Epochs epochs, Routes routes) {
         this.cluster = cluster;
         this.epochs = epochs;
-        routes.onRequest(AskBounds.class, this::onAskBounds)
-                .onRequest(SeekTime.class, this::onSeekTime)
-                .onRequest(Locate.class, this::onLocate);
+        routes.onRequest(AskBounds.class, this::onAskBounds).onRequest(SeekTime.class, this::onSeekTime);
     }
 
     boolean awaitsEpochs() {
@@ -114,50 +99,8 @@ final class Questions {
                 failure -> finish.accept(asker -> asker.reply.fail(failure)));
     }
 
-    private void onLocate(Locate locate, Reply<Locate.Replicas> reply) {
-        long segment = locate.segment();
-        ClusterView view = cluster.view();
-        SegmentInfo unclosed = view.unclosedSegments().get(segment);
-        Locate.Replicas known = unclosed == null ? places.get(segment) : addresses(view, unclosed);
-        if (known != null && !locate.fresh()) {
-            reply.send(known);
-        } else if (admit(reply)) {
-            waitingForPlaces++;
-            List<Reply<Locate.Replicas>> waiting = locating.computeIfAbsent(segment, key -> new ArrayList<>());
-            waiting.add(reply);
-            if (waiting.size() == 1) {
-                cluster.askRoot(locate, found -> onLocated(segment, found), failure -> {
-                    places.remove(segment);
-                    finishLocating(segment, each -> each.fail(failure));
-                });
-            }
-        }
-    }
-
-    private void onLocated(long segment, Locate.Replicas found) {
-        places.put(segment, found);
-        if (places.size() > MOST_PLACES) {
-            places.remove(places.keySet().iterator().next());
-        }
-        finishLocating(segment, each -> each.send(found));
-    }
-
-    private void finishLocating(long segment, Consumer<Reply<Locate.Replicas>> answer) {
-        List<Reply<Locate.Replicas>> waiting = Objects.requireNonNull(locating.remove(segment));
-        waitingForPlaces -= waiting.size();
-        waiting.forEach(answer);
-    }
-
-    private static Locate.Replicas addresses(ClusterView view, SegmentInfo segment) {
-        return new Locate.Replicas(segment.replicas().stream()
-                .map(replica -> view.members().get(replica.node()))
-                .filter(member -> member != null && member.up())
-                .map(Member::address)
-                .toList());
-    }
-
     private boolean admit(Reply<?> reply) {
-        boolean room = askers.size() + seeks.size() + waitingForPlaces < MOST_WAITING;
+        boolean room = askers.size() + seeks.size() < MOST_WAITING;
         if (!room) {
             reply.fail(Failure.Code.UNAVAILABLE, "this index server has too many open questions: ask another");
         }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stripes that one loop of a feed server is responsible for. It owns pieces, and the fills that are building more.
  * No position lies in two of these, so each is pulled and built once for all the readers that want it at about the same
- * time. A fill ends with its stripe, and builds only on demand.
+ * time. A fill ends with the last stripe of the pull that began it, and builds only on demand.
  *
  * <p>Beyond its size it drops the piece that was used longest ago. Each fill reads ahead by a small share of that size.
  * When there are too many fills and none can be spared, a demand that needs another waits for the next heartbeat.
@@ -72,7 +72,7 @@ final class ChunkCache {
             return;
         }
         keepBeating();
-        Fill fill = fillFor(demand.from());
+        Fill fill = fillFor(demand.from(), demand.to());
         if (fill == null) {
             putOff.add(demand);
         } else {
@@ -103,7 +103,7 @@ final class ChunkCache {
     }
 
     /** The fill that will reach a position without fetching anything else first. Another one that would is cut short. */
-    private @Nullable Fill fillFor(long position) {
+    private @Nullable Fill fillFor(long position, long to) {
         Map.Entry<Long, Fill> floor = fills.floorEntry(position);
         Fill before = floor == null || position >= floor.getValue().limit ? null : floor.getValue();
         if (before != null && position <= before.fetchedPosition) {
@@ -117,7 +117,9 @@ final class ChunkCache {
         }
         long nextPiece = Objects.requireNonNullElse(pieces.higherKey(position), Long.MAX_VALUE);
         long nextFill = Objects.requireNonNullElse(fills.higherKey(position), Long.MAX_VALUE);
-        Fill fill = new Fill(position, Math.min(stripes.endOf(position), Math.min(nextPiece, nextFill)));
+        long end = stripes.endOf(
+                Math.min(to, stripes.stretched(Stripes.MAX_STRETCH).endOf(position)) - 1);
+        Fill fill = new Fill(position, Math.min(end, Math.min(nextPiece, nextFill)));
         fills.put(position, fill);
         return fill;
     }

@@ -8,6 +8,8 @@ import io.weft.client.read.ReadContext;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
+import io.weft.core.cluster.Member;
+import io.weft.core.cluster.Tree;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
@@ -24,6 +26,7 @@ import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The {@code FEED} service of a broker or a relay. Each of its loops caches some of the stripes and serves some of the
@@ -45,8 +48,7 @@ public final class Feed {
         this.rings = rings(host.settings());
         this.stripes = new Stripes(rings.stripePositions());
         this.cluster = cluster;
-        List<String> ownIndex = List.of(cluster.self().address());
-        this.context = new ReadContext(cluster.loop(), () -> ownIndex);
+        this.context = ReadContext.ranked(cluster.loop(), this::indexServers);
         long cacheBytes = host.settings().get(RelaySettings.CACHE_BYTES) / loops;
         Counter pulledBytes = host.metrics().counter("weft.relay.pulled.bytes");
         this.cache = new ChunkCache(cluster.loop(), stripes, cacheBytes, this::openUpstream, pulledBytes);
@@ -79,7 +81,8 @@ public final class Feed {
             Loop loop = host.newLoop("feed-" + i);
             Feed feed = new Feed(host, agent.cluster(loop), count);
             feeds.add(feed);
-            lanes.add(new Host.Lane(loop, new FeedLane(loop, demand -> feed.route(feeds, demand), sentBytes).routes()));
+            lanes.add(new Host.Lane(
+                    loop, new FeedLane(loop, feed.stripes, demand -> feed.route(feeds, demand), sentBytes).routes()));
         }
         host.serve(Service.FEED, lanes);
     }
@@ -88,7 +91,7 @@ public final class Feed {
         int most = cluster.self().has(Role.RELAY)
                 ? feeds.size()
                 : Math.max(1, BROKER_CONNECTIONS / cluster.view().members().size());
-        Feed owner = feeds.get(stripes.laneOf(demand.from(), Math.min(most, feeds.size())));
+        Feed owner = feeds.get(stripes.laneOf(demand.to() - 1, Math.min(most, feeds.size())));
         owner.cluster.loop().execute(() -> owner.read(demand));
     }
 
@@ -101,11 +104,21 @@ public final class Feed {
         }
     }
 
+    /** A server needs the entries of its own stripes only. Asking a node above spares it, and the tree, all the others. */
+    private List<String> indexServers() {
+        return Stream.concat(Tree.ancestors(cluster.view(), cluster.self().id()).stream(), Stream.of(cluster.self()))
+                .map(Member::address)
+                .toList();
+    }
+
+    /** Several stripes at once are asked only of the server that ranks first for them. */
     private ChunkSource openUpstream(long from, long to, int bufferBytes, ChunkSource.Listener listener) {
-        String relay = rings.upstream(cluster.view(), cluster.self(), from, context.feeds()::isUsable);
+        String relay = stripes.stretchOf(from, to) > 1
+                ? null
+                : rings.upstream(cluster.view(), cluster.self(), from, context.feeds()::isUsable);
         return relay == null
                 ? new Assembler(List.of(context), from, to, bufferBytes, listener)
-                : new Pull(context.feeds(), relay, from, to, Filter.ALL, bufferBytes, listener);
+                : new Pull(context.feeds(), relay, from, to, Filter.ALL, bufferBytes, 1, listener);
     }
 
     private static Rings rings(Settings settings) {

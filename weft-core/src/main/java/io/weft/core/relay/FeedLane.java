@@ -9,6 +9,7 @@ import io.weft.protocol.feed.FeedMessages.MoreChunks;
 import io.weft.protocol.feed.FeedMessages.OpenPull;
 import io.weft.protocol.feed.FeedMessages.PullFailed;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Stripes;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -45,6 +46,7 @@ final class FeedLane {
     private static final int BYTES_PER_NAME = 48;
 
     private final Loop loop;
+    private final Stripes stripes;
     private final Consumer<Demand> caches;
     private final Counter sentBytes;
     private final Selector selector;
@@ -52,8 +54,9 @@ final class FeedLane {
     private long pullBytes;
 
     /** {@code caches} passes a demand to the loop that caches its first position. */
-    FeedLane(Loop loop, Consumer<Demand> caches, Counter sentBytes) {
+    FeedLane(Loop loop, Stripes stripes, Consumer<Demand> caches, Counter sentBytes) {
         this.loop = loop;
+        this.stripes = stripes;
         this.caches = caches;
         this.sentBytes = sentBytes;
         this.selector = new Selector(loop.allocator());
@@ -110,9 +113,10 @@ final class FeedLane {
 
     private void beat(Session session, Peer peer) {
         boolean spoken = false;
+        peer.beats++;
         for (Served pull : peer.pulls.values()) {
             boolean due = pull.sentPosition < pull.position || (!spoken && pull.creditBytes > 0);
-            if (due && session.connection().isWritable()) {
+            if (due && peer.beats % pull.stretch == 0 && session.connection().isWritable()) {
                 pull.sendRange();
                 spoken = true;
             }
@@ -143,6 +147,7 @@ final class FeedLane {
     private static final class Peer {
         final Map<Integer, Served> pulls = new HashMap<>();
         final TreeSet<Served> blocked = new TreeSet<>(Comparator.comparingLong(pull -> pull.lastTurn));
+        long beats;
         boolean beating;
     }
 
@@ -151,16 +156,19 @@ final class FeedLane {
         private final Session session;
         private final OpenPull open;
         private final @Nullable Predicate<String> topics;
+        private final int stretch;
         private long position;
         private long sentPosition;
         private long creditBytes;
         private long lastTurn = ++turns;
+        private int emptyAnswers;
         private boolean demanding;
 
         Served(Session session, OpenPull open) {
             this.session = session;
             this.open = open;
             this.topics = topicsOf(open.filter(), session.connection().principal());
+            this.stretch = stripes.stretchOf(open.from(), open.to());
             this.position = open.from();
             this.sentPosition = open.from();
             this.creditBytes = open.creditBytes();
@@ -215,7 +223,7 @@ final class FeedLane {
         private void onPieces(List<Piece> pieces) {
             demanding = false;
             Connection connection = session.connection();
-            if (pieces.isEmpty() && isOpen()) {
+            if (pieces.isEmpty() && isOpen() && ++emptyAnswers % stretch == 0) {
                 sendRange();
             }
             for (Piece piece : pieces) {

@@ -25,7 +25,7 @@ public final class RelaySettings {
             "How many positions in a row one relay serves. The same on every node");
     public static final Setting<Integer> RING_SIZE = Setting.number(
             "relay.ring.size",
-            64,
+            1024,
             1,
             1024,
             "How many relays one reader spreads over. Twice as many form two rings, and so on. The same on every node");

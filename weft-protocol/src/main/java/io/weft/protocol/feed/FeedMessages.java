@@ -6,7 +6,10 @@ import java.util.List;
 
 /** What readers and feed servers say to each other, besides {@link Chunks}. Every broker and relay is a feed server. */
 public final class FeedMessages {
-    /** How often a server speaks on a session whose pulls have credit. Each such pull hears a tenth as often. */
+    /**
+     * How often a server speaks on a session whose pulls have credit. Each such pull hears a tenth as often. For a pull of
+     * several stripes both are longer, by {@link Stripes#stretchOf}.
+     */
     public static final long HEARTBEAT_NS = 100_000_000;
 
     /** The most pulls that one session may have open. */

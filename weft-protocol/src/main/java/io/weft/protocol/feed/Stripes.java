@@ -6,10 +6,32 @@ import org.jspecify.annotations.Nullable;
 
 /** Cuts the log into stripes of equally many positions, and ranks the servers for each in a way that all agree on. */
 public record Stripes(int positions) {
+    /** The most stripes that are pulled as one. More would take too long to cross one link. */
+    public static final int MAX_STRETCH = 4;
+
+    private static final int SERVERS_FOR_EACH_STRETCH = 64;
+
     public Stripes {
         if (positions < 1) {
             throw new IllegalArgumentException("a stripe needs at least one position");
         }
+    }
+
+    /**
+     * How many stripes a filtered reader pulls as one from so many servers. A log needs servers in proportion to its rate,
+     * so this keeps the reader's pulls a second level. Heartbeats are spaced out by as much.
+     */
+    public static int stretchFor(int servers) {
+        return Math.min(MAX_STRETCH, Integer.highestOneBit(Math.max(1, servers / SERVERS_FOR_EACH_STRETCH)));
+    }
+
+    public Stripes stretched(int stretch) {
+        return new Stripes((int) Math.min(Integer.MAX_VALUE, (long) positions * stretch));
+    }
+
+    /** How many stripes a range touches, up to {@link #MAX_STRETCH}. */
+    public int stretchOf(long from, long to) {
+        return (int) Math.min(MAX_STRETCH, (to - 1) / positions - from / positions + 1);
     }
 
     /** The end of the stripe that holds a position. */
@@ -49,7 +71,7 @@ public record Stripes(int positions) {
 
     /** Which of a server's loops caches a position's stripe. */
     public int laneOf(long position, int lanes) {
-        return (int) (position / positions % lanes);
+        return Math.floorMod(mix(position / positions) >>> Integer.SIZE, lanes);
     }
 
     private long rank(long position, String server) {

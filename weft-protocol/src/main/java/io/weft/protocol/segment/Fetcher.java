@@ -47,7 +47,6 @@ public final class Fetcher {
     private final Records records = new Records();
     private final Map<Endpoint, Source> sources = new LinkedHashMap<>();
     private int nextId;
-    private int outstanding;
     private long allOutstandingBytes;
     private long usualWaitNs;
     private long nextSweepNs;
@@ -114,7 +113,7 @@ public final class Fetcher {
     }
 
     private void keepTicking() {
-        if (!ticking && outstanding > 0 && !closed) {
+        if (!ticking && allOutstandingBytes > 0 && !closed) {
             ticking = true;
             loop.schedule(TICK_NS, this::tick);
         }
@@ -290,7 +289,6 @@ public final class Fetcher {
             allOutstandingBytes += length;
             attempts.put(id, new Attempt(fetch, length, nowNs, allOutstandingBytes * QUEUED_NS_A_BYTE));
             outstandingBytes += length;
-            outstanding++;
             FetchMessages.fetch(session.connection(), id, fetch.segment, fetch.offset, length);
             keepTicking();
         }
@@ -307,7 +305,6 @@ public final class Fetcher {
             latencyNs = Math.min(unexplainedNs, latencyNs + (unexplainedNs - latencyNs) / 4);
             allOutstandingBytes -= attempt.length;
             outstandingBytes -= attempt.length;
-            outstanding--;
             if (body.readableBytes() != attempt.length) {
                 attempt.moveOn();
             } else if (!attempt.fetch.isOver()) {
@@ -363,7 +360,6 @@ public final class Fetcher {
             shunnedUntilNs = loop.nowNs() + SHUN_NS;
             List<Attempt> open = List.copyOf(attempts.values());
             attempts.clear();
-            outstanding -= open.size();
             allOutstandingBytes -= outstandingBytes;
             outstandingBytes = 0;
             wasLate = false;
