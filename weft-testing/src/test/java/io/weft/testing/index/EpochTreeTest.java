@@ -26,11 +26,17 @@ class EpochTreeTest {
         assertThat(following(cluster)).isEqualTo(Tree.FANOUT);
 
         SimLoad load = new SimLoad(cluster);
+        // Filtered readers wake no node at the bottom of the tree, and one whole reader may happen to ask the top.
+        Weft readers = cluster.client("readers");
+        for (int i = 0; i < 8; i++) {
+            cluster.await(readers.reader().openAsync());
+        }
         cluster.world().run(ofSeconds(2));
         assertThat(following(cluster)).isGreaterThan(Tree.FANOUT);
         assertThat(load.finish().acknowledged()).isPositive();
 
         load.machines().forEach(SimMachine::kill);
+        cluster.clientMachine("readers").kill();
         cluster.world().run(ofSeconds(40));
         assertThat(following(cluster)).isEqualTo(Tree.FANOUT);
 
