@@ -5,6 +5,7 @@ import io.weft.client.publish.PublishLoop;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.publish.OpenPublisher;
+import io.weft.protocol.publish.Stamps;
 import io.weft.protocol.wire.Failure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,7 @@ public final class PublisherBuilder {
     private final Weft weft;
     private String name = "";
     private int term;
+    private int stamp = Stamps.NONE;
     private int keptOutcomes;
     private @Nullable Boolean stopAtLoss;
     private boolean ownConnections;
@@ -47,6 +49,17 @@ public final class PublisherBuilder {
      */
     public PublisherBuilder term(int term) {
         this.term = (int) within("term", term, 1, Integer.MAX_VALUE);
+        return this;
+    }
+
+    /**
+     * With a term, promises to publish only messages of this hour since 1970, or earlier ones. The open fails as {@code
+     * NOT_FOUND} if the name has no messages, but may have had some of this hour before it was deleted. That is safe
+     * with any clocks, as long as a message is given the same hour whenever it is sent. The name is kept until {@code
+     * name.expiry} after its latest hour.
+     */
+    public PublisherBuilder stamp(int hour) {
+        this.stamp = (int) within("stamp", hour, 1, Stamps.MAX);
         return this;
     }
 
@@ -138,6 +151,7 @@ public final class PublisherBuilder {
         Options options = shared(new Options(
                 name,
                 term,
+                term > 0 ? stamp : Stamps.NONE,
                 keptOutcomes,
                 stopAtLoss == null ? !name.isEmpty() : stopAtLoss,
                 ownConnections,

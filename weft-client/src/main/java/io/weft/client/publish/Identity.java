@@ -5,6 +5,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.OpenPublisher.Conflict;
 import io.weft.protocol.publish.OpenPublisher.Opened;
+import io.weft.protocol.publish.Stamps;
 import io.weft.protocol.wire.Failure;
 import java.util.function.Consumer;
 
@@ -41,9 +42,9 @@ final class Identity {
             Consumer<Failure> onFailure) {
         Loop loop = context.loop();
         long askedNs = loop.nowNs();
+        long nonce = Stamps.nonce(loop.random().nextLong(), options.stamp());
         context.ask(
-                new OpenPublisher(
-                        options.name(), loop.random().nextLong(), replaces, options.stopAtLoss(), options.term()),
+                new OpenPublisher(options.name(), nonce, replaces, options.stopAtLoss(), options.term()),
                 deadlineNs - askedNs,
                 result -> {
                     if (result instanceof Conflict conflict) {

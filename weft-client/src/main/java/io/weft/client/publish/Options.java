@@ -6,6 +6,7 @@ import io.weft.protocol.batch.Compression;
 public record Options(
         String name,
         int term,
+        int stamp,
         int keptOutcomes,
         boolean stopAtLoss,
         boolean ownConnections,

@@ -2,8 +2,10 @@ package io.weft.core.shard;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.OpenPublisher.Outcome;
 import io.weft.protocol.publish.Outcomes;
+import io.weft.protocol.publish.Stamps;
 import io.weft.protocol.wire.Wire;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -31,12 +33,16 @@ final class Bucket {
     /**
      * A name, which keeps one row for all its identities.
      *
-     * @param nonce that of the open which made the current identity
+     * @param nonce that of the open which made the current identity, with the highest stamp of any
      * @param orderedBefore how many messages earlier identities had ordered
      * @param skipped how many messages the current identity has lost
      * @param term above 0 for a temporary name
      */
-    record Name(String text, long firstId, long nonce, long orderedBefore, long skipped, int term) {}
+    record Name(String text, long firstId, long nonce, long orderedBefore, long skipped, int term) {
+        int stamp() {
+            return term > 0 ? Stamps.of(nonce) : Stamps.NONE;
+        }
+    }
 
     Bucket(int number, Publishers publishers, Tenant<?> tenant) {
         this.number = number;
@@ -79,7 +85,17 @@ final class Bucket {
     }
 
     boolean mayHaveBeenDeleted(Name name) {
-        return name.term > 0 && history.mayHaveBeenDeleted(name.text, name.term);
+        return name.term > 0 && history.mayHaveBeenDeleted(name.text, name.term, Stamps.NONE);
+    }
+
+    /** Whether an open would find no messages, although some of its stamp may have been ordered under its name. */
+    boolean mayHaveForgotten(OpenPublisher open) {
+        Name name = names.get(open.name());
+        int stamp = Stamps.of(open.nonce());
+        return stamp != Stamps.NONE
+                && open.term() > 0
+                && (name == null || open.term() > name.term || ordered(name) == 0)
+                && history.mayHaveBeenDeleted(open.name(), open.term(), stamp);
     }
 
     /** Makes real every provisional position that has a grant. */
@@ -122,7 +138,7 @@ final class Bucket {
             if (name == null) {
                 throw new IllegalStateException("a record deletes the unknown name " + deleted.name());
             }
-            history.onDeleted(name.text, name.term);
+            history.onDeleted(name.text, name.term, name.stamp());
             namesBySlot.remove(Buckets.slot(name.firstId));
             publishers.remove(row(name));
         } else {
@@ -164,7 +180,7 @@ final class Bucket {
                 publishers.keepNewest(row(old), 0);
                 history.dropOutcomes(old.text);
             } else {
-                long ordered = old.orderedBefore + publishers.next(row(old)) - old.skipped;
+                long ordered = ordered(old);
                 if (old.term > 0) {
                     history.add(old.text, outcomes(row(old), ordered, 0, Long.MAX_VALUE));
                 }
@@ -173,6 +189,10 @@ final class Bucket {
             }
         }
         publishers.open(opened.publisher(), opened.principal(), flags);
+    }
+
+    private long ordered(Name name) {
+        return name.orderedBefore + publishers.next(row(name)) - name.skipped;
     }
 
     /** A row's outcomes in a range of sequences, oldest first, given the name's count at the end of that range. */

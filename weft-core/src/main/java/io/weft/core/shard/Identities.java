@@ -4,6 +4,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.OpenPublisher;
+import io.weft.protocol.publish.Stamps;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
@@ -46,12 +47,15 @@ final class Identities {
         boolean named = !request.name().isEmpty();
         Bucket.Name name = bucket.name(request.name());
         long current = name == null ? 0 : table.id(bucket.row(name));
+        long nonce = name == null ? request.nonce() : Stamps.atLeast(request.nonce(), name.stamp());
         if (name != null && table.principal(bucket.row(name)) != principal) {
             refuse(reply, Failure.Code.DENIED, "the name '" + name.text() + "' belongs to another principal");
-        } else if (name != null && name.nonce() == request.nonce()) {
+        } else if (name != null && name.nonce() == nonce) {
             replyOpened(bucket, name, reply);
         } else if (name != null && request.term() < name.term()) {
             refuse(reply, Failure.Code.FENCED, "the name '" + name.text() + "' has been opened in a later term");
+        } else if (bucket.mayHaveForgotten(request)) {
+            refuse(reply, Failure.Code.NOT_FOUND, "the name '" + request.name() + "' may have expired since that hour");
         } else if (named && request.replaces() != current) {
             slices.reply(reply, () -> new OpenPublisher.Conflict(current));
         } else if (name == null
@@ -62,7 +66,7 @@ final class Identities {
         } else {
             long id = table.newId(request.bucket(), name == null ? -1 : bucket.row(name));
             change(new Change.PublisherOpened(
-                    id, principal, request.stopAtLoss(), request.name(), request.nonce(), request.term()));
+                    id, principal, request.stopAtLoss(), request.name(), nonce, request.term()));
             table.setActiveNs(table.require(id), loop.nowNs() - startNs);
             Bucket.Name opened = bucket.name(request.name());
             if (opened == null) {
@@ -95,6 +99,11 @@ final class Identities {
         long current = name == null ? 0 : table.id(bucket.row(name));
         boolean meant = current == request.request().identity();
         if (name != null && meant) {
+            if (name.stamp() != Stamps.NONE && !isPast(name.stamp())) {
+                // Drops the stamp, or any user could have the opens of others refused for years.
+                long id = table.newId(bucket.number, bucket.row(name));
+                change(new Change.PublisherOpened(id, request.principal(), true, name.text(), 0, name.term()));
+            }
             change(new Change.NameDeleted(name.text()));
         }
         slices.reply(reply, () -> new DeleteName.Remaining(meant ? 0 : current));
@@ -108,11 +117,23 @@ final class Identities {
                 change(new Change.PublisherEnded(table.id(row), 0));
             } else if (table.activeNs(row) < loop.nowNs() - startNs - settings.nameExpiryNs()) {
                 Bucket.Name name = bucket.name(row);
-                if (name != null && name.term() > 0) {
+                if (name != null && name.term() > 0 && mayForget(name.stamp())) {
                     change(new Change.NameDeleted(name.text()));
                 }
             }
         });
+    }
+
+    /**
+     * Forgetting a stamp refuses later opens with older ones. So it waits until room is wanted and the stamp is well in
+     * the past. A wrong clock can cause such refusals, or keep a name for longer, and nothing worse.
+     */
+    private boolean mayForget(int stamp) {
+        return stamp == Stamps.NONE || (names > settings.maxNames() / 10 && isPast(stamp));
+    }
+
+    private boolean isPast(int stamp) {
+        return stamp + 1 < (loop.wallMs() - settings.nameExpiryNs() / 1_000_000) / Stamps.HOUR_MS;
     }
 
     private void replyOpened(Bucket bucket, Bucket.Name name, Reply<OpenPublisher.Result> reply) {

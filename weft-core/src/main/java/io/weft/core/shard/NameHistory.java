@@ -2,8 +2,10 @@ package io.weft.core.shard;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.publish.OpenPublisher.Outcome;
+import io.weft.protocol.publish.Stamps;
 import io.weft.protocol.wire.Wire;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,17 +21,20 @@ import java.util.TreeMap;
  * on may have failed to. At its bounds the name that has most loses its oldest.
  *
  * <p>It also has a filter of the names and terms that were deleted. The filter has a fixed size and is never cleared, so
- * it may take a new name for a deleted one, but never the reverse.
+ * it may take a new name for a deleted one, but never the reverse. The highest stamp of any deleted name clears
+ * most of the innocent. It is saved as a word after the filter's.
  */
 final class NameHistory {
     private static final int OF_IDENTITY = 8;
     private static final int OF_NAME = 128 * OF_IDENTITY;
     private static final int OF_BUCKET = 64 * OF_NAME;
     private static final int FILTER_BITS = 8191;
+    private static final int FILTER_WORDS = 128;
 
     private final SortedMap<String, List<Outcome>> outcomes = new TreeMap<>();
     private final BitSet deleted = new BitSet(0);
     private int size;
+    private int deletedStamp = Stamps.NONE;
 
     record Saved(List<Kept> names, long[] deleted) {}
 
@@ -57,16 +62,17 @@ final class NameHistory {
         put(name, List.of());
     }
 
-    void onDeleted(String name, int term) {
+    void onDeleted(String name, int term, int stamp) {
+        deletedStamp = Math.max(deletedStamp, stamp);
         dropOutcomes(name);
         for (int i = 0; i < Math.min(term, FILTER_BITS); i++) {
             deleted.set(bit(name, term - i));
         }
     }
 
-    /** False only if the name was never deleted in this term or a later one. */
-    boolean mayHaveBeenDeleted(String name, int term) {
-        return deleted.get(bit(name, term));
+    /** False only if the name was never deleted in this term or a later one, and with this stamp or a later one. */
+    boolean mayHaveBeenDeleted(String name, int term, int stamp) {
+        return stamp <= deletedStamp && deleted.get(bit(name, term));
     }
 
     /** Makes real every provisional position that has a grant. */
@@ -81,13 +87,19 @@ final class NameHistory {
     void save(ByteBuf out) {
         List<Kept> names = new ArrayList<>();
         outcomes.forEach((name, kept) -> names.add(new Kept(name, kept)));
-        Wire.write(out, Saved.class, new Saved(names, deleted.toLongArray()));
+        long[] words = deleted.toLongArray();
+        if (deletedStamp != Stamps.NONE) {
+            words = Arrays.copyOf(words, FILTER_WORDS + 1);
+            words[FILTER_WORDS] = deletedStamp;
+        }
+        Wire.write(out, Saved.class, new Saved(names, words));
     }
 
     void load(ByteBuf in) {
         Saved saved = Wire.read(in, Saved.class);
         saved.names.forEach(kept -> put(kept.name, kept.outcomes));
-        deleted.or(BitSet.valueOf(saved.deleted));
+        deleted.or(BitSet.valueOf(saved.deleted).get(0, FILTER_BITS));
+        deletedStamp = saved.deleted.length > FILTER_WORDS ? (int) saved.deleted[FILTER_WORDS] : Stamps.NONE;
     }
 
     private void put(String name, List<Outcome> kept) {

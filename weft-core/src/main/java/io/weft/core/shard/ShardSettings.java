@@ -28,7 +28,7 @@ public record ShardSettings(
     public static final Setting<Long> EXPIRY =
             Setting.duration("publisher.expiry", "10m", "How long an idle publisher without a name is remembered");
     public static final Setting<Long> NAME_EXPIRY = Setting.duration(
-            "name.expiry", "1d", "How long an idle temporary name, such as a Kafka producer's, is remembered");
+            "name.expiry", "1d", "How long an idle temporary name, such as a Kafka producer's, is remembered at least");
     public static final Setting<Integer> MAX_PUBLISHERS =
             Setting.number("shard.publishers", 4_000_000, 1, 1 << 26, "How many publishers a shard keeps at most");
     public static final Setting<Integer> MAX_NAMES =

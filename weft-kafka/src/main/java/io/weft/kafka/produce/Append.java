@@ -1,6 +1,7 @@
 package io.weft.kafka.produce;
 
 import io.weft.kafka.topic.Discovery;
+import io.weft.protocol.publish.Stamps;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -61,6 +62,13 @@ final class Append {
     /** The term of its stream's name: the producer's epoch, counted from 1. */
     int term() {
         return batch.hasProducerId() ? batch.producerEpoch() + 1 : 0;
+    }
+
+    /** The same in every retry. Some clients leave the highest timestamp unset. */
+    int stamp() {
+        return batch.hasProducerId()
+                ? ProducerIds.stamp(batch.producerId(), Math.max(batch.maxTimestamp(), batch.baseTimestamp()))
+                : Stamps.NONE;
     }
 
     void succeed(long firstPosition) {

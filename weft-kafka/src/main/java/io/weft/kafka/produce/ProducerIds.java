@@ -1,21 +1,32 @@
 package io.weft.kafka.produce;
 
-import io.weft.protocol.front.Buckets;
-import java.time.Duration;
+import static io.weft.protocol.publish.Stamps.HOUR_MS;
 
-/** A producer id is a publisher's identity, which never repeats, with the hour of its issue in place of the slot. */
+import io.weft.protocol.front.Buckets;
+import io.weft.protocol.publish.Stamps;
+
+/**
+ * A producer id is a publisher's identity, which never repeats, with the hour of its issue in place of the slot and in
+ * the four bits below the sign.
+ */
 final class ProducerIds {
-    private static final long HOUR_MS = 3_600_000;
+    private static final int HIGH_SHIFT = 59;
 
     private ProducerIds() {}
 
     static long of(long publisher, long wallMs) {
-        return Buckets.withSlot(publisher, (int) (wallMs / HOUR_MS));
+        int hour = (int) (wallMs / HOUR_MS) & Stamps.MAX;
+        return Buckets.withSlot(publisher, hour) | (long) (hour >>> Buckets.SLOT_BITS) << HIGH_SHIFT;
     }
 
-    /** An id from a listener whose clock is ahead by less than an hour is still young. */
-    static boolean mayBeOlderThan(Duration age, long id, long wallMs) {
-        long mostHours = Math.floorMod(wallMs / HOUR_MS + 1 - Buckets.slot(id), Buckets.SLOTS);
-        return Math.max(1, mostHours) * HOUR_MS > age.toMillis();
+    /**
+     * The stamp of a batch: the hour of its timestamp, or of its producer's issue if that is later. Any function of the
+     * batch alone would be safe. This one is high for new records, and for a new producer that copies old ones. The hours
+     * of different producers turn at different moments, since each turn costs an open.
+     */
+    static int stamp(long id, long timestampMs) {
+        int issued = (int) (id >>> HIGH_SHIFT << Buckets.SLOT_BITS | Buckets.slot(id)) & Stamps.MAX;
+        long made = (timestampMs + HOUR_MS * Buckets.ofPublisher(id) / Buckets.COUNT) / HOUR_MS;
+        return (int) Math.max(Math.max(1, issued), made > Stamps.MAX ? 0 : made);
     }
 }

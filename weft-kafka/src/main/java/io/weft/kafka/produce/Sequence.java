@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>A batch is published only if its sequence is the name's count. One Kafka batch is one Weft batch.
  *   <li>A repeated batch is answered with its first position. If the shard has forgotten that, the log is searched.
- *   <li>If the name may have expired, a first batch is published only if the client sent it after the open.
- *   <li>If the name may have expired since a batch was made, that batch ends its producer.
+ *   <li>A batch is published only under an open with its stamp or a later one, and meets an empty name only after an open
+ *       with its own. So the shard can refuse any batch that it may have ordered and forgotten, which ends its producer.
  *   <li>A batch is called out of order only on the strength of an open that began after it arrived.
  * </ul>
  *
@@ -56,10 +56,9 @@ final class Sequence {
      * until such a connection times out, so its retry can come any number of batches and moves later.
      */
     private List<OpenPublisher.Outcome> inherited = List.of();
-    /** Whether the client has been told to send its first batch again, since the open. */
-    private boolean askedAgain;
 
     private int term;
+    private int stamp;
     private long next;
     private long opens;
     private long usedNs;
@@ -115,19 +114,9 @@ final class Sequence {
 
     /** Returns false if the oldest batch has to wait. */
     private boolean decide(Append append) {
-        Publisher current = append.term() == term ? publisher : null;
-        if (current != null && next == 0 && current.mayHaveExpired() && mayOutliveItsName(append, current.expiry())) {
-            queue.remove()
-                    .fail(
-                            Errors.PRODUCER_FENCED,
-                            "this batch is older than name.expiry, so it may or may not be in the log: open a new producer");
-            return true;
-        }
+        boolean covered = append.stamp() == stamp || (append.stamp() < stamp && next > 0);
+        Publisher current = append.term() == term && covered ? publisher : null;
         if (current != null && (name.isEmpty() || distance(append, next) == 0)) {
-            if (next == 0 && current.mayHaveExpired() && !askedAgain) {
-                askAgain();
-                return true;
-            }
             return current.hasRoom() && context.unanswered().hasRoomOrElse(pump) && publish(queue.remove(), current);
         }
         for (OpenPublisher.Outcome outcome : known().toList()) {
@@ -140,8 +129,8 @@ final class Sequence {
         }
         if (inFlight > 0) {
             return false;
-        } else if (current == null || (append.opensBefore == opens && !awaitsFirstBatch())) {
-            open(append.term());
+        } else if (current == null || append.opensBefore == opens) {
+            open(append.term(), append.stamp());
             return false;
         }
         Optional<OpenPublisher.Outcome> after = known().filter(outcome -> liesBefore(append, outcome.orderedBefore()))
@@ -156,15 +145,6 @@ final class Sequence {
 
     private Stream<OpenPublisher.Outcome> known() {
         return Stream.concat(recent.stream(), inherited.stream());
-    }
-
-    /** Timestamps alone would not do: a new producer may be copying old records. A batch may have none. */
-    private boolean mayOutliveItsName(Append append, Duration expiry) {
-        long nowMs = context.loop().wallMs();
-        long madeMs = append.batch.maxTimestamp();
-        return madeMs >= 0
-                && nowMs - madeMs > expiry.toMillis()
-                && ProducerIds.mayBeOlderThan(expiry, append.batch.producerId(), nowMs);
     }
 
     /** Clients would report {@code DUPLICATE_SEQUENCE_NUMBER} as a success with the offset -1. */
@@ -184,20 +164,6 @@ final class Sequence {
                         pump();
                     }
                 });
-    }
-
-    /**
-     * The oldest batch may have waited here while another listener published it and the name expired. Only a client that
-     * still wants it sends it again, and if it is published elsewhere after that, the present identity is fenced.
-     */
-    private void askAgain() {
-        askedAgain = true;
-        failQueue(Errors.REQUEST_TIMED_OUT, "the producer may have expired: send its first batch again");
-    }
-
-    /** The batches that followed the first must not cause an open, or the first would be asked for without end. */
-    private boolean awaitsFirstBatch() {
-        return askedAgain && next == 0 && excusedGaps > 0;
     }
 
     private Errors gap() {
@@ -235,7 +201,7 @@ final class Sequence {
         return true;
     }
 
-    private void open(int newTerm) {
+    private void open(int newTerm, int newStamp) {
         dropPublisher();
         waiting = true;
         opens++;
@@ -246,32 +212,36 @@ final class Sequence {
                 .deliveryTimeout(TIMEOUT)
                 .giveUpTimeout(TIMEOUT);
         if (!name.isEmpty()) {
-            builder.name(name).term(newTerm).keepOutcomes(KEPT_OUTCOMES);
+            builder.name(name).term(newTerm).stamp(newStamp).keepOutcomes(KEPT_OUTCOMES);
         }
         builder.openAsync().whenComplete((opened, thrown) -> {
             waiting = false;
-            if (thrown != null) {
+            if (thrown != null && Futures.is(thrown, Failure.Code.NOT_FOUND)) {
+                giveUp(
+                        Errors.PRODUCER_FENCED,
+                        "this batch is older than name.expiry, so it may or may not be in the log: open a new producer");
+            } else if (thrown != null) {
                 Errors error =
                         Futures.is(thrown, Failure.Code.FENCED) ? Errors.INVALID_PRODUCER_EPOCH : passing(thrown);
                 giveUp(error, Futures.cause(thrown).getMessage());
             } else if (closed) {
                 opened.closeAsync();
             } else {
-                adopt(opened, newTerm);
+                term = newTerm;
+                stamp = newStamp;
+                adopt(opened);
             }
         });
     }
 
-    private void adopt(Publisher opened, int newTerm) {
+    private void adopt(Publisher opened) {
         publisher = opened;
-        term = newTerm;
         next = opened.orderedBefore();
         recent.clear();
         inherited = opened.unconfirmedBefore().stream()
                 .filter(outcome -> outcome.position() >= 0)
                 .toList();
         inherited.forEach(this::remember);
-        askedAgain = false;
         pump();
     }
 

@@ -12,7 +12,8 @@ import java.util.List;
  * it is closed, or the name is opened again or deleted.
  *
  * @param name empty for none
- * @param nonce random, and the same in every repeat of one open. A repeat of a named open gets the same identity
+ * @param nonce random, and the same in every repeat of one open. A repeat of a named open gets the same identity.
+ *     That of a temporary name may carry one of the {@link Stamps}
  * @param replaces the name's current identity, which this open fences, or 0 if the name is thought to be new. If that
  *     is wrong then nothing happens, and the reply is {@link Conflict}. So a delayed copy fences nobody
  * @param stopAtLoss whether the first lost batch makes every later one lost too

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Message;
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.publish.Stamps;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +23,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 @Isolated
 class KafkaAgedClusterTest {
     @Test
-    void aNewProducerOfOldRecordsIsAskedForItsFirstBatchAgainAndCarriesOnInOrder(@TempDir Path folder)
-            throws Exception {
+    void aNewProducerOfOldRecordsCarriesOnInOrder(@TempDir Path folder) throws Exception {
         try (KafkaCluster cluster = new KafkaCluster(folder, 1, false)) {
             age(cluster);
             cluster.create("aged", 1);
@@ -32,9 +32,6 @@ class KafkaAgedClusterTest {
                 IntStream.range(0, 500)
                         .forEach(i -> sent.add(producer.send(new ProducerRecord<>("aged", null, 1234L, null, "" + i))));
                 producer.flush();
-                assertThat(producer.metrics().values())
-                        .filteredOn(metric -> metric.metricName().name().equals("record-retry-total"))
-                        .anyMatch(metric -> (double) metric.metricValue() > 0);
             }
 
             assertThat(cluster.values("aged"))
@@ -46,13 +43,22 @@ class KafkaAgedClusterTest {
         }
     }
 
-    /** Deleting a name counts for all its terms, so one with a high term fills its bucket's filter. */
+    /** Deleting a name counts for all its terms, so one with a high term fills its bucket's filter. A stamp of the future does not count. */
     private static void age(KafkaCluster cluster) {
         String[] names = new String[Buckets.COUNT];
         IntStream.range(0, 32 * Buckets.COUNT).forEach(i -> names[Buckets.ofName("old-" + i)] = "old-" + i);
+        int yesterday = (int) (System.currentTimeMillis() / Stamps.HOUR_MS) - 27;
         for (String name : names) {
-            cluster.weft.publisher().name(name).term(Integer.MAX_VALUE).open().closeAsync();
-            cluster.weft.deletePublisherName(name);
+            for (int stamp : new int[] {yesterday, Stamps.MAX}) {
+                cluster.weft
+                        .publisher()
+                        .name(name)
+                        .term(Integer.MAX_VALUE)
+                        .stamp(stamp)
+                        .open()
+                        .closeAsync();
+                cluster.weft.deletePublisherName(name);
+            }
         }
     }
 }

@@ -3,27 +3,25 @@ package io.weft.testing.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.weft.client.Message;
 import io.weft.client.Publisher;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -31,109 +29,89 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients are told when the cluster has let go of a producer, or of the start of the log. */
 @Timeout(180)
 @Isolated
 class KafkaForgettingTest {
+    private static final long LONG_AGO = 1_700_000_000_000L;
+
     @AutoClose
     private static KafkaCluster cluster;
 
     @BeforeAll
     static void start(@TempDir Path folder) throws IOException {
-        cluster = new KafkaCluster(folder, 1, false, "name.expiry=1s", "shard.checkpoint.time=500ms");
+        cluster = new KafkaCluster(folder, 1, false, "name.expiry=1s", "shard.names=9", "shard.checkpoint.time=500ms");
     }
 
     @Test
     void anExpiredProducerIsToldSoAtItsFirstTryAndCarriesOn() throws Exception {
         cluster.create("rare", 1);
-        try (Line line = new Line(cluster.port(1));
-                KafkaProducer<String, String> java = cluster.producer()) {
+        long now = System.currentTimeMillis();
+        try (Line line = new Line(cluster.port(1))) {
             line.call(
                     new ApiVersionsRequestData()
                             .setClientSoftwareName("librdkafka")
                             .setClientSoftwareVersion("2"),
                     3,
                     ApiVersionsResponseData.class);
-            java.send(fresh("before")).get();
-            int sequence = 0;
-            Object outcome = line.append("rare", record(0, sequence));
-            while (outcome instanceof Long) {
-                Thread.sleep(2_000);
-                outcome = line.append("rare", record(0, ++sequence));
-            }
-            java.send(fresh("after")).get();
+            assertThat(line.append("rare", record(0, 0, LONG_AGO))).isInstanceOf(Long.class);
+            awaitExpiry("rare");
 
-            assertThat(outcome).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
-            assertThat(line.append("rare", record(1, 0))).isInstanceOf(Long.class);
-            assertThat(cluster.readAll("rare")).hasSize(sequence + 1);
-            assertThat(cluster.values("seldom")).containsExactly("before", "after");
+            assertThat(line.append("rare", record(0, 1, now))).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+            assertThat(line.append("rare", record(1, 0, now))).isInstanceOf(Long.class);
+            assertThat(cluster.readAll("rare")).hasSize(2);
         }
     }
 
-    /** To a listener, a request that it reads after a long pause is the same as one that arrives late. */
-    @Test
-    void aFirstBatchThatIsReadAfterItsProducerHasExpiredIsNotRepeated() throws Exception {
-        cluster.create("stale", 1);
-        try (Line paused = new Line(cluster.port(1))) {
-            try (Line other = new Line(cluster.port(1))) {
-                assertThat(other.append("stale", record(0, 0))).isInstanceOf(Long.class);
-            }
-            awaitExpiry("stale");
-
-            paused.send(Line.produce("stale", record(0, 0)), 9);
-            paused.send(Line.produce("stale", record(0, 1)), 9);
-
-            assertThat(paused.outcome()).isEqualTo(Errors.REQUEST_TIMED_OUT);
-            assertThat(paused.outcome()).isEqualTo(Errors.REQUEST_TIMED_OUT);
-            assertThat(cluster.readAll("stale")).hasSize(1);
+    /** To a listener, a request that it reads after a long pause is the same as a retry that arrives late. */
+    @ParameterizedTest
+    @ValueSource(longs = {LONG_AGO, RecordBatch.NO_TIMESTAMP, Long.MAX_VALUE / 2})
+    void aRetryThatOutlivesItsProducersNameEndsTheProducerAndIsNotRepeated(long timestamp) throws Exception {
+        String topic = "ancient" + timestamp;
+        cluster.create(topic, 1);
+        try (Line line = new Line(cluster.port(1))) {
+            assertThat(line.append(topic, record(0, 0, timestamp))).isInstanceOf(Long.class);
+            assertThat(line.append(topic, record(0, 1, timestamp))).isInstanceOf(Long.class);
         }
+        awaitExpiry(topic);
+
+        try (Line line = new Line(cluster.port(1))) {
+            // A new batch that overtakes the retries opens the name again.
+            assertThat(line.append(topic, record(0, 2, System.currentTimeMillis())))
+                    .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+            for (int retry = 0; retry < 6; retry++) {
+                assertThat(line.append(topic, record(0, retry % 2, timestamp))).isEqualTo(Errors.PRODUCER_FENCED);
+            }
+        }
+        assertThat(cluster.readAll(topic)).hasSize(2);
     }
 
     @Test
-    void aRetryThatOutlivesItsProducersNameEndsTheProducerAndIsNotRepeated() throws Exception {
-        cluster.create("ancient", 1);
-        List<MemoryRecords> batches = Stream.of(0, 1)
-                .map(sequence -> MemoryRecords.withIdempotentRecords(
-                        Compression.NONE,
-                        7,
-                        (short) 0,
-                        sequence,
-                        new SimpleRecord(System.currentTimeMillis(), new byte[0])))
-                .toList();
-        try (Line line = new Line(cluster.port(1))) {
-            assertThat(line.append("ancient", record(0, 0))).isInstanceOf(Long.class);
-        }
-        awaitExpiry("ancient");
-
-        try (Line line = new Line(cluster.port(1))) {
-            for (int retry = 0; retry < 3; retry++) {
-                for (MemoryRecords batch : batches) {
-                    assertThat(line.append("ancient", batch)).isEqualTo(Errors.PRODUCER_FENCED);
-                }
+    void aProducerIsRememberedUntilItsLatestTimestampIsOld() throws Exception {
+        cluster.create("early", 1);
+        cluster.create("witness", 1);
+        long nextWeek = System.currentTimeMillis() + Duration.ofDays(7).toMillis();
+        List<MemoryRecords> batches = List.of(record(0, 0, LONG_AGO), record(0, 1, nextWeek), record(0, 2, LONG_AGO));
+        List<Object> offsets = new ArrayList<>();
+        for (MemoryRecords batch : batches) {
+            try (Line line = new Line(cluster.port(1))) {
+                offsets.add(line.append("early", batch));
             }
         }
-        assertThat(cluster.readAll("ancient")).hasSize(1);
-    }
-
-    @Test
-    void aFirstBatchThatOnlyLooksStaleIsPublishedWhenItIsSentAgain() throws Exception {
-        cluster.create("doubted", 1);
         try (Line line = new Line(cluster.port(1))) {
-            String name = "kafka/0/7/doubted/0";
-            cluster.weft.publisher().name(name).term(1).open().close();
-            cluster.weft.deletePublisherName(name);
+            line.append("witness", record(0, 0, LONG_AGO));
+            awaitExpiry("witness");
 
-            // At this cluster's expiry of one second, the name can also expire between two tries.
-            Object outcome = line.append("doubted", record(0, 0));
-            assertThat(outcome).isEqualTo(Errors.REQUEST_TIMED_OUT);
-            while (outcome == Errors.REQUEST_TIMED_OUT) {
-                assertThat(line.append("doubted", record(0, 1))).isEqualTo(Errors.REQUEST_TIMED_OUT);
-                outcome = line.append("doubted", record(0, 0));
+            for (int i = 0; i < batches.size(); i++) {
+                assertThat(line.append("early", batches.get(i))).isEqualTo(offsets.get(i));
             }
-
-            assertThat(cluster.readAll("doubted")).extracting(Message::position).containsExactly((Long) outcome);
         }
+        assertThat(cluster.readAll("early"))
+                .map(message -> (Object) message.position())
+                .isEqualTo(offsets);
     }
 
     @Test
@@ -203,13 +181,8 @@ class KafkaForgettingTest {
         }
     }
 
-    /** At this cluster's expiry, a record would otherwise be too old after a second on a slow machine. */
-    private static ProducerRecord<String, String> fresh(String value) {
-        return new ProducerRecord<>("seldom", null, System.currentTimeMillis() + 180_000, null, value);
-    }
-
-    private static MemoryRecords record(int epoch, int sequence) {
+    private static MemoryRecords record(int epoch, int sequence, long timestamp) {
         return MemoryRecords.withIdempotentRecords(
-                Compression.NONE, 7, (short) epoch, sequence, new SimpleRecord(new byte[0]));
+                Compression.NONE, 7, (short) epoch, sequence, new SimpleRecord(timestamp, new byte[0]));
     }
 }

@@ -14,6 +14,7 @@ import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.OpenPublisher.Conflict;
 import io.weft.protocol.publish.OpenPublisher.Opened;
 import io.weft.protocol.publish.OpenPublisher.Outcome;
+import io.weft.protocol.publish.Stamps;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.shard.ScriptedBroker.Sent;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -106,6 +107,31 @@ class IdentityTest {
         assertThat(first.mayHaveExpired()).isFalse();
         assertThat(stale.mayHaveExpired()).isTrue();
         assertThat(later.mayHaveExpired()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {9, 100})
+    void aStampedNameIsForgottenOnlyForRoomAndThenRefusesItsStampsUnderAnyOwner(int room) {
+        ShardRig rig = new ShardRig(1, "name.expiry=1s", "shard.names=" + room, "shard.checkpoint.time=500ms");
+        long first = ((Opened) rig.open(stamped(1, 500, 0))).publisher();
+        long second = ((Opened) rig.open(stamped(2, 400, first))).publisher();
+        rig.answer(order(second, 0, 3));
+        rig.world.run(Duration.ofSeconds(5));
+        rig.ownerOf(first).kill();
+        rig.world.run(Duration.ofSeconds(2));
+
+        if (room == 100) {
+            assertThat(((Opened) rig.open(stamped(3, 500, second))).ordered()).isEqualTo(3);
+        } else {
+            OpenPublisher retry = stamped(3, 500, 0);
+            assertThat(rig.refusal(retry.bucket(), new ShardRequests.Open(0, retry)))
+                    .isEqualTo(Failure.Code.NOT_FOUND);
+            assertThat(((Opened) rig.open(stamped(4, 501, 0))).ordered()).isZero();
+        }
+    }
+
+    private static OpenPublisher stamped(long random, int stamp, long replaces) {
+        return new OpenPublisher("gateway", Stamps.nonce(random, stamp), replaces, true, 1);
     }
 
     @Test
