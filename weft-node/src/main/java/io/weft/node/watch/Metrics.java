@@ -15,9 +15,13 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.weft.client.GroupInfo;
 import io.weft.protocol.front.Status;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.stream.DoubleStream;
 
 /** A node's metrics, besides those that its roles keep. */
@@ -28,9 +32,11 @@ public final class Metrics {
             .boxed()
             .toList();
 
+    private static final Properties HELP = readHelp();
+
     private Metrics() {}
 
-    /** A registry in which each of Weft's timers is a histogram. */
+    /** A registry in which each of Weft's timers is a histogram, and each of its meters has a help text. */
     public static PrometheusMeterRegistry newRegistry() {
         DistributionStatisticConfig buckets = DistributionStatisticConfig.builder()
                 .serviceLevelObjectives(
@@ -38,6 +44,14 @@ public final class Metrics {
                 .build();
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         registry.config().meterFilter(new MeterFilter() {
+            @Override
+            public Meter.Id map(Meter.Id id) {
+                String help = id.getDescription() == null ? HELP.getProperty(id.getName()) : null;
+                return help == null
+                        ? id
+                        : new Meter.Id(id.getName(), Tags.of(id.getTags()), id.getBaseUnit(), help, id.getType());
+            }
+
             @Override
             public DistributionStatisticConfig configure(Meter.Id id, DistributionStatisticConfig config) {
                 boolean ours = id.getType() == Meter.Type.TIMER && id.getName().startsWith("weft.");
@@ -69,7 +83,7 @@ public final class Metrics {
 
     /** The metrics of the whole cluster. What only the root's leader knows is left out while there is none. */
     static String scrapeCluster(Optional<Status.Report> status, List<GroupInfo> groups) {
-        PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        PrometheusMeterRegistry registry = newRegistry();
         boolean ready = status.filter(Status.Report::ready).isPresent();
         constant(registry, "weft.cluster.ready", Tags.empty(), ready ? 1 : 0);
         status.filter(report -> report.rootLeader() != 0).ifPresent(report -> {
@@ -89,6 +103,16 @@ public final class Metrics {
             group.lag().ifPresent(lag -> constant(registry, "weft.group.lag", tags, lag));
         }
         return registry.scrape();
+    }
+
+    private static Properties readHelp() {
+        try (InputStream in = Metrics.class.getResourceAsStream("help.properties")) {
+            Properties help = new Properties();
+            help.load(in);
+            return help;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static void constant(MeterRegistry registry, String name, Tags tags, long value) {

@@ -55,6 +55,8 @@ class WebTest {
 
             assertThat(await(tls, "GET /metrics", bearer, "weft_group_lag{group=\"shop \\\"1\\\\2\\\"\"} 0"))
                     .contains("weft_broker_wait_seconds_bucket", "weft_disk_free_bytes")
+                    .contains("# HELP weft_log_end The next position")
+                    .doesNotContainPattern("(?m)^# HELP weft_\\w+ *$")
                     .doesNotContain("payroll");
             assertThat(await(tls, "GET /overview", basic, "shop")).doesNotContain("payroll");
             for (String path : new String[] {"/", "/page.js", "/metrics", "/overview"}) {
