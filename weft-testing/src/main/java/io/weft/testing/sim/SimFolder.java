@@ -1,6 +1,7 @@
 package io.weft.testing.sim;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
@@ -15,6 +16,9 @@ import java.util.random.RandomGenerator;
 
 /** A folder on a {@link SimDisk}. A power cut keeps some first part of the changes to its names since its last sync. */
 final class SimFolder implements Disk {
+    /** What real appenders leave in the rest of their last block. */
+    private static final byte[] PADDING = new byte[Appender.BLOCK_BYTES];
+
     private final SimDisk disk;
     private final String path;
     private final SortedMap<String, SimFile> files = new TreeMap<>();
@@ -135,6 +139,7 @@ final class SimFolder implements Disk {
                 write(appendedBytes, piece);
                 appendedBytes += piece.readableBytes();
             }
+            file().write(appendedBytes, Unpooled.wrappedBuffer(PADDING, 0, (int) -appendedBytes & (BLOCK_BYTES - 1)));
             sync();
         }
 

@@ -1,5 +1,7 @@
 package io.weft.testing.sim;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -73,6 +75,19 @@ class SimWorldTest {
         shout("a");
         world.run(ofSeconds(1));
         assertThat(answers).containsExactly("no answer to Shout in time");
+    }
+
+    @Test
+    void anAppenderClobbersTheRestOfItsLastBlockAndNoMore() throws IOException {
+        Disk folder = server.disk().folder("data");
+        Disk.File file = folder.open("used");
+        file.write(Disk.Appender.BLOCK_BYTES - 1, Unpooled.wrappedBuffer(new byte[] {1, 2}));
+
+        folder.overwrite("used", false).appendAndSync(List.of(Unpooled.copyLong(7)));
+
+        ByteBuf edge = Unpooled.buffer();
+        file.read(Disk.Appender.BLOCK_BYTES - 1, edge, 2);
+        assertThat(ByteBufUtil.getBytes(edge)).containsExactly(0, 2);
     }
 
     @Test
