@@ -8,126 +8,125 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 
 /** An idempotent producer that sends a batch again, at other listeners and much later. */
 class KafkaRetriesTest extends OnThreeListeners {
+    @AutoClose
+    private Line one;
+
+    @AutoClose
+    private Line two;
+
+    private String topic;
+    private long id;
+
+    @BeforeEach
+    void connectToANewTopic(TestInfo test) throws Exception {
+        topic = test.getTestMethod().orElseThrow().getName();
+        cluster.create(topic, 1);
+        one = line(1);
+        two = line(2);
+        id = newProducer(one);
+    }
+
     @Test
     void aProducerThatMovesBetweenListenersGetsItsFirstOffsets() throws Exception {
-        cluster.create("moves", 1);
-        try (Line one = line(1);
-                Line two = line(2)) {
-            long id = newProducer(one);
-            List<Object> offsets = new ArrayList<>();
-            for (int sequence = 0; sequence < 40; sequence += 2) {
-                offsets.add(one.append("moves", batch(id, 0, sequence)));
-            }
-
-            for (int sequence = 30; sequence < 40; sequence += 2) {
-                assertThat(two.append("moves", batch(id, 0, sequence))).isEqualTo(offsets.get(sequence / 2));
-            }
-            assertThat(two.append("moves", batch(id, 0, 0))).isEqualTo(offsets.get(0));
-            assertThat(two.append("moves", batch(id, 0, 42))).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
-            offsets.add(two.append("moves", batch(id, 0, 40)));
-            // The first listener still believes that 40 comes next.
-            offsets.add(one.append("moves", batch(id, 0, 42)));
-            assertThat(two.append("moves", batch(id, 0, 42))).isEqualTo(Errors.REQUEST_TIMED_OUT);
-            assertThat(two.append("moves", batch(id, 0, 42))).isEqualTo(offsets.get(21));
-
-            List<Message> log = cluster.readAll("moves");
-            assertThat(cluster.values("moves"))
-                    .isEqualTo(IntStream.range(0, 44).mapToObj(i -> "0." + i).toList());
-            assertThat(offsets)
-                    .isEqualTo(IntStream.range(0, 22)
-                            .mapToObj(i -> log.get(2 * i).position())
-                            .toList());
+        List<Object> offsets = new ArrayList<>();
+        for (int sequence = 0; sequence < 40; sequence += 2) {
+            offsets.add(one.append(topic, batch(id, 0, sequence)));
         }
+
+        for (int sequence = 30; sequence < 40; sequence += 2) {
+            assertThat(two.append(topic, batch(id, 0, sequence))).isEqualTo(offsets.get(sequence / 2));
+        }
+        assertThat(two.append(topic, batch(id, 0, 0))).isEqualTo(offsets.get(0));
+        assertThat(two.append(topic, batch(id, 0, 42))).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        offsets.add(two.append(topic, batch(id, 0, 40)));
+        // The first listener still believes that 40 comes next.
+        offsets.add(one.append(topic, batch(id, 0, 42)));
+        assertThat(two.append(topic, batch(id, 0, 42))).isEqualTo(Errors.REQUEST_TIMED_OUT);
+        assertThat(two.append(topic, batch(id, 0, 42))).isEqualTo(offsets.get(21));
+
+        List<Message> log = cluster.readAll(topic);
+        assertThat(cluster.values(topic))
+                .isEqualTo(IntStream.range(0, 44).mapToObj(i -> "0." + i).toList());
+        assertThat(offsets)
+                .isEqualTo(IntStream.range(0, 22)
+                        .mapToObj(i -> log.get(2 * i).position())
+                        .toList());
     }
 
     @Test
     void aRetryThatComesManyBatchesAfterAMoveGetsItsFirstOffset() throws Exception {
-        cluster.create("late", 1);
-        try (Line one = line(1);
-                Line two = line(2)) {
-            long id = newProducer(one);
-            Object first = one.append("late", batch(id, 0, 0));
-            for (int sequence = 2; sequence < 60; sequence += 2) {
-                appendSurely(two, "late", batch(id, 0, sequence));
-            }
-
-            assertThat(two.append("late", batch(id, 0, 0)))
-                    .isInstanceOf(Long.class)
-                    .isEqualTo(first);
-            assertThat(cluster.readAll("late")).hasSize(60);
+        Object first = one.append(topic, batch(id, 0, 0));
+        for (int sequence = 2; sequence < 60; sequence += 2) {
+            appendSurely(two, topic, batch(id, 0, sequence));
         }
+
+        assertThat(two.append(topic, batch(id, 0, 0))).isInstanceOf(Long.class).isEqualTo(first);
+        assertThat(cluster.readAll(topic)).hasSize(60);
     }
 
     @Test
     void retriesGetTheirFirstOffsetsAfterManyMovesAndReconnects() throws Exception {
-        cluster.create("restless", 1);
-        long id;
-        try (Line line = line(1)) {
-            id = newProducer(line);
-        }
         for (int move = 0; move < 140; move++) {
             try (Line line = line(move / 2 % 3 + 1)) {
                 for (int i = 0; i < 12; i++) {
-                    appendSurely(line, "restless", batch(id, 0, 2 * (12 * move + i)));
+                    appendSurely(line, topic, batch(id, 0, 2 * (12 * move + i)));
                 }
             }
         }
-        List<Message> log = cluster.readAll("restless");
+        List<Message> log = cluster.readAll(topic);
 
         try (Line line = line(2)) {
             for (int move = 0; move < 140; move++) {
                 for (int unanswered = 7; unanswered < 12; unanswered++) {
                     int sequence = 2 * (12 * move + unanswered);
-                    assertThat(line.append("restless", batch(id, 0, sequence)))
+                    assertThat(line.append(topic, batch(id, 0, sequence)))
                             .isEqualTo(log.get(sequence).position());
                 }
             }
         }
-        assertThat(cluster.readAll("restless")).hasSize(140 * 24);
+        assertThat(cluster.readAll(topic)).hasSize(140 * 24);
     }
 
     @Test
     void aRetryWhoseOutcomeTheShardHasForgottenGetsItsFirstOffsetFromTheLog() throws Exception {
-        cluster.create("forgotten", 1);
         List<Object> offsets = new ArrayList<>();
-        try (Line line = line(1);
-                Publisher other = cluster.weft.publisher().open()) {
-            long id = newProducer(line);
+        try (Publisher other = cluster.weft.publisher().open()) {
             for (int sequence = 0; sequence < 40; sequence += 2) {
-                offsets.add(line.append("forgotten", batch(id, 0, sequence)));
-                IntStream.range(0, 10_000).forEach(i -> other.publish("forgotten", new byte[0]));
+                offsets.add(one.append(topic, batch(id, 0, sequence)));
+                IntStream.range(0, 10_000).forEach(i -> other.publish(topic, new byte[0]));
                 other.flush();
             }
 
             for (int sequence : new int[] {0, 2, 18}) {
-                assertThat(line.append("forgotten", batch(id, 0, sequence)))
+                assertThat(one.append(topic, batch(id, 0, sequence)))
                         .isInstanceOf(Long.class)
                         .isEqualTo(offsets.get(sequence / 2));
             }
         }
-        assertThat(cluster.readAll("forgotten")).hasSize(200_040);
+        assertThat(cluster.readAll(topic)).hasSize(200_040);
     }
 
     @Test
     void aPausedListenerWakesAndDuplicatesNothing() throws Exception {
-        cluster.create("pause", 1);
-        try (Line paused = line(3);
-                Line other = line(1)) {
+        try (Line paused = line(3)) {
             long steady = newProducer(paused);
             long bumped = newProducer(paused);
-            paused.append("pause", batch(steady, 0, 0));
+            paused.append(topic, batch(steady, 0, 0));
             cluster.nodes.node(3).pause();
             try {
-                paused.send(Line.produce("pause", batch(steady, 0, 2)), 9);
-                paused.send(Line.produce("pause", batch(steady, 0, 4)), 9);
-                paused.send(Line.produce("pause", batch(bumped, 0, 0)), 9);
-                appendSurely(other, "pause", batch(steady, 0, 2));
-                appendSurely(other, "pause", batch(steady, 0, 4));
-                appendSurely(other, "pause", batch(bumped, 1, 0));
+                paused.send(Line.produce(topic, batch(steady, 0, 2)), 9);
+                paused.send(Line.produce(topic, batch(steady, 0, 4)), 9);
+                paused.send(Line.produce(topic, batch(bumped, 0, 0)), 9);
+                appendSurely(one, topic, batch(steady, 0, 2));
+                appendSurely(one, topic, batch(steady, 0, 4));
+                appendSurely(one, topic, batch(bumped, 1, 0));
             } finally {
                 cluster.nodes.node(3).resume();
             }
@@ -135,8 +134,8 @@ class KafkaRetriesTest extends OnThreeListeners {
             paused.outcome();
             paused.outcome();
             assertThat(paused.outcome()).isIn(Errors.INVALID_PRODUCER_EPOCH, Errors.REQUEST_TIMED_OUT);
-            appendSurely(other, "pause", batch(steady, 0, 6));
-            assertThat(cluster.values("pause"))
+            appendSurely(one, topic, batch(steady, 0, 6));
+            assertThat(cluster.values(topic))
                     .containsExactly("0.0", "0.1", "0.2", "0.3", "0.4", "0.5", "1.0", "1.1", "0.6", "0.7");
         }
         cluster.nodes.awaitReady();

@@ -37,6 +37,7 @@ class FailoverTest {
     private SimCluster cluster;
     private SimWorld world;
     private SimLoad load;
+    private Status.Report before;
 
     /** A frame on a batch's way, and which end of it dies. */
     enum Step {
@@ -104,6 +105,17 @@ class FailoverTest {
         load = new SimLoad(cluster, 48, 400, ofSeconds(30));
         world.run(ofSeconds(2));
         load.takeLongestWait();
+    }
+
+    /** Returns the victim's id. */
+    private int start(Victim victim, int seed) {
+        start(seed);
+        before = cluster.status();
+        return switch (victim) {
+            case SHARD -> before.rootLeader() == 1 ? 2 : 1;
+            case LEADER_WITH_A_SHARD -> before.rootLeader();
+            case BROKER -> cluster.ids().size();
+        };
     }
 
     private void assertProgress() {
@@ -185,9 +197,7 @@ class FailoverTest {
     @ParameterizedTest
     @MethodSource("victims")
     void aNodeThatWakesAfterItWasReplacedIsNotBelieved(Victim victim, int seed) {
-        start(seed);
-        Status.Report before = cluster.status();
-        int node = node(victim, before);
+        int node = start(victim, seed);
 
         cluster.machine(node).pause();
         world.run(ofSeconds(2));
@@ -209,9 +219,9 @@ class FailoverTest {
     @ParameterizedTest
     @MethodSource("victims")
     void noPublisherWaitsForAVerdictOnASilentNode(Victim victim, int seed) {
-        start(seed);
+        int node = start(victim, seed);
 
-        cluster.machine(node(victim, cluster.status())).pause();
+        cluster.machine(node).pause();
         world.run(ofSeconds(2));
 
         assertThat(load.takeLongestWait()).isLessThan(ofMillis(190));
@@ -220,9 +230,7 @@ class FailoverTest {
     @ParameterizedTest
     @MethodSource("victims")
     void aWrongSuspicionCostsTheNodeNeitherItsIncarnationNorItsShareOfShards(Victim victim, int seed) {
-        start(seed);
-        Status.Report before = cluster.status();
-        int node = node(victim, before);
+        int node = start(victim, seed);
 
         cluster.machine(node).pause();
         world.run(ofMillis(170));
@@ -238,8 +246,7 @@ class FailoverTest {
 
     @Test
     void shardsAreNotBalancedWhilePublishersCatchUp() {
-        start(2);
-        int node = node(Victim.SHARD, cluster.status());
+        int node = start(Victim.SHARD, 2);
         pauseBriefly(node);
 
         world.run(ofMillis(1500));
@@ -251,7 +258,7 @@ class FailoverTest {
     @Test
     void wrongSuspicionsMakeTheLeaderMorePatient() {
         start(2);
-        Status.Report before = cluster.status();
+        before = cluster.status();
         List<Integer> owners = before.shards().stream()
                 .map(Status.Shard::node)
                 .filter(node -> node != before.rootLeader())
@@ -289,14 +296,6 @@ class FailoverTest {
         cluster.machine(node).pause();
         world.run(ofMillis(170));
         cluster.machine(node).resume();
-    }
-
-    private int node(Victim victim, Status.Report report) {
-        return switch (victim) {
-            case SHARD -> report.rootLeader() == 1 ? 2 : 1;
-            case LEADER_WITH_A_SHARD -> report.rootLeader();
-            case BROKER -> cluster.ids().size();
-        };
     }
 
     /** A node that gave every source the same short time would reconnect for ever, and its shards would never start. */
