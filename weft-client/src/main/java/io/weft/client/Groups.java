@@ -105,7 +105,7 @@ public final class Groups {
         return changes.make(checkName(group), revision -> ask(new CommitOffsets(group, fence, named, revision)));
     }
 
-    /** The lowest fence that {@link #commitOffsets} accepts, also for a group that has been deleted or never existed. */
+    /** A fence that {@link #commitOffsets} accepts and no earlier commit has passed, also if there is no such group. */
     public CompletableFuture<Long> fenceAsync(String group) {
         return ask(new ReadFence(checkName(group))).thenApply(GroupMessages.Fence::fence);
     }

@@ -9,6 +9,7 @@ import io.weft.kafka.common.Listeners;
 import io.weft.kafka.group.Coordinator;
 import io.weft.kafka.group.GroupAdmin;
 import io.weft.kafka.group.Offsets;
+import io.weft.kafka.group.Sweeper;
 import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.TopicAdmin;
 import io.weft.kafka.topic.TopicTable;
@@ -52,6 +53,7 @@ final class Control {
         coordinator = new Coordinator(loop, weft.groups(), listeners);
         offsets = new Offsets(weft.groups(), coordinator, topics);
         groupAdmin = new GroupAdmin(weft.groups(), coordinator);
+        loop.execute(new Sweeper(loop, weft.groups(), coordinator, options.groupExpiryNs())::sweepLater);
     }
 
     /** From any thread. */

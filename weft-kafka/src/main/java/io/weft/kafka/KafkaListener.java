@@ -48,6 +48,7 @@ public final class KafkaListener {
      * @param gate decides who a client is
      * @param defaultPartitions for a topic that was not created with a number
      * @param cacheBytes how much of the log is kept for fetches
+     * @param timestampLeadNs the most by which any record's timestamp is ahead of the cluster's clock
      */
     public record Options(
             String clusterId,
@@ -59,7 +60,9 @@ public final class KafkaListener {
             int threads,
             int maxConnections,
             int defaultPartitions,
-            long cacheBytes) {}
+            long cacheBytes,
+            long groupExpiryNs,
+            long timestampLeadNs) {}
 
     /** Binds the port, and serves it for as long as the loops run. */
     public KafkaListener(Options options, Function<String, NettyLoop> newLoop) throws IOException {
@@ -71,7 +74,7 @@ public final class KafkaListener {
                 .toList();
         BlockCache cache = new BlockCache(Weft.on(readLoops, options.seeds()), options.cacheBytes());
         for (int i = 0; i < options.threads(); i++) {
-            lanes.add(Lane.of(newLoop.apply("kafka-" + i), options.seeds(), control, cache));
+            lanes.add(Lane.of(newLoop.apply("kafka-" + i), options, control, cache));
         }
         socket.pipeline().addLast(new Acceptor());
         controlLoop.eventLoop().register(socket).syncUninterruptibly();

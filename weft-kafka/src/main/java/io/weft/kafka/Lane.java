@@ -20,8 +20,8 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
     private static final long BUDGET_BYTES =
             Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
 
-    static Lane of(NettyLoop loop, List<String> seeds, Control control, BlockCache cache) {
-        Weft weft = Weft.on(List.of(loop), seeds);
+    static Lane of(NettyLoop loop, KafkaListener.Options options, Control control, BlockCache cache) {
+        Weft weft = Weft.on(List.of(loop), options.seeds());
         Log log = weft.log();
         return new Lane(
                 loop,
@@ -34,6 +34,7 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
                         new Fresh<>(log::boundsAsync),
                         control.topics,
                         cache,
-                        new Budget(loop, BUDGET_BYTES)));
+                        new Budget(loop, BUDGET_BYTES),
+                        options.timestampLeadNs() / 1_000_000));
     }
 }

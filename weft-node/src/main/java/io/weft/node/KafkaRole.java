@@ -33,7 +33,13 @@ final class KafkaRole {
             1 << 20,
             1L << 40,
             "How much of the log a listener keeps for Kafka's consumers to share");
-    static final List<Setting<?>> ALL = List.of(PARTITIONS, THREADS, CACHE_BYTES);
+    static final Setting<Long> GROUP_EXPIRY = Setting.duration(
+            "kafka.group.expiry", "7d", "How long a Kafka group with no members and no commits keeps its offsets");
+    static final Setting<Long> TIMESTAMP_LEAD = Setting.duration(
+            "kafka.timestamp.lead",
+            "unlimited",
+            "The most by which any timestamp is ahead of the cluster's clock. A bound shortens Kafka's searches by time");
+    static final List<Setting<?>> ALL = List.of(PARTITIONS, THREADS, CACHE_BYTES, GROUP_EXPIRY, TIMESTAMP_LEAD);
 
     private KafkaRole() {}
 
@@ -63,7 +69,9 @@ final class KafkaRole {
                 settings.get(THREADS),
                 settings.get(ProcessSettings.MAX_CONNECTIONS),
                 settings.get(PARTITIONS),
-                settings.get(CACHE_BYTES));
+                settings.get(CACHE_BYTES),
+                settings.get(GROUP_EXPIRY),
+                settings.get(TIMESTAMP_LEAD));
         KafkaListener listener = new KafkaListener(options, name -> (NettyLoop) host.newLoop(name));
         host.metrics().gauge("weft.kafka.connections", listener, KafkaListener::connections);
     }

@@ -68,7 +68,7 @@ public final class Coordinator implements Tenant<GroupTable> {
                 routes,
                 lane,
                 ReadFence.class,
-                (bucket, read) -> new Fence(bucket.state().fence(read.group())));
+                (bucket, read) -> new Fence(bucket.state().freeFence(read.group())));
         routes.onRequest(
                 ListBuckets.class, (ListBuckets request, Reply<GroupNames> reply) -> list(lane, request, reply));
     }
@@ -113,7 +113,16 @@ public final class Coordinator implements Tenant<GroupTable> {
                 throw new Refusal(
                         Failure.Code.FULL, "group " + join.group() + " has " + MAX_MEMBERS + " members, the limit");
             }
-            checkQuota(bucket, join.group(), join.topics(), List.of());
+            group.gap(join).ifPresent(mark -> {
+                throw new Refusal(
+                        Failure.Code.INVALID,
+                        "group " + join.group() + " stopped reading " + Dropped.describe(mark) + " at position "
+                                + mark.offset()
+                                + ", so it would skip messages: first run `weft groups reset` with --to "
+                                + mark.offset() + " to read all from there, or --to " + group.lowestPosition()
+                                + " to pass over them");
+            });
+            checkQuota(bucket, join.group(), join.topics(), group.dropped(join));
             record(bucket, join);
         }
         heardFrom(bucket, join.group(), join.member());

@@ -13,10 +13,12 @@ import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -95,11 +97,25 @@ final class Group {
                 members().stream().mapToLong(member -> member.sequence).toArray();
         long[] revisions = storedAt.values().stream().mapToLong(at -> at).toArray();
         return new Saved(
-                name, state(), targets, since, timeoutsMs, sequences, readScope, changedAt, removedAt, revisions);
+                name,
+                state(List.copyOf(offsets.values())),
+                targets,
+                since,
+                timeoutsMs,
+                sequences,
+                readScope,
+                changedAt,
+                removedAt,
+                revisions);
     }
 
     GroupState state() {
-        List<Offset> named = List.copyOf(offsets.values());
+        return state(offsets.values().stream()
+                .filter(offset -> !Dropped.isMark(offset))
+                .toList());
+    }
+
+    private GroupState state(List<Offset> named) {
         return new GroupState(shared, topics, generation, ids(), owners.clone(), positions.clone(), fence, named);
     }
 
@@ -167,6 +183,23 @@ final class Group {
         return members.isEmpty() || readScope == join.readScope();
     }
 
+    /** The earliest mark of a dropped topic that this join would take back, if the group has gone on since. */
+    Optional<Offset> gap(JoinGroup join) {
+        long highest = Arrays.stream(positions).max().orElseThrow();
+        return takenBack(join).stream()
+                .filter(mark -> mark.offset() < highest)
+                .min(Comparator.comparingLong(Offset::offset));
+    }
+
+    /** The marks that this join would add. */
+    List<Offset> dropped(JoinGroup join) {
+        return changesTopics(join) ? Dropped.by(join, topics, lowestPosition()) : List.of();
+    }
+
+    long lowestPosition() {
+        return Arrays.stream(positions).min().orElseThrow();
+    }
+
     String describeTerms() {
         return (shared ? "share " : "take turns on ") + (topics.isEmpty() ? "all topics" : "the topics " + topics);
     }
@@ -191,6 +224,10 @@ final class Group {
     }
 
     void join(JoinGroup join) {
+        takenBack(join).stream().filter(mark -> Dropped.clears(join, mark)).forEach(this::remove);
+        dropped(join).stream()
+                .filter(mark -> !offsets.containsKey(mark.name()))
+                .forEach(mark -> setOffset(mark, changedAt));
         shared = join.shared();
         readScope = join.readScope();
         setTopics(join.topics());
@@ -221,11 +258,24 @@ final class Group {
 
     void reset(long position) {
         Arrays.fill(positions, position);
+        List.copyOf(offsets.values()).stream().filter(Dropped::isMark).forEach(this::remove);
     }
 
     void commit(CommitOffsets commit) {
         fence = commit.fence();
         commit.offsets().forEach(offset -> setOffset(offset, changedAt));
+    }
+
+    private boolean changesTopics(JoinGroup join) {
+        return generation > 0 && (readScope != join.readScope() || !topics.equals(join.topics()));
+    }
+
+    private List<Offset> takenBack(JoinGroup join) {
+        return changesTopics(join) ? Dropped.takenBack(join, topics, offsets.values()) : List.of();
+    }
+
+    private void remove(Offset offset) {
+        setOffset(new Offset(offset.name(), -1, ""), changedAt);
     }
 
     private void rebalance() {

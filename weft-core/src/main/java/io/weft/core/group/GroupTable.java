@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.shard.Tenant;
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.Change;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
@@ -31,6 +32,9 @@ public final class GroupTable implements Tenant.State<GroupTable> {
 
     /** Timeouts count the shard's ticks, so a pause of the shard itself drops nobody. */
     private static final int TICK_MS = 100;
+
+    /** No group has this name. All forgotten groups keep one fence under it. */
+    private static final String FORGOTTEN = "";
 
     private final SortedMap<String, Group> groups = new TreeMap<>();
     /** The lowest fence that each deleted group accepts. These count towards the bucket's quota, and are never dropped. */
@@ -65,6 +69,11 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         return group == null ? deleted.getOrDefault(name, 0L) : group.fence();
     }
 
+    /** A fence that the group accepts, and that no forgotten group of its name has gone beyond. */
+    long freeFence(String name) {
+        return Math.max(fence(name), fence(FORGOTTEN));
+    }
+
     long revision() {
         return revision;
     }
@@ -86,6 +95,10 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         group.beginChange(++revision);
         if (change instanceof CommitSlots commit) {
             group.commit(commit);
+        } else if (change instanceof CommitOffsets commit && forgets(commit, group)) {
+            groups.remove(change.group());
+            deletedAt = revision;
+            keep(new Deleted(FORGOTTEN, Math.max(fence(FORGOTTEN), commit.fence() + 1)));
         } else if (change instanceof CommitOffsets commit) {
             group.commit(commit);
         } else if (change instanceof JoinGroup join) {
@@ -145,6 +158,14 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         due.forEach(change -> bucket.record(encode(change)));
     }
 
+    /** A fence near the top would leave none for the bucket's other groups. */
+    private static boolean forgets(CommitOffsets commit, Group group) {
+        return commit.offsets().stream().anyMatch(offset -> offset.name().equals(GroupMessages.FORGET))
+                && commit.fence() < Long.MAX_VALUE / 2
+                && group.lowestPosition() == GroupMessages.NO_POSITION
+                && !GroupMessages.isReserved(commit.group());
+    }
+
     private Group create(String name) {
         Long fence = deleted.remove(name);
         deletedBytes -= fence == null ? 0 : deletedBytes(name);
@@ -152,8 +173,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     }
 
     private void keep(Deleted group) {
-        deleted.put(group.name, group.fence);
-        deletedBytes += deletedBytes(group.name);
+        deletedBytes += deleted.put(group.name, group.fence) == null ? deletedBytes(group.name) : 0;
     }
 
     private static int deletedBytes(String name) {

@@ -57,11 +57,9 @@ public final class Register {
     }
 
     /** Fails as {@code FENCED} if another listener is quicker. A node takes one name only once at a time. */
-    public static CompletableFuture<Taken> take(Groups groups, String name, int nodeId, Optional<GroupInfo> seen) {
-        // A deleted group keeps its fence.
-        return seen.map(info -> completedFuture(info.fence()))
-                .orElseGet(() -> groups.fenceAsync(name))
-                .thenCompose(fence -> take(groups, name, nodeId, (fence >>> TERM_SHIFT) + 1));
+    public static CompletableFuture<Taken> take(Groups groups, String name, int nodeId) {
+        // This fence also covers earlier groups of the name, which were deleted or have expired.
+        return groups.fenceAsync(name).thenCompose(fence -> take(groups, name, nodeId, (fence >>> TERM_SHIFT) + 1));
     }
 
     private static CompletableFuture<Taken> take(Groups groups, String name, int nodeId, long term) {

@@ -26,6 +26,7 @@ public final class BlockCache {
     private static final long IDLE_NS = 5_000_000_000L;
 
     final Interests interests = new Interests();
+    final Searched searched = new Searched();
 
     private final Weft weft;
     private final long maxBytes;

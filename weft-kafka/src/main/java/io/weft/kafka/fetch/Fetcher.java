@@ -51,7 +51,13 @@ public final class Fetcher {
      * @param unsent the records that have been gathered and not yet written to a socket
      */
     public record Context(
-            Loop loop, Log log, Fresh<Bounds> bounds, TopicTable topics, BlockCache cache, Budget unsent) {}
+            Loop loop,
+            Log log,
+            Fresh<Bounds> bounds,
+            TopicTable topics,
+            BlockCache cache,
+            Budget unsent,
+            long timestampLeadMs) {}
 
     public Fetcher(Context context) {
         this.context = context;

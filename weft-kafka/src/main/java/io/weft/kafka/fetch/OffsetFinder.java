@@ -21,12 +21,10 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /**
  * Answers ListOffsets. Every partition starts and ends where the log does. A time is found by a search for the first
- * record whose own timestamp has reached it, from a little before the position that the log had at that time.
+ * record whose own timestamp has reached it. Timestamps are the publishers' own and have no index, so the search passes
+ * over only what an earlier one has seen, or what was ordered too long before to be stamped so late.
  */
 public final class OffsetFinder {
-    /** Covers records that were stamped ahead of the cluster's clock. */
-    private static final long LOOK_BACK_POSITIONS = 100_000;
-
     private static final long SEARCH_MS = 5_000;
 
     private final Fetcher.Context context;
@@ -75,21 +73,25 @@ public final class OffsetFinder {
                 searches.stream().mapToLong(search -> search.timeMs).min().orElseThrow();
         BooleanSupplier ended =
                 () -> searches.stream().allMatch(search -> search.isDone() || search.cursor >= bounds.end());
-        return context.log()
-                .positionAtAsync(Instant.ofEpochMilli(earliestMs))
+        long safeMs = earliestMs - context.timestampLeadMs();
+        Searched searched = context.cache().searched;
+        return (safeMs > 0 ? context.log().positionAtAsync(Instant.ofEpochMilli(safeMs)) : completedFuture(0L))
                 .thenCompose(position -> {
-                    long from = Math.max(bounds.start(), position - LOOK_BACK_POSITIONS);
-                    searches.forEach(search -> search.cursor = from);
+                    long from = Math.max(bounds.start(), position);
+                    searches.forEach(
+                            search -> search.cursor = Math.max(from, searched.from(search.key, search.timeMs)));
                     return new Walk(context.loop(), context.cache(), searches, ended, bounds.end()).start(SEARCH_MS);
                 })
-                .thenRun(() -> searches.stream()
-                        // A search that ran out of time answers with how far it got, which skips nothing.
-                        .filter(search -> !search.isDone() && search.cursor < bounds.end())
-                        .forEach(
-                                search -> search.answer.setOffset(search.cursor).setTimestamp(search.timeMs)));
+                .thenRun(() -> searches.forEach(search -> {
+                    searched.reached(search.key, search.timeMs, search.cursor);
+                    if (!search.isDone() && search.cursor < bounds.end()) {
+                        search.answer.setErrorCode(Errors.LEADER_NOT_AVAILABLE.code()); // Every client asks again.
+                    }
+                }));
     }
 
     private static final class Search extends Partition {
+        final Searched.Key key;
         final long timeMs;
         final ListOffsetsPartitionResponse answer;
 
@@ -100,6 +102,7 @@ public final class OffsetFinder {
                 ListOffsetsPartition wanted,
                 ListOffsetsPartitionResponse answer) {
             super(principal, topic, wanted.partitionIndex(), partitions, 0);
+            this.key = new Searched.Key(name, isWholeLog() ? principal.readScope() : 0);
             this.timeMs = wanted.timestamp();
             this.answer = answer;
         }

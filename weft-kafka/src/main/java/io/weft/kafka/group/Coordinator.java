@@ -2,6 +2,7 @@ package io.weft.kafka.group;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
 import io.weft.client.WeftException;
 import io.weft.kafka.common.Caller;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.Node;
@@ -104,8 +106,13 @@ public final class Coordinator {
         });
     }
 
+    /** Reads a group for a caller, without taking it. */
+    static CompletableFuture<Optional<GroupInfo>> read(Groups store, Caller caller, String name) {
+        return completedFuture(name).thenRun(() -> check(caller, name)).thenCompose(ok -> Register.read(store, name));
+    }
+
     /** Refuses a name that the caller may not use. */
-    static void check(Caller caller, String name) {
+    private static void check(Caller caller, String name) {
         if (!GroupMessages.isValidName(name) || GroupMessages.isReserved(name)) {
             throw Errors.INVALID_GROUP_ID.exception();
         } else if (!caller.principal().may(Right.GROUP, name)) {
@@ -184,7 +191,7 @@ public final class Coordinator {
         return Register.read(store, name)
                 .thenCompose(seen -> seen.isEmpty() && !create
                         ? completedFuture(null)
-                        : Register.take(store, name, listeners.selfId(), seen).thenAccept(taken -> hold(name, taken)));
+                        : Register.take(store, name, listeners.selfId()).thenAccept(taken -> hold(name, taken)));
     }
 
     private void hold(String name, Register.Taken taken) {

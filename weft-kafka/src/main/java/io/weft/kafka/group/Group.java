@@ -64,6 +64,7 @@ final class Group {
 
     private final Loop loop;
     private final Register register;
+    private final Idleness idleness;
     private final Map<String, Member> members = new LinkedHashMap<>();
     private State state;
     private String protocolType;
@@ -78,6 +79,7 @@ final class Group {
     Group(Loop loop, Register.Taken taken) {
         this.loop = loop;
         this.register = taken.register();
+        this.idleness = new Idleness(taken.offsets());
         Offset stored = taken.offsets().getOrDefault(Roster.NAME, new Offset(0, ""));
         Roster roster = Roster.of(stored);
         generation = (int) stored.offset();
@@ -160,6 +162,15 @@ final class Group {
     /** Completes once all earlier writes have ended, and this coordinator has been found to hold the group still. */
     CompletableFuture<Void> flush() {
         return write(Map.of());
+    }
+
+    /** Counts a sweep if the group is empty, and lets it go, since that write may end it. */
+    CompletableFuture<Void> age(long sweepsToExpire) {
+        if (!isEmpty() || deposed) {
+            return completedFuture(null);
+        }
+        depose();
+        return register.write(idleness.onSweep(sweepsToExpire));
     }
 
     DescribedGroup describe() {
@@ -357,7 +368,7 @@ final class Group {
 
     private CompletableFuture<Void> write(Map<String, Offset> offsets) {
         usedNs = loop.nowNs();
-        return register.write(offsets).whenComplete((done, thrown) -> {
+        return register.write(idleness.onUse(offsets)).whenComplete((done, thrown) -> {
             if (thrown != null && Futures.is(thrown, Failure.Code.FENCED)) {
                 depose();
             }

@@ -53,8 +53,7 @@ public final class GroupAdmin {
     public CompletableFuture<DescribeGroupsResponseData> describe(Caller caller, DescribeGroupsRequestData request) {
         return each(
                         request.groups(),
-                        name -> coordinator
-                                .with(caller, name, false, group -> completedFuture(group.describe()))
+                        name -> describe(caller, name)
                                 .exceptionally(thrown -> Coordinator.error(thrown) == Errors.UNKNOWN_MEMBER_ID
                                         ? new DescribedGroup().setGroupState("Dead")
                                         : new DescribedGroup()
@@ -81,6 +80,18 @@ public final class GroupAdmin {
                                                         .code())))
                 .thenApply(results ->
                         new DeleteGroupsResponseData().setResults(new DeletableGroupResultCollection(results)));
+    }
+
+    /** A group that never had Kafka's members is only read. Taking it would fence a program that commits by itself. */
+    private CompletableFuture<DescribedGroup> describe(Caller caller, String name) {
+        return Coordinator.read(store, caller, name).thenCompose(seen -> {
+            boolean onlyRead = coordinator.held(name) == null
+                    && seen.filter(info -> !info.offsets().containsKey(Roster.NAME))
+                            .isPresent();
+            return onlyRead
+                    ? completedFuture(new DescribedGroup().setGroupState("Empty"))
+                    : coordinator.with(caller, name, false, group -> completedFuture(group.describe()));
+        });
     }
 
     private CompletableFuture<Void> delete(String name, Group group) {

@@ -1,12 +1,9 @@
 package io.weft.kafka.group;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.weft.client.GroupInfo;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Groups;
 import io.weft.kafka.common.Caller;
-import io.weft.kafka.common.Register;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Principal.Right;
 import java.util.ArrayList;
@@ -83,11 +80,7 @@ public final class Offsets {
 
     /** Always read from the cluster, so any listener gives the same answer. */
     public CompletableFuture<OffsetFetchResponseData> fetch(Caller caller, OffsetFetchRequestData request) {
-        return completedFuture(request.groupId())
-                .thenCompose(group -> {
-                    Coordinator.check(caller, group);
-                    return Register.read(store, group);
-                })
+        return Coordinator.read(store, caller, request.groupId())
                 .handle((group, thrown) -> thrown == null
                         ? answer(caller, request, group.map(GroupInfo::offsets).orElse(Map.of()), Errors.NONE)
                         : answer(caller, request, Map.of(), Coordinator.error(thrown)));

@@ -138,7 +138,7 @@ public final class TopicTable {
         return stored.get()
                 .thenCompose(seen -> admissible(wanted).isEmpty()
                         ? completedFuture(Set.<String>of())
-                        : Register.take(weft.groups(), GROUP, nodeId, seen).thenCompose(taken -> store(wanted, taken)))
+                        : Register.take(weft.groups(), GROUP, nodeId).thenCompose(taken -> store(wanted, taken)))
                 .exceptionallyCompose(thrown -> {
                     if (!Futures.is(thrown, Failure.Code.FENCED) || attempt == ATTEMPTS) {
                         return failedFuture(thrown);

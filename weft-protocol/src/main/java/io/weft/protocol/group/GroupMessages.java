@@ -19,6 +19,12 @@ public final class GroupMessages {
     /** The revision of a sender that has yet to learn one. */
     public static final long NO_REVISION = -1;
 
+    /**
+     * Committing an offset of this name ends a group that has only named offsets, under the commit's fence. Unlike a
+     * deletion this leaves nothing behind, so a later commit under any fence creates the group again.
+     */
+    public static final String FORGET = "__weft_forget";
+
     public static final String NAME_RULE = "a group's name has 1 to 255 characters, and no control characters";
 
     private GroupMessages() {}
@@ -143,7 +149,7 @@ public final class GroupMessages {
 
     public record DescribeGroup(String group) implements GroupRequest<GroupState> {}
 
-    /** Asks for the lowest fence that a commit may have, also if the group has been deleted or never existed. */
+    /** Asks for a fence that a commit may have, and that no earlier one had passed, also if there is no such group. */
     public record ReadFence(String group) implements GroupRequest<Fence> {}
 
     public record Fence(long fence) {}

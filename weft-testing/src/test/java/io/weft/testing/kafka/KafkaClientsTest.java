@@ -176,6 +176,52 @@ class KafkaClientsTest extends OnThreeListeners {
     }
 
     @Test
+    void aSearchByTimeFindsARecordThatWasStampedAheadHoweverFarBackItLies() throws Exception {
+        TopicPartition partition = cluster.create("ahead", 1).get(0);
+        long soon = System.currentTimeMillis() + 600_000;
+        try (KafkaProducer<String, String> producer = cluster.producer();
+                Publisher filler = cluster.weft.publisher().open();
+                KafkaConsumer<String, String> consumer = cluster.consumer()) {
+            long early = producer.send(new ProducerRecord<>("ahead", 0, soon, null, "early"))
+                    .get()
+                    .offset();
+            IntStream.range(0, 150_000).forEach(i -> filler.publish("filler", new byte[0]));
+            filler.flush();
+            long late = producer.send(new ProducerRecord<>("ahead", 0, soon + 1, null, "late"))
+                    .get()
+                    .offset();
+
+            for (long time : new long[] {soon + 1, soon, soon + 1, soon - 1}) {
+                assertThat(consumer.offsetsForTimes(Map.of(partition, time))
+                                .get(partition)
+                                .offset())
+                        .isEqualTo(time > soon ? late : early);
+            }
+        }
+    }
+
+    @Test
+    void aGroupThatTakesBackATopicResumesItWhereItLeftOff() throws Exception {
+        cluster.create("always", 1);
+        cluster.create("sometimes", 1);
+        List<String> seen = new ArrayList<>();
+        try (KafkaProducer<String, String> producer = cluster.producer()) {
+            for (int round = 0; round < 3; round++) {
+                producer.send(new ProducerRecord<>("sometimes", "s" + round)).get();
+                producer.send(new ProducerRecord<>("always", "a" + round)).get();
+                try (KafkaConsumer<String, String> consumer = cluster.consumer("group.id=fickle")) {
+                    consumer.subscribe(round == 1 ? List.of("always") : List.of("always", "sometimes"));
+                    while (!seen.contains("a" + round) || (round != 1 && !seen.contains("s" + round))) {
+                        consumer.poll(Duration.ofMillis(100)).forEach(record -> seen.add(record.value()));
+                    }
+                }
+            }
+        }
+        cluster.weft.groups().delete("fickle");
+        assertThat(seen).containsExactlyInAnyOrder("a0", "a1", "a2", "s0", "s1", "s2");
+    }
+
+    @Test
     void aGroupIsSharedThroughARebalanceAndItsOffsetsAreInWeft() throws Exception {
         cluster.create("work", 4);
         String[] member = {"group.id=workers", "enable.auto.commit=false", "heartbeat.interval.ms=100"};

@@ -3,6 +3,8 @@ package io.weft.testing.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.GroupInfo;
+import io.weft.client.Groups;
 import io.weft.client.Publisher;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -32,7 +35,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What clients are told when the cluster has let go of a producer, or of the start of the log. */
+/** What clients are told when the cluster has let go of a producer, of a group, or of the start of the log. */
 @Timeout(180)
 @Isolated
 class KafkaForgettingTest {
@@ -43,7 +46,14 @@ class KafkaForgettingTest {
 
     @BeforeAll
     static void start(@TempDir Path folder) throws IOException {
-        cluster = new KafkaCluster(folder, 1, false, "name.expiry=1s", "shard.names=9", "shard.checkpoint.time=500ms");
+        cluster = new KafkaCluster(
+                folder,
+                1,
+                false,
+                "name.expiry=1s",
+                "shard.names=9",
+                "kafka.group.expiry=20s",
+                "shard.checkpoint.time=500ms");
     }
 
     @Test
@@ -112,6 +122,56 @@ class KafkaForgettingTest {
         assertThat(cluster.readAll("early"))
                 .map(message -> (Object) message.position())
                 .isEqualTo(offsets);
+    }
+
+    @Test
+    void onlyKafkasUnusedGroupsExpireAndThoseWithNoOffsetsFirst() throws Exception {
+        TopicPartition partition = cluster.create("swept", 1).get(0);
+        Groups groups = cluster.weft.groups();
+        Map<TopicPartition, OffsetAndMetadata> offsets = Map.of(partition, new OffsetAndMetadata(0));
+        groups.commitOffsets("own", 1, Map.of("swept/0", new GroupInfo.Offset(0, "")));
+        try (KafkaConsumer<String, String> member = cluster.consumer("group.id=member", "enable.auto.commit=false");
+                KafkaConsumer<String, String> busy = cluster.consumer("group.id=busy");
+                KafkaConsumer<String, String> left = cluster.consumer("group.id=left");
+                Admin admin = cluster.admin()) {
+            join(member, "swept");
+            try (KafkaConsumer<String, String> console =
+                    cluster.consumer("group.id=console", "enable.auto.commit=false")) {
+                join(console, "swept");
+            }
+            busy.commitSync(Map.of(partition, new OffsetAndMetadata(0, "kept")));
+            admin.describeConsumerGroups(List.of("own")).all().get();
+            long usedNs = System.nanoTime();
+            left.commitSync(offsets);
+
+            awaitGone("console", () -> member.poll(Duration.ofMillis(100)));
+            assertThat(left.committed(offsets.keySet())).isEqualTo(offsets);
+            awaitGone("left", () -> {
+                member.poll(Duration.ofMillis(100));
+                busy.commitSync(Map.of(new TopicPartition("__weft_log", 0), new OffsetAndMetadata(0)));
+            });
+
+            assertThat(Duration.ofNanos(System.nanoTime() - usedNs)).isGreaterThan(Duration.ofSeconds(20));
+            assertThat(groups.list()).contains("own", "member");
+            assertThat(busy.committed(offsets.keySet()).get(partition).metadata())
+                    .isEqualTo("kept");
+            groups.commitOffsets("own", 1, Map.of());
+            left.commitSync(offsets);
+            assertThat(left.committed(offsets.keySet())).isEqualTo(offsets);
+        }
+    }
+
+    private static void join(KafkaConsumer<String, String> consumer, String topic) {
+        consumer.subscribe(List.of(topic));
+        while (consumer.assignment().isEmpty()) {
+            consumer.poll(Duration.ofMillis(100));
+        }
+    }
+
+    private static void awaitGone(String group, Runnable meanwhile) {
+        while (cluster.weft.groups().list().contains(group)) {
+            meanwhile.run();
+        }
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.weft.client.Groups;
 import io.weft.client.Message;
 import io.weft.client.WeftException;
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.sim.SimMachine;
 import java.time.Duration;
@@ -218,6 +219,66 @@ class GroupTest {
         scene.cluster.await(app.close());
         scene.cluster.await(groups.deleteAsync("group-10"));
         assertThat(refusal(scene, groups.describeAsync("group-10")).code()).isEqualTo(Failure.Code.NOT_FOUND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"topic-1,topic-2", ""})
+    void aGroupTakesBackADroppedTopicOnlyAfterAResetSaysFromWhere(String wide) {
+        Scene scene = new Scene(11, 0).start();
+        Groups groups = scene.cluster.client("admin").groups();
+        List<String> both = wide.isEmpty() ? List.of() : List.of(wide.split(","));
+        readOn(scene, "first", both);
+        long dropped = scene.end();
+        readOn(scene, "second", List.of("topic-1"));
+        scene.run(3_000);
+        scene.cluster.machine(shardNode(scene, "g")).cutPower();
+
+        assertThatThrownBy(() -> scene.app("third", reader -> reader.group("g").topics(both)))
+                .hasMessageContaining("--to " + dropped + " to read all", "--to " + scene.end() + " to pass");
+        assertThat(describe(scene, "g").offsets()).isEmpty();
+
+        scene.cluster.await(groups.resetAsync("g", dropped));
+        App last = scene.app("last", reader -> reader.group("g").topics(both));
+        scene.runUntil("it has read on", () -> last.reader.position() == scene.end());
+        assertThat(last.messages).anyMatch(message -> message.topic().equals("topic-2"));
+    }
+
+    @Test
+    void aGroupAddsANewTopicOrTakesOneBackBeforeItHasMoved() {
+        Scene scene = new Scene(12, 0).start();
+        readOn(scene, "first", List.of("topic-1"));
+        readOn(scene, "second", List.of("topic-1", "topic-2"));
+        scene.cluster.await(
+                scene.app("slip", reader -> reader.group("g").topics("topic-1")).close());
+        readOn(scene, "third", List.of("topic-1", "topic-2"));
+        readOn(scene, "fourth", List.of());
+    }
+
+    private static void readOn(Scene scene, String name, List<String> topics) {
+        App app = scene.app(name, reader -> reader.group("g").topics(topics)).committing();
+        scene.publish(200);
+        awaitNoLag(scene);
+        scene.cluster.await(app.close());
+    }
+
+    @Test
+    void aForgottenGroupLeavesOnlyAFenceThatItsBucketShares() {
+        Scene scene = new Scene(13, 0).start();
+        Groups groups = scene.cluster.client("admin").groups();
+        Map<String, GroupInfo.Offset> forget = Map.of(GroupMessages.FORGET, new GroupInfo.Offset(0, ""));
+        scene.cluster.await(groups.commitOffsetsAsync("k", 7, Map.of("orders-0", new GroupInfo.Offset(41, ""))));
+        scene.cluster.await(groups.resetAsync("readers", 0));
+
+        assertThat(refusal(scene, groups.commitOffsetsAsync("k", 6, forget)).code())
+                .isEqualTo(Failure.Code.FENCED);
+        scene.cluster.await(groups.commitOffsetsAsync("k", 8, forget));
+        scene.cluster.await(groups.commitOffsetsAsync("readers", 8, forget));
+        scene.run(3_000);
+        scene.cluster.machine(shardNode(scene, "k")).cutPower();
+
+        assertThat(scene.cluster.await(groups.fenceAsync("k"))).isEqualTo(9);
+        assertThat(scene.cluster.await(groups.listAsync())).containsExactly("readers");
+        scene.cluster.await(groups.commitOffsetsAsync("k", 0, Map.of()));
     }
 
     @Test

@@ -1,0 +1,57 @@
+package io.weft.core.group;
+
+import io.weft.protocol.group.GroupMessages.JoinGroup;
+import io.weft.protocol.group.GroupMessages.Offset;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * The marks by which a group remembers the topics that it has stopped reading. A group has one position for all topics,
+ * so taking one back would skip what came between. A mark is a named offset: the group's lowest position at the time.
+ */
+final class Dropped {
+    private static final String PREFIX = "#dropped:";
+    /** Stands for the topics that a group read without naming them. */
+    private static final String UNNAMED = PREFIX + "*";
+
+    private Dropped() {}
+
+    static boolean isMark(Offset offset) {
+        return offset.name().startsWith(PREFIX);
+    }
+
+    static String describe(Offset mark) {
+        return mark.name().equals(UNNAMED)
+                ? "some topics"
+                : "the topic " + mark.name().substring(PREFIX.length());
+    }
+
+    /** The marks for what a group with these topics would stop reading, if this join changed its terms. */
+    static List<Offset> by(JoinGroup join, List<String> topics, long position) {
+        return (topics.isEmpty() ? List.of("*") : topics)
+                .stream()
+                        .filter(topic -> !readsAll(join) && !join.topics().contains(topic))
+                        .map(topic -> new Offset(PREFIX + topic, position, ""))
+                        .toList();
+    }
+
+    /** The marks of what it may read again. */
+    static List<Offset> takenBack(JoinGroup join, List<String> topics, Collection<Offset> offsets) {
+        return offsets.stream()
+                .filter(Dropped::isMark)
+                .filter(mark -> join.topics().isEmpty()
+                        || (mark.name().equals(UNNAMED)
+                                ? !topics.containsAll(join.topics())
+                                : join.topics().contains(mark.name().substring(PREFIX.length()))))
+                .toList();
+    }
+
+    /** Whether it is sure to read again all that a mark which it takes back stands for. */
+    static boolean clears(JoinGroup join, Offset mark) {
+        return readsAll(join) || (!join.topics().isEmpty() && !mark.name().equals(UNNAMED));
+    }
+
+    private static boolean readsAll(JoinGroup join) {
+        return join.topics().isEmpty() && join.readScope() == 0;
+    }
+}
