@@ -128,12 +128,8 @@ final class Conductor {
     private List<CompletableFuture<Follower>> openFollowers() {
         List<CompletableFuture<Follower>> followers = new ArrayList<>();
         int members = workload.get(Workload.MEMBERS);
-        int wanted = workload.get(Workload.READ_TOPICS);
         for (int reader = 0; reader < workload.get(Workload.READERS); reader++) {
-            long tags = wanted == 0 ? History.ALL_TAGS : 0;
-            for (int i = 0; i < wanted; i++) {
-                tags |= 1L << (reader * wanted + i) % workload.get(Workload.TOPICS);
-            }
+            long tags = Mix.tagsOf(workload, reader);
             var subscription = new Driver.Subscription(
                     reader, "bench-" + Long.toHexString(run.newIdentity()), workload.get(Workload.READ), members, tags);
             AtomicLongArray behind = new AtomicLongArray(members);

@@ -50,7 +50,7 @@ final class Generator {
     private Window window = new Window(0, 0, 0);
     private Tally.Ticker ticker;
     private long inFlightBytes;
-    private long newlyAcknowledged;
+    private final long[] newlyAcknowledged;
     private int opening;
     private long nextRetryNs;
     private @Nullable Throwable openFailure;
@@ -68,6 +68,7 @@ final class Generator {
         this.share = share;
         this.inFlightLimitBytes = inFlightLimitBytes;
         publishers = new Weighted(weights);
+        newlyAcknowledged = new long[run.workload.get(Workload.TOPICS)];
         history = run.history.stream();
         ticker = new Tally.Ticker(run.timeline, window);
         while (slots.size() < weights.length) {
@@ -204,7 +205,6 @@ final class Generator {
 
     private boolean readersAreFarBehind() {
         long lag = run.readerLag.after(newlyAcknowledged);
-        newlyAcknowledged = 0;
         return lag > mix.messagesIn(inFlightLimitBytes / share);
     }
 
@@ -305,7 +305,7 @@ final class Generator {
             Tally.record(tally.ack, timeNs - flight.dueNs, messages);
         }
         if (outcome == Outcome.ACKNOWLEDGED) {
-            newlyAcknowledged += messages;
+            newlyAcknowledged[flight.tag] += messages;
             slot.lastAckNs = timeNs;
             slot.failingSinceNs = Long.MAX_VALUE;
             Tally.record(ticker.at(timeNs).ack, timeNs - flight.dueNs, messages);

@@ -1,5 +1,6 @@
 package io.weft.cli.bench;
 
+import io.weft.cli.check.History;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -37,6 +38,16 @@ final class Mix {
                 mix.stream().mapToDouble(size -> size.bytes() * size.weight()).sum()
                         / mix.stream().mapToDouble(Workload.Size::weight).sum();
         mostInBatch = Math.max(1, BATCH_BYTES / (workload.largestBytes() + MESSAGE_OVERHEAD_BYTES));
+    }
+
+    /** A bit for the tag of each topic that a reader asks for. */
+    static long tagsOf(Workload workload, int reader) {
+        int wanted = workload.get(Workload.READ_TOPICS);
+        long tags = wanted == 0 ? History.ALL_TAGS : 0;
+        for (int i = 0; i < wanted; i++) {
+            tags |= 1L << (reader * wanted + i) % workload.get(Workload.TOPICS);
+        }
+        return tags;
     }
 
     /** A topic's tag is its index here. */

@@ -1,33 +1,49 @@
 package io.weft.cli.bench;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
 /**
- * How many of this run's acknowledged messages its slowest reader has yet to get. A run with no rate waits for that
- * reader, so that it finds a rate which is delivered too. Readers that filter or replay are not waited for.
+ * How many of this run's acknowledged messages its slowest reader has yet to get or to pass over. A run with no rate waits
+ * for that reader, so that it finds a rate which is delivered too. Readers that replay are not waited for.
  */
 final class ReaderLag {
-    private final AtomicLong acknowledged = new AtomicLong();
+    private final AtomicLongArray acknowledged;
     private final AtomicLongArray passed;
-    private final boolean waitedFor;
+    private final long[] tags;
+    private final int wantedTopics;
 
     ReaderLag(Workload workload) {
-        passed = new AtomicLongArray(workload.get(Workload.READERS));
-        waitedFor = workload.get(Workload.READ_TOPICS) == 0 && !workload.get(Workload.REPLAY);
+        int readers = workload.get(Workload.READERS);
+        acknowledged = new AtomicLongArray(workload.get(Workload.TOPICS));
+        passed = new AtomicLongArray(readers);
+        tags = IntStream.range(0, workload.get(Workload.REPLAY) ? 0 : readers)
+                .mapToLong(reader -> Mix.tagsOf(workload, reader))
+                .toArray();
+        wantedTopics =
+                workload.get(Workload.READ_TOPICS) == 0 ? acknowledged.length() : workload.get(Workload.READ_TOPICS);
     }
 
     void onPassed(int reader, long messages) {
         passed.addAndGet(reader, messages);
     }
 
-    /** Counts more acknowledged messages, and returns the lag. */
-    long after(long messages) {
-        long total = messages == 0 ? acknowledged.get() : acknowledged.addAndGet(messages);
-        long lag = 0;
-        for (int reader = 0; waitedFor && reader < passed.length(); reader++) {
-            lag = Math.max(lag, total - passed.get(reader));
+    /** Takes the counts of newly acknowledged messages for each topic, zeroes them, and returns the lag. */
+    long after(long[] messages) {
+        for (int tag = 0; tag < messages.length; tag++) {
+            if (messages[tag] > 0) {
+                acknowledged.addAndGet(tag, messages[tag]);
+                messages[tag] = 0;
+            }
         }
-        return lag;
+        long lag = 0;
+        for (int reader = 0; reader < tags.length; reader++) {
+            long due = 0;
+            for (int tag = 0; tag < messages.length; tag++) {
+                due += (tags[reader] >>> tag & 1) * acknowledged.get(tag);
+            }
+            lag = Math.max(lag, due - passed.get(reader));
+        }
+        return lag * messages.length / wantedTopics;
     }
 }
