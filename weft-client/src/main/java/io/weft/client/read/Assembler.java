@@ -19,6 +19,9 @@ public final class Assembler implements ChunkSource {
     private static final int MAX_WINDOW_BYTES = 2 << 20;
     private static final int WINDOW_OVERHEAD_BYTES = 1024;
 
+    /** Each byte that is released lets it read so many more ahead. */
+    private static final int GROWTH = 7;
+
     /** Below this, a loop takes one more window sooner than another loop could be woken for it. */
     private static final int IDLE_BYTES = 256 << 10;
 
@@ -38,17 +41,23 @@ public final class Assembler implements ChunkSource {
     private final Loop.Timer ticker;
     private long cutPosition;
     private long heldBytes;
+    private long aheadBytes;
     private int stalledTicks;
     private boolean allCut = true;
     private boolean closed;
 
-    /** The assembler lives on the loop of the first of the workers. {@code to} must lie above {@code from}. */
-    public Assembler(List<ReadContext> workers, long from, long to, int bufferBytes, Listener listener) {
+    /** The assembler lives on the loop of the first of the workers. {@code to} must lie above {@code from}.
+     *
+     * @param firstBytes how far it reads ahead at first. That grows as chunks are released, up to {@code bufferBytes}
+     */
+    public Assembler(
+            List<ReadContext> workers, long from, long to, int firstBytes, int bufferBytes, Listener listener) {
         this.loop = workers.get(0).loop();
         this.workers = workers;
         this.bufferBytes = bufferBytes;
         this.listener = listener;
         this.cutPosition = from;
+        this.aheadBytes = Math.min(firstBytes, bufferBytes);
         this.ahead = new Ahead(bufferBytes / 2);
         this.pushes = new Pushes(workers, ahead);
         this.endless = to == Long.MAX_VALUE;
@@ -95,12 +104,12 @@ public final class Assembler implements ChunkSource {
     }
 
     private void cut() {
-        while (!closed && entries.hasEntries() && heldBytes < bufferBytes) {
+        while (!closed && entries.hasEntries() && heldBytes < aheadBytes) {
             int worker = leastBusyWorker();
             if (load(worker) >= BUSY_BYTES && !pending.isEmpty()) {
                 break;
             }
-            Window window = entries.take(cutPosition, Math.max(1, Math.min(MAX_WINDOW_BYTES, bufferBytes / 8)));
+            Window window = entries.take(cutPosition, (int) Math.max(1, Math.min(MAX_WINDOW_BYTES, aheadBytes / 8)));
             cutPosition = window.endPosition();
             Pending next = new Pending(window, worker);
             pending.add(next);
@@ -196,6 +205,7 @@ public final class Assembler implements ChunkSource {
         }
 
         private void released() {
+            aheadBytes = Math.min(bufferBytes, aheadBytes + (long) GROWTH * chargedBytes);
             charge(0);
             cutting.request();
         }

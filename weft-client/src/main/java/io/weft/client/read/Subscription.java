@@ -20,6 +20,9 @@ public final class Subscription implements ChunkSource.Listener {
     private static final long REPLAN_NS = 3_000_000_000L;
     private static final int STALLED_TICKS = 10;
 
+    /** A reader that seeks again at once should not wait behind a buffer's worth of fetches that it has given up. */
+    private static final int FIRST_BYTES = 128 << 10;
+
     private final ReadLoop home;
     private final ReadOptions options;
     private final Filter filter;
@@ -144,7 +147,7 @@ public final class Subscription implements ChunkSource.Listener {
         }
         int bufferBytes = options.bufferBytes();
         source = direct
-                ? new Assembler(home.workers(), nextPosition, to, bufferBytes, this)
+                ? new Assembler(home.workers(), nextPosition, to, FIRST_BYTES, bufferBytes, this)
                 : new FeedFollower(home.workers(), plan, nextPosition, to, filter, bufferBytes, this);
     }
 

@@ -117,7 +117,7 @@ public final class Feed {
                 ? null
                 : rings.upstream(cluster.view(), cluster.self(), from, context.feeds()::isUsable);
         return relay == null
-                ? new Assembler(List.of(context), from, to, bufferBytes, listener)
+                ? new Assembler(List.of(context), from, to, bufferBytes, bufferBytes, listener)
                 : new Pull(context.feeds(), relay, from, to, Filter.ALL, bufferBytes, 1, listener);
     }
 
