@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.ReaderBuilder;
+import io.weft.core.cluster.Tree;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Routing;
 import io.weft.protocol.feed.Chunks;
@@ -167,6 +168,30 @@ class FeedTest {
         scene.assertRead(some, 0, sent -> Routing.ofKey(sent.key()) % 2 == 0);
         assertThat(behind).isLessThan(2_000);
         assertThat(all.longestStall()).isLessThan(Duration.ofMillis(fault.equals("cut off") ? 3_000 : 500));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"kill", "pause", "cut off"})
+    void relaysMoveOnFromTheNodeThatGivesThemEntriesAndPlaces(String fault) {
+        Scene scene = new Scene(5, 77).start();
+        SimMachine parent = scene.cluster.machine(4);
+        List<SimMachine> children = scene.cluster.machines().subList(4 * Tree.FANOUT, 5 * Tree.FANOUT);
+        App early = scene.app("early", reader -> reader.keyShare(0, 2));
+        scene.startLoad(Duration.ofMillis(2));
+        scene.run(1_000);
+        assertThat(parent.traffic().bytesSent(Service.INDEX)).isPositive();
+        switch (fault) {
+            case "kill" -> parent.kill();
+            case "pause" -> parent.pause();
+            default -> scene.cluster.world().network().partition(List.of(parent), children);
+        }
+        scene.run(4_000);
+        scene.stopLoad();
+        scene.run(35_000);
+
+        scene.assertRead(early, 0, sent -> Routing.ofKey(sent.key()) % 2 == 0);
+        assertThat(early.longestStall()).isLessThan(Duration.ofSeconds(1));
+        scene.assertReadAll(scene.app("after the caches have emptied", reader -> reader));
     }
 
     @Test
