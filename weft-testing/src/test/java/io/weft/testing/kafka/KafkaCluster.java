@@ -35,7 +35,8 @@ final class KafkaCluster implements AutoCloseable {
     KafkaCluster(Path folder, int count, boolean secure, String... settings) throws IOException {
         int port = Layout.freePorts(2 * count);
         firstPort = port + count;
-        Layout layout = new Layout().nodes(count).faults(count / 2).port(port).secure(secure);
+        Layout layout =
+                new Layout().nodes(count).faults((count - 1) / 2).port(port).secure(secure);
         Stream.of(settings).map(setting -> setting.split("=")).forEach(pair -> layout.set(pair[0], pair[1]));
         nodes = LocalCluster.temporary(folder, layout.set("kafka.port", "" + firstPort));
         weft = nodes.connect();
