@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells Netty where one socket's reads go, and ends them after a fair share of the turn. */
 final class ReadPlan implements RecvByteBufAllocator, RecvByteBufAllocator.ExtendedHandle {
     /** What was read is passed on at the end of the turn, so a long turn leaves the next hop idle. */
-    private static final int BYTES_PER_TURN = 256 << 10;
+    private static final int BYTES_PER_TURN = 512 << 10;
 
     private Supplier<ByteBuf> targets = () -> Transport.ALLOCATOR.directBuffer(Hello.MAX_BYTES);
     private @Nullable ChannelConfig config;
