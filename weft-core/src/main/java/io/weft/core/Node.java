@@ -113,7 +113,7 @@ public final class Node {
         Root root = new Root(host, agent);
         Catalog catalog = root.add(new Catalog(root.state(), host.settings()));
         Checkpoints checkpoints = root.add(new Checkpoints(catalog));
-        root.add(new EpochLog(host, agent, root.state(), catalog, checkpoints::lowestReplayEpoch));
+        root.add(new EpochLog(host, agent, root, catalog, checkpoints::lowestReplayEpoch));
         root.add(new TopicRegistry());
         root.add(new UserTable(host.settings()));
         root.start(machine -> RaftConsensus.start(host, root.loop(), machine));

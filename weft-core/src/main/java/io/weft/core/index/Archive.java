@@ -9,7 +9,7 @@ final class Archive {
     private final RecordCache<ArchiveRecord> records;
 
     Archive(Fetcher fetcher, long cacheBytes, Runnable onProgress) {
-        records = new RecordCache<>(fetcher, cacheBytes, ArchiveRecord::decode, onProgress);
+        records = new RecordCache<>(fetcher, cacheBytes, ArchiveRecord::decode, record -> {}, onProgress);
     }
 
     /** Finds the first epoch that reaches a value. One of the spans must reach it. */

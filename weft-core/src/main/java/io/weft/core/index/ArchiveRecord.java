@@ -1,5 +1,7 @@
 package io.weft.core.index;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.weft.core.epoch.Epoch;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.MalformedException;
@@ -22,8 +24,8 @@ record ArchiveRecord(int version, List<Epoch> epochs, List<Span> spans) {
         return new ArchiveRecord(VERSION, List.of(), List.copyOf(spans));
     }
 
-    static ArchiveRecord decode(byte[] bytes) {
-        return Wire.fromBytes(bytes, ArchiveRecord.class);
+    static ArchiveRecord decode(ByteBuf borrowed) {
+        return Wire.fromBytes(ByteBufUtil.getBytes(borrowed), ArchiveRecord.class);
     }
 
     /** The span that this record makes once it is stored. */

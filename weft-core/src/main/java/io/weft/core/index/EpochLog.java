@@ -16,6 +16,7 @@ import io.weft.core.index.EpochMessages.TrimEpochs;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
+import io.weft.core.root.Root;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
@@ -47,7 +48,7 @@ public final class EpochLog implements RootPart {
     private final RootState state;
     private final Catalog catalog;
     private final LongSupplier lowestReplayEpoch;
-    private final EpochWindow unarchived = new EpochWindow();
+    private final EpochWindow unarchived;
     private final List<Span> spans = new ArrayList<>();
     private long firstEpoch;
     private long archivedEnd;
@@ -55,10 +56,11 @@ public final class EpochLog implements RootPart {
     private @Nullable OncePerTurn push;
 
     /** {@code lowestReplayEpoch} is replicated state too: the lowest epoch that a shard's new owner could need. */
-    public EpochLog(Host host, Agent agent, RootState state, Catalog catalog, LongSupplier lowestReplayEpoch) {
+    public EpochLog(Host host, Agent agent, Root root, Catalog catalog, LongSupplier lowestReplayEpoch) {
         this.host = host;
         this.agent = agent;
-        this.state = state;
+        this.state = root.state();
+        this.unarchived = new EpochWindow(root.loop().allocator());
         this.catalog = catalog;
         this.lowestReplayEpoch = lowestReplayEpoch;
     }

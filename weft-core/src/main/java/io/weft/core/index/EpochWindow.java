@@ -1,7 +1,7 @@
 package io.weft.core.index;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufAllocator;
 import io.weft.core.epoch.Epoch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,19 +10,22 @@ import java.util.List;
 /**
  * The latest epochs, consecutive, in memory. Its owner decides when the oldest go.
  *
- * <p>Their bytes are packed into blocks that are used again, so the collector has little to copy.
+ * <p>Their bytes are packed into pooled blocks, so the collector has little to copy.
  */
 final class EpochWindow {
     private static final int OVERHEAD_BYTES = 96;
     private static final int BLOCK_BYTES = 64 << 10;
-    private static final int MOST_SPARE_BLOCKS = 128;
 
     private final List<Epoch> epochs = new ArrayList<>();
     private final ArrayDeque<ByteBuf> blocks = new ArrayDeque<>();
-    private final ArrayDeque<ByteBuf> spares = new ArrayDeque<>();
+    private final ByteBufAllocator allocator;
     private long bytes;
 
-    /** At least the memory that an epoch takes. The root refuses slices by this measure, so it must never change. */
+    EpochWindow(ByteBufAllocator allocator) {
+        this.allocator = allocator;
+    }
+
+    /** About the memory that an epoch takes. The root refuses slices by this measure, so it must never change. */
     static int bytes(Epoch epoch) {
         return OVERHEAD_BYTES * (1 + epoch.slices()) + epoch.inlineBytes();
     }
@@ -66,30 +69,22 @@ final class EpochWindow {
         List<Epoch> dropped = epochs.subList(0, Key.NUMBER.searchEpochs(epochs, Math.min(epoch, endEpoch() - 1)));
         dropped.forEach(old -> bytes -= bytes(old));
         dropped.clear();
-        freeBlocks();
+        while (!epochs.isEmpty() && !epochs.get(0).liesIn(blocks.getFirst())) {
+            blocks.removeFirst().release();
+        }
     }
 
     void clear() {
         epochs.clear();
+        blocks.forEach(ByteBuf::release);
         blocks.clear();
-        spares.clear();
         bytes = 0;
     }
 
     private ByteBuf blockFor(int length) {
         if (blocks.isEmpty() || blocks.getLast().writableBytes() < length) {
-            boolean reuse = length <= BLOCK_BYTES && !spares.isEmpty();
-            blocks.add(reuse ? spares.removeLast() : Unpooled.buffer(Math.max(BLOCK_BYTES, length)));
+            blocks.add(allocator.directBuffer(Math.max(BLOCK_BYTES, length)));
         }
         return blocks.getLast();
-    }
-
-    private void freeBlocks() {
-        while (!epochs.isEmpty() && !epochs.get(0).liesIn(blocks.getFirst())) {
-            ByteBuf block = blocks.removeFirst();
-            if (block.capacity() == BLOCK_BYTES && spares.size() < MOST_SPARE_BLOCKS) {
-                spares.add(block.clear());
-            }
-        }
     }
 }

@@ -1,7 +1,6 @@
 package io.weft.core.index;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Granted;
@@ -38,7 +37,7 @@ final class Epochs {
         this.onProgress = onProgress;
         Fetcher fetcher = new Fetcher(cluster.loop(), places);
         this.archive = new Archive(fetcher, cacheBytes, onProgress);
-        this.slices = new RecordCache<>(fetcher, cacheBytes, Unpooled::wrappedBuffer, onProgress);
+        this.slices = new RecordCache<>(fetcher, cacheBytes, this::keep, ByteBuf::release, onProgress);
     }
 
     /** Drops the oldest quarter of the window once it is full. */
@@ -138,6 +137,10 @@ final class Epochs {
             }
         }
         return false;
+    }
+
+    private ByteBuf keep(ByteBuf slice) {
+        return cluster.loop().allocator().directBuffer(slice.readableBytes()).writeBytes(slice);
     }
 
     private void refreshDirectory() {

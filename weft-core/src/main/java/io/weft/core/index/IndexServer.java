@@ -32,10 +32,10 @@ public final class IndexServer {
     private static final long LONGEST_REST_NS = 5_000_000;
 
     private final Cluster cluster;
-    private final EpochWindow window = new EpochWindow();
+    private final EpochWindow window;
     private final Routes readerRoutes = new Routes();
     private final Routes nodeRoutes = new Routes();
-    private final EpochFeed children = new EpochFeed(window, nodeRoutes);
+    private final EpochFeed children;
     private final Map<Session, EntryFollower> readers = new LinkedHashMap<>();
     private final List<ShardFollower> shards;
     private final Epochs epochs;
@@ -47,6 +47,8 @@ public final class IndexServer {
     private IndexServer(Host host, Cluster cluster, List<ShardFollower> shards) {
         this.cluster = cluster;
         this.shards = shards;
+        this.window = new EpochWindow(cluster.loop().allocator());
+        this.children = new EpochFeed(window, nodeRoutes);
         Places places = new Places(cluster, readerRoutes);
         this.epochs =
                 new Epochs(cluster, places, window, host.settings().get(IndexSettings.CACHE_BYTES), this::onFetched);

@@ -1,13 +1,15 @@
 package io.weft.core.index;
 
+import io.netty.buffer.ByteBuf;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.segment.Records;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -15,17 +17,20 @@ import org.jspecify.annotations.Nullable;
 final class RecordCache<T> {
     private final Fetcher fetcher;
     private final long mostBytes;
-    private final Function<byte[], T> decode;
+    private final Function<ByteBuf, T> decode;
+    private final Consumer<T> onDropped;
     private final Runnable onProgress;
     private final Map<RecordRef, Optional<T>> records = new LinkedHashMap<>(16, 0.75f, true);
     private final Set<RecordRef> underWay = new HashSet<>();
     private long bytes;
 
-    /** {@code onProgress} runs after each fetch, while its record is sure to be here. */
-    RecordCache(Fetcher fetcher, long mostBytes, Function<byte[], T> decode, Runnable onProgress) {
+    /** {@code decode} borrows a payload. {@code onProgress} runs after each fetch, while its record is sure to be here. */
+    RecordCache(
+            Fetcher fetcher, long mostBytes, Function<ByteBuf, T> decode, Consumer<T> onDropped, Runnable onProgress) {
         this.fetcher = fetcher;
         this.mostBytes = mostBytes;
         this.decode = decode;
+        this.onDropped = onDropped;
         this.onProgress = onProgress;
     }
 
@@ -34,9 +39,9 @@ final class RecordCache<T> {
     T get(RecordRef ref) {
         Optional<T> known = records.get(ref);
         if (known == null && underWay.add(ref)) {
-            fetcher.fetchPayload(
+            fetcher.fetch(
                     ref,
-                    payload -> put(ref, Optional.of(decode.apply(payload))),
+                    record -> put(ref, Optional.of(decode.apply(record.slice().skipBytes(Records.HEADER_BYTES)))),
                     failure -> put(ref, Optional.empty()));
         }
         return known == null ? null : known.orElse(null);
@@ -52,8 +57,10 @@ final class RecordCache<T> {
         bytes += ref.length();
         onProgress.run();
         // A lookup walks from a page down to a block, so its whole path must fit, however small the cache.
-        for (Iterator<RecordRef> oldest = records.keySet().iterator(); bytes > mostBytes && records.size() > 64; ) {
-            bytes -= oldest.next().length();
+        for (var oldest = records.entrySet().iterator(); bytes > mostBytes && records.size() > 64; ) {
+            Map.Entry<RecordRef, Optional<T>> dropped = oldest.next();
+            bytes -= dropped.getKey().length();
+            dropped.getValue().ifPresent(onDropped);
             oldest.remove();
         }
     }

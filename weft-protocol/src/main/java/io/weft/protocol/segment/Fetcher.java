@@ -1,7 +1,6 @@
 package io.weft.protocol.segment;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -71,16 +70,6 @@ public final class Fetcher {
 
     public Fetch fetch(RecordRef ref, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
         return fetch(ref.segment(), ref.offset(), ref.length(), onBytes, onFailure);
-    }
-
-    /** Fetches a copy of one record's payload. */
-    public Fetch fetchPayload(RecordRef ref, Consumer<byte[]> onPayload, Consumer<Failure> onFailure) {
-        int header = Records.HEADER_BYTES;
-        return fetch(
-                ref,
-                bytes -> onPayload.accept(
-                        ByteBufUtil.getBytes(bytes, bytes.readerIndex() + header, ref.length() - header)),
-                onFailure);
     }
 
     /** Fetches one record or more from a record's offset: about {@code length} bytes, and none beyond {@code end}. */

@@ -2,6 +2,7 @@ package io.weft.testing.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBufUtil;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterView;
@@ -17,6 +18,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.segment.Records;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.testing.sim.SimHost;
@@ -131,9 +133,10 @@ final class StoreRig {
         loop.execute(() -> {
             Fetcher fetcher = fetcher(loop);
             for (Ordered record : kept) {
-                fetcher.fetchPayload(
+                fetcher.fetch(
                         record.ref,
-                        bytes -> left[0] -= assertSame(bytes, record),
+                        bytes -> left[0] -=
+                                assertSame(ByteBufUtil.getBytes(bytes.slice().skipBytes(Records.HEADER_BYTES)), record),
                         failure -> assertThat(failure)
                                 .as("the fetch of %s", record)
                                 .isNull());
