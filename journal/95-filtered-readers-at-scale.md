@@ -14,14 +14,15 @@ filter and its copies were 3% of the nodes' time, and the sockets of the second 
 ## On many
 
 `ManyRelaysTest` has the shape of the large run: 256 relays and 1,000 stripes a second, with a link limit on each relay, and one in
-sixteen as slow as the slowest machine. Its readers start 2 s behind. At 8569a0f they lost 0.85 s every second.
+sixteen as slow as the slowest machine. Its readers start 2 s behind. At 8569a0f, given an index cache that spares the
+relays the archive, they lost 0.4 s every second, while the relays pulled 3.1 times the log.
 
 | Cause | Change |
 | --- | --- |
 | A stripe that had arrived still counted for its credit, the most that any recent one took. So the buffer covered under a second of the log, and one slow relay stopped all others | A whole stripe counts for its bytes. Credit follows the mean, and is topped up |
 | The window widened only as the first stripe finished, at the pace of the slowest server | It widens whenever one stripe overtakes another |
 | A reader left a slow relay one stripe at a time, waiting a second for each | All its stripes move at once |
-| Every relay took the whole index, to use 1/256 of it. A parent in the tree then sends 16 copies, about 42 MB/s at Kestrel's rate | A relay asks its parent for the entries of its stripes: 23 copies of the index in the cluster, down from 151 |
+| Every relay took the whole index, to use 1/256 of it. A parent in the tree then sends 16 copies, about 42 MB/s at Kestrel's rate | A relay asks its parent for the entries of its stripes: 23 copies of the index in the cluster, down from 257 |
 | Every relay asked the root for every closed segment, and again after any slow fetch | Such questions go up the tree, and are cached at each level |
 | A pull for each stripe, and ten heartbeats a second from each relay | Stripes and heartbeats stretch with the ring |
 | Three rings, each taking in the whole log | One by default. Since [82](82-spreading-stripes.md), rings only bound a reader's connections |
