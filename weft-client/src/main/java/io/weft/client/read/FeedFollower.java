@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * server, and delivers one stripe after the other. When a server fails or is slow, the rest of its stripe goes to the
  * next in rank. While stripes pass quickly, their pulls take turns on all the workers' loops.
  *
- * <p>Three quarters of the buffer are the credit of the open pulls. None is opened while the reader holds the rest. A pull
+ * <p>A pull is opened while its credit, that of the others and what the reader holds leave an eighth of the buffer. It
  * gets about what recent stripes took, and more if it runs out. Once it has all, it counts for what it holds. So a reader
  * whose stripes are small, as filtered ones are, reads as far past a slow server as its buffer can hold.
  */
@@ -111,15 +111,14 @@ final class FeedFollower implements ChunkSource {
         return Math.max(1, bufferBytes / 4 * 3 / pulls);
     }
 
-    private boolean hasRoom() {
-        return !closed && heldBytes <= bufferBytes / 4;
+    private long spareBytes() {
+        return bufferBytes - grantedBytes - heldBytes;
     }
 
     private void openLegs() {
         int creditBytes =
                 (int) Math.min(creditOfOneIn(USUAL_LEGS), Math.max(creditOfOneIn(mostLegs()), stripeBytes * 5 / 4));
-        long roomBytes = Math.max(creditOfOneIn(1), creditBytes) - creditBytes;
-        while (hasRoom() && wantsLeg() && grantedBytes <= roomBytes && plannedPosition < to) {
+        while (!closed && wantsLeg() && spareBytes() - creditBytes >= bufferBytes / 8 && plannedPosition < to) {
             int stretch = stretch();
             long end = Math.min(to, stripes(stretch).endOf(plannedPosition));
             Leg leg = new Leg(plannedPosition, end, stretch);
@@ -146,7 +145,8 @@ final class FeedFollower implements ChunkSource {
 
     private void tick() {
         Leg head = legs.peek();
-        stalledTicks = head != null && head.ticks < SETTLED_TICKS && hasRoom() ? stalledTicks + 1 : 0;
+        boolean waiting = head != null && head.ticks < SETTLED_TICKS && heldBytes <= bufferBytes / 4;
+        stalledTicks = waiting ? stalledTicks + 1 : 0;
         if (head != null) {
             head.watch();
             if (head.ticks > SETTLED_TICKS) {
@@ -296,7 +296,7 @@ final class FeedFollower implements ChunkSource {
         }
 
         void open() {
-            if (pull != null || failure != null || !hasRoom()) {
+            if (pull != null || failure != null || closed || FeedFollower.this.heldBytes >= bufferBytes) {
                 return;
             }
             String usable = usableServer(deliveredPosition, stretch);
@@ -359,10 +359,9 @@ final class FeedFollower implements ChunkSource {
             receivedBytes += cost(chunk);
             laggard.onBytes(server, chunk.bytes());
             ready.add(chunk);
-            long spareBytes = bufferBytes - grantedBytes - FeedFollower.this.heldBytes;
             if (isWhole()) {
                 onWhole(this);
-            } else if (this != legs.peek() && receivedBytes >= creditBytes && receivedBytes <= spareBytes / 2) {
+            } else if (this != legs.peek() && receivedBytes >= creditBytes && receivedBytes <= spareBytes() / 2) {
                 Objects.requireNonNull(pull).grant((int) receivedBytes);
                 charge(creditBytes + receivedBytes);
             }

@@ -71,7 +71,9 @@ public record Stripes(int positions) {
 
     /** Which of a server's loops caches a position's stripe. */
     public int laneOf(long position, int lanes) {
-        return Math.floorMod(mix(position / positions) >>> Integer.SIZE, lanes);
+        long stripe = position / positions;
+        // Neighbours go to different loops, and so do stripes that are a whole stretch apart.
+        return Math.floorMod(stripe + stripe / MAX_STRETCH, lanes);
     }
 
     private long rank(long position, String server) {
