@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.protocol.segment.Records;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -79,9 +80,15 @@ final class Ahead {
         return wastedBytes > (usedBytes + limitBytes) / 4;
     }
 
+    /** Drops all runs, and forgets what was wasted. */
+    synchronized void clear() {
+        List.copyOf(oldestFirst).forEach(this::drop);
+        wastedBytes = 0;
+    }
+
     synchronized void close() {
         closed = true;
-        evict();
+        clear();
     }
 
     private @Nullable Run runAt(long segment, int offset, int length) {
@@ -96,7 +103,7 @@ final class Ahead {
     private void evict() {
         while (!oldestFirst.isEmpty()) {
             Run oldest = oldestFirst.iterator().next();
-            if (!closed && heldBytes <= limitBytes && ticks - oldest.tick < MAX_AGE_TICKS) {
+            if (heldBytes <= limitBytes && ticks - oldest.tick < MAX_AGE_TICKS) {
                 return;
             }
             wastedBytes += oldest.unusedBytes;

@@ -11,6 +11,8 @@ import io.weft.protocol.segment.FetchMessages;
 import io.weft.protocol.segment.Records;
 import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,17 +21,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has the brokers push to a reader while it is at the tail. It stops them for a while when too much of that goes to waste,
- * because the reader is slow or the order is late. The connections are dealt out to the workers, and it lives on the first.
+ * because the reader is slow or the order is late. Each connection goes to the worker that has the fewest, and it lives on the first.
  */
 final class Pushes {
     private static final int TAIL_TICKS = 4;
     private static final int RETRY_TICKS = 100;
+
+    /** A reader that has only stumbled, as at its start, rests this long. The rest doubles until pushes have done well. */
+    private static final int FIRST_REST_TICKS = 6;
 
     private final List<ReadContext> workers;
     private final Ahead ahead;
     private final Map<String, Link> links = new LinkedHashMap<>();
     private int tailTicks;
     private int restTicks;
+    private int nextRestTicks = FIRST_REST_TICKS;
 
     Pushes(List<ReadContext> workers, Ahead ahead) {
         this.workers = workers;
@@ -41,8 +47,11 @@ final class Pushes {
         restTicks = Math.max(0, restTicks - 1);
         if (ahead.tick()) {
             disconnect();
-            restTicks = RETRY_TICKS;
+            ahead.clear();
+            restTicks = nextRestTicks;
+            nextRestTicks = Math.min(RETRY_TICKS, 2 * nextRestTicks);
         } else if (restTicks == 0 && tailTicks == TAIL_TICKS) {
+            nextRestTicks = links.isEmpty() ? nextRestTicks : FIRST_REST_TICKS;
             connect(workers.get(0).indexServers());
             restTicks = RETRY_TICKS;
         }
@@ -67,27 +76,34 @@ final class Pushes {
     /** A server that is gone, is no broker or has enough readers ends its session, and is asked again the next time. */
     private void connect(List<String> servers) {
         for (String server : servers) {
-            Link link = links.computeIfAbsent(server, address -> new Link(address, links.size() % workers.size()));
+            Link link = links.computeIfAbsent(server, Link::new);
             link.loop.execute(link::open);
         }
     }
 
     private void disconnect() {
-        links.values().forEach(link -> link.loop.execute(link::close));
+        for (Link link : links.values()) {
+            link.worker.pushLinks().decrementAndGet();
+            link.loop.execute(link::close);
+        }
         links.clear();
     }
 
     /** One broker's pushes. Its methods run on its worker's loop. */
     private final class Link {
         private final String address;
+        private final ReadContext worker;
         private final Loop loop;
         private final Records checksums = new Records();
         private final AtomicBoolean pushed = new AtomicBoolean();
         private @Nullable Session session;
 
-        Link(String address, int worker) {
+        Link(String address) {
             this.address = address;
-            this.loop = workers.get(worker).loop();
+            this.worker = Collections.min(
+                    workers, Comparator.comparingInt(each -> each.pushLinks().get()));
+            this.loop = worker.loop();
+            worker.pushLinks().incrementAndGet();
         }
 
         void open() {

@@ -3,6 +3,7 @@ package io.weft.client.read;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.segment.Fetcher;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ public final class ReadContext {
     private final Supplier<List<String>> indexServers;
     private final boolean ranked;
     private final AtomicLong fetchingBytes = new AtomicLong();
+    private final AtomicInteger pushLinks = new AtomicInteger();
     private @Nullable IndexClient index;
     private @Nullable Fetcher fetcher;
     private @Nullable FeedClient feeds;
@@ -42,6 +44,11 @@ public final class ReadContext {
     /** What all readers together are having this loop fetch. */
     AtomicLong fetchingBytes() {
         return fetchingBytes;
+    }
+
+    /** How many connections all readers together have for pushes on this loop. */
+    AtomicInteger pushLinks() {
+        return pushLinks;
     }
 
     List<String> indexServers() {
