@@ -53,5 +53,17 @@ clients' timeouts, so `kafka.timestamp.lead` lets an operator who trusts the tim
 
 ## The long stall
 
-`weft-testing/soak --minutes 12 --rate 1000 --data /dev/shm` at `8569a0f` staged 222 faults. The slowest acknowledgement took
-978 ms. The 9.6 s of [entry 56](56-long-runs.md) did not come back, and stays unexplained.
+`weft-testing/soak --minutes 12 --data /dev/shm`, with the seed of [entry 56](56-long-runs.md), on shared cores:
+
+| Commit | Rate | Faults | Violations | Slowest acknowledgement |
+| --- | --- | --- | --- | --- |
+| `8569a0f` | 1,000/s | 222 | 0 | 978 ms |
+| `2c57e1f` | 3,000/s | 227 | 0 | 2,007 ms |
+
+The 2 s came when the root's leader stopped hearing the other nodes, while clients still reached it. Its shards had moved after
+0.6 s, and we did not find which timer the rest waited for. The 9.6 s did not come back, and stays unexplained.
+
+## Scrapes
+
+The first scrape's time is spent on the `web` loop, which no role uses. One gauge takes a lock, to read a map's size.
+`MetricsTest` hangs a scrape, and records, adds and removes meters meanwhile. Warming it up would slow every node's start.
