@@ -29,9 +29,9 @@ public final class FeedClient {
     private int silences;
     private long lastSilenceNs;
 
-    FeedClient(Loop loop) {
+    FeedClient(Loop loop, int lane) {
         this.loop = loop;
-        this.lane = loop.random().nextInt(1 << 20);
+        this.lane = lane;
         Routes routes = new Routes()
                 .onFrame(FrameType.CHUNK, this::onChunk)
                 .onNotice(PullFailed.class, (session, notice) -> fail(link(session), notice.pull(), notice.failure()))

@@ -5,6 +5,7 @@ import io.weft.protocol.segment.Fetcher;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,26 +16,31 @@ public final class ReadContext {
     private final Loop loop;
     private final Supplier<List<String>> indexServers;
     private final boolean ranked;
+    private final IntSupplier lane;
     private final AtomicLong fetchingBytes = new AtomicLong();
     private final AtomicInteger pushLinks = new AtomicInteger();
     private @Nullable IndexClient index;
     private @Nullable Fetcher fetcher;
     private @Nullable FeedClient feeds;
 
-    /** {@code indexServers} gives the addresses of those that are up, or none while they are not known. */
-    public ReadContext(Loop loop, Supplier<List<String>> indexServers) {
-        this(loop, indexServers, false);
+    /**
+     * @param indexServers gives the addresses of those that are up, or none while they are not known
+     * @param lane asked on the loop, for the lane of its connections to replicas and feed servers
+     */
+    ReadContext(Loop loop, Supplier<List<String>> indexServers, IntSupplier lane) {
+        this(loop, indexServers, lane, false);
     }
 
-    private ReadContext(Loop loop, Supplier<List<String>> indexServers, boolean ranked) {
+    private ReadContext(Loop loop, Supplier<List<String>> indexServers, IntSupplier lane, boolean ranked) {
         this.loop = loop;
         this.indexServers = indexServers;
+        this.lane = lane;
         this.ranked = ranked;
     }
 
     /** A context that tries its index servers from the first on, where others begin at random. */
     public static ReadContext ranked(Loop loop, Supplier<List<String>> indexServers) {
-        return new ReadContext(loop, indexServers, true);
+        return new ReadContext(loop, indexServers, () -> loop.random().nextInt(1 << 20), true);
     }
 
     public Loop loop() {
@@ -69,7 +75,7 @@ public final class ReadContext {
 
     public FeedClient feeds() {
         if (feeds == null) {
-            feeds = new FeedClient(loop);
+            feeds = new FeedClient(loop, lane.getAsInt());
         }
         return feeds;
     }
@@ -77,7 +83,9 @@ public final class ReadContext {
     Fetcher fetcher() {
         if (fetcher == null) {
             fetcher = new Fetcher(
-                    loop, (locate, onReply, onFailure) -> index().ask(locate, LOCATE_TIMEOUT_NS, onReply, onFailure));
+                    loop,
+                    lane.getAsInt(),
+                    (locate, onReply, onFailure) -> index().ask(locate, LOCATE_TIMEOUT_NS, onReply, onFailure));
         }
         return fetcher;
     }

@@ -8,6 +8,7 @@ import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -29,18 +30,24 @@ public final class ReadLoop {
 
     private long refreshedNs;
 
-    private ReadLoop(ClientContext client, AtomicReference<List<String>> servers) {
+    /** The loops take consecutive lanes from a random one. If each drew its own, some of a server's loops would get most. */
+    private ReadLoop(ClientContext client, AtomicReference<List<String>> servers, AtomicInteger firstLane, int number) {
         this.client = client;
         this.servers = servers;
-        this.context = new ReadContext(client.loop(), this::indexServers);
+        this.context = new ReadContext(client.loop(), this::indexServers, () -> {
+            firstLane.compareAndSet(-1, loop().random().nextInt(1 << 20));
+            return firstLane.get() + number;
+        });
         this.refreshedNs = client.loop().nowNs();
     }
 
     /** Any thread may call it. Nothing is connected until it is needed. */
     public static List<ReadLoop> of(List<ClientContext> clients) {
         AtomicReference<List<String>> servers = new AtomicReference<>(List.of());
-        List<ReadLoop> loops =
-                clients.stream().map(client -> new ReadLoop(client, servers)).toList();
+        AtomicInteger firstLane = new AtomicInteger(-1);
+        List<ReadLoop> loops = IntStream.range(0, clients.size())
+                .mapToObj(number -> new ReadLoop(clients.get(number), servers, firstLane, number))
+                .toList();
         for (int i = 0; i < loops.size(); i++) {
             IntStream.range(i, i + Math.min(loops.size(), MAX_WORKERS))
                     .mapToObj(worker -> loops.get(worker % loops.size()).context)

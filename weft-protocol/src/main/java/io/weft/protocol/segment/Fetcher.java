@@ -58,8 +58,13 @@ public final class Fetcher {
     }
 
     public Fetcher(Loop loop, Locator locator) {
+        this(loop, loop.random().nextInt(1 << 20), locator);
+    }
+
+    /** Fetchers with consecutive lanes are served by different loops of a replica. */
+    public Fetcher(Loop loop, int lane, Locator locator) {
         this.loop = loop;
-        this.lane = loop.random().nextInt(1 << 20);
+        this.lane = lane;
         this.locations = new Locations(loop, locator);
     }
 
