@@ -7,6 +7,7 @@ import io.weft.client.read.Pull;
 import io.weft.client.read.ReadContext;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.Tree;
@@ -24,6 +25,7 @@ import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -37,6 +39,8 @@ public final class Feed {
 
     /** A loop that pulls stripes connects to every broker, so a broker of a large cluster pulls on fewer loops. */
     private static final int BROKER_CONNECTIONS = 256;
+
+    private static final int SPARE_INDEX_SERVERS = 2;
 
     private final Rings rings;
     private final Stripes stripes;
@@ -104,9 +108,22 @@ public final class Feed {
         }
     }
 
-    /** A server needs the entries of its own stripes only. Asking a node above spares it, and the tree, all the others. */
+    /**
+     * A server needs the entries of its own stripes only. Asking a node above spares it, and the tree, all the others. Its
+     * last resort is the top of the tree, which has them anyway. If it were its own index, an election would have every
+     * server fetch all recent epochs at once.
+     */
     private List<String> indexServers() {
-        return Stream.concat(Tree.ancestors(cluster.view(), cluster.self().id()).stream(), Stream.of(cluster.self()))
+        ClusterView view = cluster.view();
+        List<Member> ancestors = Tree.ancestors(view, cluster.self().id());
+        if (ancestors.isEmpty()) {
+            return List.of(cluster.self().address());
+        }
+        List<Member> top = new ArrayList<>(
+                view.members().values().stream().limit(Tree.FANOUT).toList());
+        top.removeIf(member -> !member.up() || member.id() == view.leader() || ancestors.contains(member));
+        Collections.rotate(top, cluster.self().id());
+        return Stream.concat(ancestors.stream(), top.stream().limit(SPARE_INDEX_SERVERS))
                 .map(Member::address)
                 .toList();
     }

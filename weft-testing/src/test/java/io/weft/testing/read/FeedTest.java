@@ -16,6 +16,7 @@ import io.weft.protocol.wire.Failure;
 import io.weft.testing.sim.SimMachine;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -192,6 +193,30 @@ class FeedTest {
         scene.assertRead(early, 0, sent -> Routing.ofKey(sent.key()) % 2 == 0);
         assertThat(early.longestStall()).isLessThan(Duration.ofSeconds(1));
         scene.assertReadAll(scene.app("after the caches have emptied", reader -> reader));
+    }
+
+    @Test
+    void relaysDoNotAllTakeTheIndexWhenTheRootHasNoLeaderForAWhile() {
+        Scene scene = new Scene(5, 77).start();
+        scene.run(10_000);
+        App app = scene.app("app", reader -> reader.keyShare(0, 2));
+        scene.startLoad(Duration.ofMillis(2));
+        scene.run(1_000);
+        List<SimMachine> leaves = scene.cluster.machines().subList(Tree.FANOUT, 80);
+        LongSupplier epochBytes = () -> leaves.stream()
+                .mapToLong(relay -> relay.traffic().bytesReceived(Service.EPOCHS))
+                .sum();
+        long before = epochBytes.getAsLong();
+
+        List<SimMachine> voters = scene.cluster.machines().subList(0, 3);
+        voters.forEach(SimMachine::pause);
+        scene.run(1_000);
+        voters.forEach(SimMachine::resume);
+        scene.run(3_000);
+        scene.stopLoad();
+
+        scene.assertRead(app, 0, sent -> Routing.ofKey(sent.key()) % 2 == 0);
+        assertThat(epochBytes.getAsLong()).isEqualTo(before);
     }
 
     @Test
