@@ -22,8 +22,10 @@ final class Copy {
     /** Whether this process wrote it through the page cache. */
     boolean cached;
 
-    /** The shelf's count of cached bytes, when this copy was last written. */
-    volatile long writtenAt;
+    /** The shelf's counts of written and of cached bytes, when this copy was last written. */
+    long writtenAt;
+
+    volatile long cachedAt;
 
     /** The size of the file, which is larger than the segment if the file has been used before. */
     volatile long fileBytes;

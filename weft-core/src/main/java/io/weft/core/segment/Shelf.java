@@ -23,8 +23,8 @@ final class Shelf {
     /** Files beyond this many are closed, oldest first, unless they are pinned. */
     private static final int MAX_OPEN_FILES = 128;
 
-    /** This much of what last went through the page cache is taken to be in memory still. */
-    private static final long WARM_BYTES = 4L << 30;
+    /** This much of what was last written counts as new, and this much of what was last cached as in memory still. */
+    private static final long RECENT_BYTES = 4L << 30;
 
     private final Disk disk;
     private final FreeFiles freeFiles;
@@ -33,7 +33,7 @@ final class Shelf {
     private final List<Copy> discarded = new ArrayList<>();
     private List<Copy> created = new ArrayList<>();
     private volatile long writtenBytes;
-    private volatile long cachedBytes = WARM_BYTES;
+    private volatile long cachedBytes;
 
     /** Reads the folder. */
     Shelf(Disk disk, Settings settings) throws IOException {
@@ -108,23 +108,21 @@ final class Shelf {
         if (!copy.sealed) {
             writtenBytes += end - copy.readableBytes;
             cachedBytes += copy.cached ? end - copy.readableBytes : 0;
-            copy.writtenAt = cachedBytes;
+            copy.writtenAt = writtenBytes;
+            copy.cachedAt = cachedBytes;
             copy.readableBytes = end;
         }
     }
 
     /** Whether reading a copy is unlikely to wait for the disk. */
     boolean isWarm(Copy copy) {
-        return copy.cached && isRecent(copy);
+        return copy.cached && cachedBytes - copy.cachedAt < RECENT_BYTES;
     }
 
+    /** Whether this process has written a copy, and little since. */
     synchronized boolean isRecent(long segment) {
         Copy copy = copies.get(segment);
-        return copy != null && isRecent(copy);
-    }
-
-    private boolean isRecent(Copy copy) {
-        return cachedBytes - copy.writtenAt < WARM_BYTES;
+        return copy != null && copy.writtenHere && writtenBytes - copy.writtenAt < RECENT_BYTES;
     }
 
     synchronized @Nullable Copy pin(long segment) {
