@@ -98,7 +98,7 @@ I had been sure that the pauses set the p99. Without them it was no lower. Compi
 a cluster's first half minute, but it made the first seconds worse when three clusters shared 16 cores. Neither is in the product.
 A last try on warm clusters had ZGC at 5.2 / 14 ms at 300k/s, where G1 had had 7.5 / 23 a quarter of an hour before. In turn at
 400k/s, G1 gave 10.7 / 26, ZGC 10.7 / 31 and G1 11.7 / 32. So that was probably the host.
-What makes the p99 of one second 10 ms and of the next 35 is **not known**. A log of every task over 4 ms found one cause, the
+What makes the p99 of one second 10 ms and of the next 35 was found [later](90-where-the-tail-comes-from.md). A log of every task over 4 ms found one cause, the
 46 ms that the first Raft snapshot took on the root's loop. Its code is now loaded at start.
 
 ## What is left

@@ -41,7 +41,9 @@ Files stay, and appends now gather only up to 128 KiB. The journal is the faster
   lose half of the gain.
 - A node with a disk of its own has three to seven streams on it, not 20. That is the journal's row of the model already.
 
-It is the next thing to build if clusters on one shared disk matter.
+We measured it again at 600k/s, in three turns each on two warm clusters at `8569a0f`. Files gave 10.2 / 41, 11.4 / 27 and
+14.1 / 31 ms, and the journal 7.7 / 31, 8.5 / 25 and 8.2 / 38. So it lowers the median and not the p99, which is the bound that
+counts, and which [comes from elsewhere](90-where-the-tail-comes-from.md).
 
 ## Also tried
 
