@@ -117,7 +117,7 @@ final class Identities {
                 change(new Change.PublisherEnded(table.id(row), 0));
             } else if (table.activeNs(row) < loop.nowNs() - startNs - settings.nameExpiryNs()) {
                 Bucket.Name name = bucket.name(row);
-                if (name != null && name.term() > 0 && mayForget(name.stamp())) {
+                if (name != null && name.term() > 0 && mayForget(bucket, name.stamp())) {
                     change(new Change.NameDeleted(name.text()));
                 }
             }
@@ -128,8 +128,9 @@ final class Identities {
      * Forgetting a stamp refuses later opens with older ones. So it waits until room is wanted and the stamp is well in
      * the past. A wrong clock can cause such refusals, or keep a name for longer, and nothing worse.
      */
-    private boolean mayForget(int stamp) {
-        return stamp == Stamps.NONE || (names > settings.maxNames() / 10 && isPast(stamp));
+    private boolean mayForget(Bucket bucket, int stamp) {
+        boolean roomWanted = names > settings.maxNames() / 10 || bucket.names() > MAX_NAMES_IN_BUCKET / 4;
+        return stamp == Stamps.NONE || (roomWanted && isPast(stamp));
     }
 
     private boolean isPast(int stamp) {

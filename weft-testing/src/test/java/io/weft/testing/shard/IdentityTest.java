@@ -8,6 +8,7 @@ import static io.weft.testing.shard.ShardRig.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.core.shard.ShardRequests;
+import io.weft.protocol.front.Buckets;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.OpenPublisher;
@@ -22,6 +23,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +130,17 @@ class IdentityTest {
                     .isEqualTo(Failure.Code.NOT_FOUND);
             assertThat(((Opened) rig.open(stamped(4, 501, 0))).ordered()).isZero();
         }
+    }
+
+    @Test
+    void aBucketForgetsStampedNamesBeforeItIsFullHoweverMuchRoomItsShardHas() {
+        ShardRig rig = new ShardRig(1, "name.expiry=1s", "shard.names=1000000", "shard.checkpoint.time=500ms");
+
+        IntStream.iterate(0, i -> i + 1)
+                .filter(i -> Buckets.ofName("producer-" + i) == 0)
+                .limit(4097)
+                .mapToObj(i -> new OpenPublisher("producer-" + i, Stamps.nonce(i, 1 + i / 1000), 0, true, 1))
+                .forEach(open -> assertThat(rig.open(open)).isInstanceOf(Opened.class));
     }
 
     private static OpenPublisher stamped(long random, int stamp, long replaces) {
