@@ -172,7 +172,7 @@ final class Shelf {
             copy.sealed = true;
             copy.readableBytes = length;
         }
-        if (copy.fileBytes > keptBytes + keptBytes / 8) {
+        if (file.size() > keptBytes + keptBytes / 8) {
             file.truncate(keptBytes);
             copy.fileBytes = keptBytes;
         }
