@@ -10,16 +10,30 @@ from bisect import bisect_left
 from collections import Counter, defaultdict, namedtuple
 from functools import lru_cache
 from itertools import accumulate, groupby
+from sys import intern
 
 NEVER = float("inf")
 SLACK_NS = 20_000_000  # Between a recorded time and the client library's own reading of the clock.
 
 # For each call, the failures that the manual lets a correct caller see.
 NO_ANSWER = {"UNREACHABLE", "UNAVAILABLE"}
+INTERRUPTED = NO_ANSWER | {"FENCED", "TRIMMED"}
 ALLOWED_ERRORS = {"open": NO_ANSWER | {"TRIMMED"}, "commit": NO_ANSWER | {"FENCED"},
-                  "bounds": NO_ANSWER, "describe": NO_ANSWER}
+                  "bounds": NO_ANSWER, "describe": NO_ANSWER, "search": NO_ANSWER, "after-reset": INTERRUPTED,
+                  "take-back": INTERRUPTED | {"INVALID"}, "switch": INTERRUPTED | {"INVALID"}}
 
 Event = namedtuple("Event", "kind time fields")
+
+
+@lru_cache(maxsize=None)
+def split_once(text):
+    """Many readers record the same fields, and share one list of them."""
+    return text.split()
+
+
+def parse_event(line):
+    kind, time, rest = (line + " ").split(" ", 2)
+    return Event(intern(kind), int(time), split_once(rest) if kind == "message" else rest.split())
 
 
 class History:
@@ -29,10 +43,11 @@ class History:
         header, *lines = text.split("\n")[:-1] or ['{"kind": "empty"}']
         self.name, self.header = name, json.loads(header)
         self.kind = self.header["kind"]
-        self.events = [Event(words[0], int(words[1]), words[2:]) for words in map(str.split, lines)]
+        self.events = list(map(parse_event, lines))
+        self.kinds = {event.kind for event in self.events}
 
     def all(self, *kinds):
-        return [event for event in self.events if event.kind in kinds]
+        return [] if self.kinds.isdisjoint(kinds) else [e for e in self.events if e.kind in kinds]
 
     def time_of(self, kind):
         return next((event.time for event in self.events if event.kind == kind), NEVER)
@@ -121,6 +136,7 @@ class Checker:
         for histories in self.grouped("publisher", "name"):
             self.check_name(histories)
         self.check_readers()
+        self.check_searches()
         for histories in self.grouped("member", "group"):
             self.check_group(histories)
         return self.report
@@ -408,6 +424,28 @@ class Checker:
                     position, got = reached, []
             if history.header.get("final") and history.time_of("start") < self.run.time_of("bounds"):
                 self.fail("incomplete", f"{history.name} began before the faults were over")
+
+    def check_searches(self):
+        """A search by time gives the partition's first kept record whose timestamp has reached it."""
+        @lru_cache(maxsize=None)
+        def records(topic, partition, partitions):
+            return [(int(m.extras.split("/")[0]), m) for m in self.ordered
+                    if m.topic == topic and kafka_hash(m.key) % partitions == partition]
+
+        for history in self.of_kind("search"):
+            for _, _, (asked, topic, *numbers) in history.all("found"):
+                partition, partitions, time, start, offset = map(int, numbers)
+                self.counts["searches by time"] += 1
+                late = [m for stamp, m in records(topic, partition, partitions) if stamp >= time]
+                # The start was asked for afterwards, so all from there on was kept during the search.
+                first = next((m for m in late if m.position >= start), None)
+                if offset < 0:
+                    wrong = first and first.seen_time < int(asked)
+                else:
+                    wrong = (first and first.position < offset or offset >= self.end and self.finished
+                             or offset in self.log and self.log[offset] not in late)
+                if wrong:
+                    self.fail("search", f"{history.name} got {offset} for the time {time}, not {first}")
 
     def check_group(self, histories):
         """Follows each key of a shared group, or the whole stream of an exclusive one."""

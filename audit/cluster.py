@@ -8,7 +8,8 @@ import time
 
 PORT = 28000
 KAFKA_PORT = 28100
-TUNABLES = "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=0x400000"  # As bin/weft sets for a node.
+# As bin/weft sets for a node.
+TUNABLES = "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=0x400000:glibc.malloc.trim_threshold=0x800000"
 
 
 def run(*command, **options):

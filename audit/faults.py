@@ -19,7 +19,8 @@ class Faults:
                      self.kill_all_and_wipe, self.storm, self.reshard, self.terminate,
                      self.lose_relays, self.move_shard, self.stutter]
         if self.network.can_cut:
-            self.deck += [self.partition, self.one_way_cut, self.shatter, self.forget_while_cut]
+            self.deck += [self.partition, self.one_way_cut, self.shatter, self.forget_while_cut,
+                          self.muffle_leader]
         if len(cluster.stores) > 2 * cluster.faults + 1:
             self.deck += [self.drain]
         if trims:
@@ -227,6 +228,16 @@ class Faults:
         self.note("one-way-cut", sources, "to", targets)
         self.network.cut(sources, targets)
         self.expect_progress(f"with {sources} unable to send to {targets}")
+
+    def muffle_leader(self):
+        """The leader keeps its majority, but f others cannot hear it, so it may hand over."""
+        leader = self.status["root_leader"]
+        deaf = self.random.sample([node for node in self.cluster.stores if node != leader],
+                                  self.cluster.faults)
+        self.note("muffled-leader", leader, "to", deaf)
+        self.network.cut([leader], deaf)
+        time.sleep(1)
+        self.expect_progress(f"with {deaf} unable to hear {leader}")
 
     def shatter(self):
         """Cuts random links, the clients' too, and changes them every second or so."""

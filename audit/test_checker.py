@@ -73,6 +73,9 @@ CORRECT = {
         message 63 6 f0 u/-/9 7 -
         message 63 7 f1 u/-/10 7 -
         at 63 8""",
+    "search": """{"kind": "search"}
+        found 20 19000000000 t 0 1 5 1 1
+        found 21 20000000000 t 0 1 6 0 -1""",
     "g": """{"kind": "member", "group": "g", "by_key": true, "topics": ["t"]}
         opening 30
         poll 31
@@ -108,6 +111,9 @@ PLANTED = [
     ("reader", ("share", "at 30", "message 30 3 n0 u/x/5 5 -\nat 30")),
     ("reader", ("tail", '"reader"', '"reader", "partition": [0, 1000]')),
     ("share", ("share", "at 30", "message 30 5 m0 t/y/8 5 -\nat 30")),
+    ("search", ("search", "5 1 1", "5 1 2")),
+    ("search", ("search", "5 1 1", "5 1 -1")),
+    ("search", ("search", "6 0 -1", "6 0 2")),
     ("hole", ("final", "message 63 6 f0 u/-/9 7 -\n", "")),
     ("incomplete", ("m", "m0 5", "m0 9")),
     ("incomplete", ("run", "finished 70 8", "healthy 70")),

@@ -13,6 +13,7 @@ import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -40,8 +41,9 @@ final class KafkaClients {
   }
 
   /** An idempotent producer that never gives up, so that every message must be in the log once. */
-  void produce() throws Exception {
+  void produce(boolean bulk) throws Exception {
     Map<String, Object> settings = settings();
+    settings.put("batch.size", bulk ? 256 << 10 : 16 << 10);
     String[] codecs = {"none", "gzip", "snappy", "lz4", "zstd"};
     settings.put("compression.type", codecs[random.nextInt(codecs.length)]);
     settings.put("delivery.timeout.ms", 600_000);
@@ -55,7 +57,8 @@ final class KafkaClients {
       }
       AtomicBoolean acknowledgedAfterStop = new AtomicBoolean();
       for (long number = 0; !acknowledgedAfterStop.get(); number++) {
-        Draft draft = Draft.random(histories.get(0).name + "." + number, random);
+        String id = histories.get(0).name + "." + number;
+        Draft draft = bulk ? Draft.of(id, TOPIC, 40_000, random) : Draft.random(id, random);
         if (!draft.topic().equals(TOPIC)) {
           continue;
         }
@@ -111,6 +114,34 @@ final class KafkaClients {
               });
         } catch (OffsetOutOfRangeException e) {
           e.partitions().forEach(p -> skipTrimmed(consumer, p, histories.get(p)));
+        }
+      }
+    }
+  }
+
+  /** Asks again and again for each partition's first record that has reached some time. */
+  void search() throws Exception {
+    long beganMs = System.currentTimeMillis();
+    try (History history = recorder.history("kafka-search", "{'kind':'search'}");
+        var consumer = consumer(settings())) {
+      while (!recorder.finishing()) {
+        Thread.sleep(random.nextInt(1500));
+        long time = random.nextLong(beganMs, System.currentTimeMillis() + 10_000);
+        Map<TopicPartition, Long> times = new HashMap<>();
+        partitionsOf(consumer, TOPIC).forEach(partition -> times.put(partition, time));
+        long asked = System.nanoTime();
+        Map<TopicPartition, OffsetAndTimestamp> answers;
+        try {
+          answers = consumer.offsetsForTimes(times, Duration.ofSeconds(20));
+        } catch (TimeoutException e) {
+          history.event("error", "search", "UNAVAILABLE", e); // It may have to read the whole log.
+          continue;
+        }
+        var starts = consumer.beginningOffsets(times.keySet());
+        for (TopicPartition p : times.keySet()) {
+          long offset = answers.get(p) == null ? -1 : answers.get(p).offset();
+          history.event(
+              "found", asked, TOPIC, p.partition(), times.size(), time, starts.get(p), offset);
         }
       }
     }

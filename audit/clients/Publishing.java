@@ -20,16 +20,22 @@ import java.util.Random;
  *   <li>hasty: a short delivery timeout, so that batches are lost;
  *   <li>brittle: short timeouts, and it may stop at a loss, so that publishers end;
  *   <li>idle: silent for longer than the cluster's expiry, between bursts;
- *   <li>named1, named2: a name that other processes use too.
+ *   <li>named1, named2, named3: a name that other processes use too.
  * </ul>
+ *
+ * <p>With a rate of its own, a publisher sends batches of 64 KiB to 1 MiB instead. It keeps to its
+ * schedule, so after a stall it sends as fast as the cluster lets it.
  */
 final class Publishing {
   private final Recorder recorder;
   private final Random random;
+  private final int bulkRate;
+  private long dueNs = System.nanoTime();
   private volatile boolean ended;
   private volatile boolean acknowledgedAfterStop;
 
-  Publishing(Recorder recorder, Random random) {
+  Publishing(Recorder recorder, Random random, int bulkRate) {
+    this.bulkRate = bulkRate;
     this.recorder = recorder;
     this.random = random;
   }
@@ -48,13 +54,14 @@ final class Publishing {
     boolean hasty = brittle || style.equals("hasty") || style.equals("named2");
     boolean stops = named || (brittle && random.nextBoolean());
     int timeoutMs = hasty ? 40 + random.nextInt(named ? 1500 : 400) : 30_000;
+    Compression anyCodec = Compression.values()[random.nextInt(Compression.values().length)];
     PublisherBuilder builder =
         recorder
             .weft
             .publisher()
             .deliveryTimeout(Duration.ofMillis(recorder.stopping ? 30_000 : timeoutMs))
             .giveUpTimeout(Duration.ofMillis(brittle ? 1000 : 30_000))
-            .compression(Compression.values()[random.nextInt(Compression.values().length)])
+            .compression(bulkRate > 0 && random.nextInt(4) > 0 ? Compression.NONE : anyCodec)
             .ownConnections(random.nextInt(4) == 0);
     if (named) {
       builder.name(style + "-" + recorder.base);
@@ -90,6 +97,7 @@ final class Publishing {
     private final Publisher publisher;
     private final boolean stops;
     private long sent;
+    private int bulkBytes;
 
     Session(History history, Publisher publisher, boolean stops) {
       this.history = history;
@@ -99,6 +107,10 @@ final class Publishing {
 
     void publish(boolean idle) throws InterruptedException {
       while (!ended && !acknowledgedAfterStop) {
+        if (bulkRate > 0) {
+          sendBulk();
+          continue;
+        }
         int count = 1 + random.nextInt(random.nextInt(8) == 0 ? 30 : 3);
         if (random.nextBoolean()) {
           sendBatch(count);
@@ -116,8 +128,26 @@ final class Publishing {
       }
     }
 
+    private void sendBulk() throws InterruptedException {
+      int draw = random.nextInt(8);
+      bulkBytes = draw < 5 ? 1024 : draw < 7 ? 4096 : 16_384;
+      int count = draw < 5 ? 64 : 65_536 / bulkBytes + random.nextInt(61);
+      if (random.nextInt(4) > 0) {
+        sendBatch(count);
+      } else {
+        for (int i = 0; i < count; i++) {
+          sendSingle();
+        }
+      }
+      dueNs += count * 1_000_000_000L / bulkRate;
+      if (random.nextInt(8) == 0) {
+        Thread.sleep(Math.max(0, (dueNs - System.nanoTime()) / 1_000_000));
+      }
+    }
+
     private Draft draft(long batch) {
-      Draft draft = Draft.random(history.name + "." + sent++, random);
+      String id = history.name + "." + sent++;
+      Draft draft = bulkRate > 0 ? Draft.bulky(id, bulkBytes, random) : Draft.random(id, random);
       draft.recordIn(history, batch);
       return draft;
     }

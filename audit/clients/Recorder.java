@@ -70,10 +70,14 @@ public final class Recorder {
   private void run(String client, Random random) throws Exception {
     String[] parts = client.split(":");
     switch (parts[0]) {
-      case "publish" -> new Publishing(this, random).run(parts[1]);
+      case "publish" -> new Publishing(this, random, 0).run(parts[1]);
+      case "bulk-publish" -> new Publishing(this, random, Integer.parseInt(parts[2])).run(parts[1]);
+      case "switch-topics" -> new Switching(this, random).run();
       case "read" -> new Reading(this, random).run(parts[1]);
       case "group" -> new Membership(this, random).run(parts[1], parts[2]);
-      case "kafka-publish" -> new KafkaClients(this, random).produce();
+      case "kafka-publish" -> new KafkaClients(this, random).produce(false);
+      case "kafka-bulk-publish" -> new KafkaClients(this, random).produce(true);
+      case "kafka-search" -> new KafkaClients(this, random).search();
       case "kafka-read" -> new KafkaClients(this, random).consume(parts[1]);
       case "kafka-group" -> new KafkaClients(this, random).join();
       default -> throw new IllegalArgumentException("no such client: " + client);
