@@ -99,7 +99,7 @@ final class BrokerLane {
         long nowNs = loop.nowNs();
         client.onHeard(!frame.isReadable(), nowNs);
         keepTicking();
-        ByteBuffer view = Records.view(frame);
+        ByteBuffer view = checksums.briefView(frame);
         int length;
         for (int at = frame.readerIndex(); at < frame.writerIndex(); at += length) {
             length = Submissions.length(frame, at);

@@ -3,6 +3,7 @@ package io.weft.protocol.segment;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The layout of a record in a segment: a version byte, three zero bytes, the payload's length, a checksum, the payload.
@@ -23,7 +24,10 @@ public final class Records {
 
     private static final int VERSION_WORD = 1 << 24;
 
+    private static final int COPIED_BYTES = 2 << 10;
+
     private final CRC32C crc = new CRC32C();
+    private @Nullable ByteBuffer copy;
 
     public static int lane(long segment) {
         return (int) segment & ((1 << LANE_BITS) - 1);
@@ -53,6 +57,18 @@ public final class Records {
     public static ByteBuffer view(ByteBuf bytes) {
         ByteBuffer view = bytes.nioBuffer(0, bytes.writerIndex());
         return view.position() == 0 ? view : view.slice();
+    }
+
+    /** As {@link #view}, but good only until the next call. A small buffer is copied, which makes no object. */
+    public ByteBuffer briefView(ByteBuf bytes) {
+        if (bytes.writerIndex() > COPIED_BYTES) {
+            return view(bytes);
+        }
+        if (copy == null) {
+            copy = ByteBuffer.allocate(COPIED_BYTES);
+        }
+        bytes.getBytes(0, copy.array(), 0, bytes.writerIndex());
+        return copy;
     }
 
     public static void setHeader(ByteBuf out, int index, long segment, int offset, int payloadBytes, int payloadCrc) {
