@@ -27,6 +27,7 @@ final class Relief {
     private final Leadership leadership;
     private final RootState state;
     private final Pinger pinger;
+    private final Standbys standbys;
 
     /** The generations whose move is on its way. */
     private final Set<Long> moving = new HashSet<>();
@@ -38,6 +39,7 @@ final class Relief {
         this.leadership = leadership;
         this.state = state;
         this.pinger = pinger;
+        this.standbys = new Standbys(leadership, state);
     }
 
     /** The election is evidence enough. A leader that stops in good order has no shards left by then. */
@@ -66,7 +68,10 @@ final class Relief {
         }
     }
 
-    /** The standby must have answered, so a leader that hears nobody moves nothing. */
+    /**
+     * The standby must have answered, so a leader that hears nobody moves nothing. It must be warm too, or a wrong
+     * suspicion would cost seconds.
+     */
     private void relieveSuspects() {
         ClusterView view = state.view();
         int wrongSuspects = (int) moved.stream()
@@ -78,6 +83,7 @@ final class Relief {
             Member standby = view.members().get(shard.standby());
             if (pinger.isSuspect(shard.incarnation(), wrongSuspects)
                     && standby != null
+                    && standbys.isWarm(shard)
                     && pinger.hasAnswered(standby.incarnation())) {
                 move(shard, standby);
             }

@@ -256,6 +256,27 @@ class FailoverTest {
     }
 
     @Test
+    void suspicionMovesNoShardToAStandbyThatIsStillLoading() {
+        int dead = start(Victim.SHARD, 2);
+        Status.Shard orphan = before.shards().stream().filter(shard -> shard.node() == dead).findFirst().orElseThrow();
+        world.network()
+                .intercept(frame -> frame.service() == Service.FETCH
+                        ? SimNetwork.Verdict.delay(ofSeconds(2))
+                        : SimNetwork.Verdict.DELIVER);
+        cluster.machine(dead).kill();
+        world.run(ofMillis(700));
+        load.takeLongestWait();
+
+        pauseBriefly(orphan.standby());
+        world.run(ofMillis(700));
+
+        assertThat(load.takeLongestWait()).isLessThan(ofMillis(250));
+        world.network().intercept(frame -> SimNetwork.Verdict.DELIVER);
+        cluster.start(dead);
+        finish();
+    }
+
+    @Test
     void wrongSuspicionsMakeTheLeaderMorePatient() {
         start(2);
         before = cluster.status();
