@@ -14,6 +14,9 @@ final class Dropped {
     /** Stands for the topics that a group read without naming them. */
     private static final String UNNAMED = PREFIX + "*";
 
+    /** The note of a mark that a reset has moved. */
+    private static final String RESET = "reset";
+
     private Dropped() {}
 
     static boolean isMark(Offset offset) {
@@ -46,9 +49,16 @@ final class Dropped {
                 .toList();
     }
 
-    /** Whether it is sure to read again all that a mark which it takes back stands for. */
+    /** A reset says where to read from, but not that the group may skip what comes after. So the mark stays, and moves. */
+    static Offset afterReset(Offset mark, long position) {
+        return new Offset(mark.name(), position, RESET);
+    }
+
+    /** Whether a mark that it takes back is done with: it reads again all that the mark stands for, or follows a reset. */
     static boolean clears(JoinGroup join, Offset mark) {
-        return readsAll(join) || (!join.topics().isEmpty() && !mark.name().equals(UNNAMED));
+        return readsAll(join)
+                || mark.note().equals(RESET)
+                || (!join.topics().isEmpty() && !mark.name().equals(UNNAMED));
     }
 
     private static boolean readsAll(JoinGroup join) {

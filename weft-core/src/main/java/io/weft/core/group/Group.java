@@ -258,7 +258,9 @@ final class Group {
 
     void reset(long position) {
         Arrays.fill(positions, position);
-        List.copyOf(offsets.values()).stream().filter(Dropped::isMark).forEach(this::remove);
+        List.copyOf(offsets.values()).stream()
+                .filter(Dropped::isMark)
+                .forEach(mark -> setOffset(Dropped.afterReset(mark, position), changedAt));
     }
 
     void commit(CommitOffsets commit) {

@@ -243,6 +243,25 @@ class GroupTest {
         assertThat(last.messages).anyMatch(message -> message.topic().equals("topic-2"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"topic-1,topic-2", ""})
+    void aResetDoesNotCoverWhatTheGroupGoesOnToSkip(String wide) {
+        Scene scene = new Scene(11, 0).start();
+        Groups groups = scene.cluster.client("admin").groups();
+        List<String> both = wide.isEmpty() ? List.of() : List.of(wide.split(","));
+        readOn(scene, "first", both);
+        readOn(scene, "second", List.of("topic-1"));
+        scene.cluster.await(groups.resetAsync("g", 7));
+        readOn(scene, "third", List.of("topic-1"));
+
+        assertThatThrownBy(() -> scene.app("fourth", reader -> reader.group("g").topics(both)))
+                .hasMessageContaining("--to 7 to read all");
+
+        scene.cluster.await(groups.resetAsync("g", 7));
+        readOn(scene, "fifth", List.of("topic-1", "topic-2"));
+        readOn(scene, "sixth", List.of("topic-1", "topic-2", "topic-3"));
+    }
+
     @Test
     void aGroupAddsANewTopicOrTakesOneBackBeforeItHasMoved() {
         Scene scene = new Scene(12, 0).start();
