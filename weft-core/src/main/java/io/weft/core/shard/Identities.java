@@ -17,6 +17,9 @@ final class Identities {
     /** With the slots of a bucket, this bounds the size of its checkpoint. */
     private static final int MAX_NAMES_IN_BUCKET = 4096;
 
+    /** The most by which a stamp must be older than the expiry of names before it is forgotten. */
+    private static final long GRACE_MS = 30 * 24 * Stamps.HOUR_MS;
+
     private final Loop loop;
     private final ShardSettings settings;
     private final BucketRange buckets;
@@ -99,7 +102,7 @@ final class Identities {
         long current = name == null ? 0 : table.id(bucket.row(name));
         boolean meant = current == request.request().identity();
         if (name != null && meant) {
-            if (name.stamp() != Stamps.NONE && !isPast(name.stamp())) {
+            if (name.stamp() != Stamps.NONE && !isPast(name.stamp(), 0)) {
                 // Drops the stamp, or any user could have the opens of others refused for years.
                 long id = table.newId(bucket.number, bucket.row(name));
                 change(new Change.PublisherOpened(id, request.principal(), true, name.text(), 0, name.term()));
@@ -126,15 +129,18 @@ final class Identities {
 
     /**
      * Forgetting a stamp refuses later opens with older ones. So it waits until room is wanted and the stamp is well in
-     * the past. A wrong clock can cause such refusals, or keep a name for longer, and nothing worse.
+     * the past. The grace shrinks as room is taken, to none at half, so the oldest stamps go first. A wrong clock can cause
+     * such refusals, or keep a name for longer, and nothing worse.
      */
     private boolean mayForget(Bucket bucket, int stamp) {
         boolean roomWanted = names > settings.maxNames() / 10 || bucket.names() > MAX_NAMES_IN_BUCKET / 4;
-        return stamp == Stamps.NONE || (roomWanted && isPast(stamp));
+        double taken = Math.max((double) names / settings.maxNames(), (double) bucket.names() / MAX_NAMES_IN_BUCKET);
+        long graceMs = (long) (GRACE_MS * Math.max(0, 1 - 2 * taken));
+        return stamp == Stamps.NONE || (roomWanted && isPast(stamp, graceMs));
     }
 
-    private boolean isPast(int stamp) {
-        return stamp + 1 < (loop.wallMs() - settings.nameExpiryNs() / 1_000_000) / Stamps.HOUR_MS;
+    private boolean isPast(int stamp, long graceMs) {
+        return stamp + 1 < (loop.wallMs() - graceMs - settings.nameExpiryNs() / 1_000_000) / Stamps.HOUR_MS;
     }
 
     private void replyOpened(Bucket bucket, Bucket.Name name, Reply<OpenPublisher.Result> reply) {

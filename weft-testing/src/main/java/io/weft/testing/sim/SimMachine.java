@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine with an address, a disk and a clock, which runs at most one process. Faults are staged here. */
 public final class SimMachine {
-    private static final long FIRST_WALL_MS = 1_800_000_000_000L;
+    public static final long FIRST_WALL_MS = 1_800_000_000_000L;
 
     private final SimWorld world;
     private final String address;

@@ -18,6 +18,7 @@ import io.weft.protocol.publish.OpenPublisher.Outcome;
 import io.weft.protocol.publish.Stamps;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.shard.ScriptedBroker.Sent;
+import io.weft.testing.sim.SimMachine;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -141,6 +142,32 @@ class IdentityTest {
                 .limit(4097)
                 .mapToObj(i -> new OpenPublisher("producer-" + i, Stamps.nonce(i, 1 + i / 1000), 0, true, 1))
                 .forEach(open -> assertThat(rig.open(open)).isInstanceOf(Opened.class));
+    }
+
+    @Test
+    void aRecentStampIsForgottenOnlyWhenTheShardNeedsTheRoom() {
+        ShardRig rig = new ShardRig(1, "name.expiry=1s", "shards=1", "shard.names=100", "shard.checkpoint.time=500ms");
+        List<OpenPublisher> recent = IntStream.range(0, 150)
+                .mapToObj(i -> daysOld("producer-" + i, 2))
+                .toList();
+        OpenPublisher old = daysOld("old", 20);
+        List<OpenPublisher.Result> first =
+                recent.stream().limit(30).map(rig::open).toList();
+        rig.open(old);
+
+        rig.world.run(Duration.ofSeconds(3));
+
+        assertThat(recent.stream().limit(30).map(rig::open)).isEqualTo(first);
+        assertThat(rig.refusal(old.bucket(), new ShardRequests.Open(0, old))).isEqualTo(Failure.Code.NOT_FOUND);
+        for (OpenPublisher more : recent.subList(30, 150)) {
+            assertThat(rig.open(more)).isInstanceOf(Opened.class);
+            rig.world.run(Duration.ofMillis(50));
+        }
+    }
+
+    private static OpenPublisher daysOld(String name, int days) {
+        int stamp = (int) (SimMachine.FIRST_WALL_MS / Stamps.HOUR_MS) - 24 * days;
+        return new OpenPublisher(name, Stamps.nonce(1, stamp), 0, true, 1);
     }
 
     private static OpenPublisher stamped(long random, int stamp, long replaces) {
