@@ -5,31 +5,40 @@ import io.weft.client.GroupInfo.Offset;
 import io.weft.protocol.group.GroupMessages;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * How many sweeps in a row have found a group empty and unused. The count is stored with the group, so it outlives
- * coordinators, and neither a stopped cluster nor a step of a clock adds to it.
+ * coordinators, and neither a stopped cluster nor a step of a clock adds to it. Its note is the sum of the offsets that
+ * were found, by which a later sweep notices that another program has been committing.
  */
 final class Idleness {
     private static final String NAME = "#idle";
 
     private long sweeps;
     private boolean hasOffsets;
+    /** Empty once the group has been used here. */
+    private String sum;
 
     Idleness(Map<String, Offset> stored) {
         sweeps = stored.getOrDefault(NAME, new Offset(0, "")).offset();
+        sum = sum(stored);
         note(stored);
     }
 
     /** Whether only Kafka's clients use a group. Weft's own never expire. */
     static boolean applies(GroupInfo group) {
+        Offset idle = group.offsets().get(NAME);
         return group.position().isEmpty()
-                && (group.offsets().containsKey(NAME) || group.offsets().containsKey(Roster.NAME));
+                && (idle == null
+                        ? group.offsets().containsKey(Roster.NAME)
+                        : idle.note().isEmpty() || idle.note().equals(sum(group.offsets())));
     }
 
     /** Adds to a write that the group is in use. */
     Map<String, Offset> onUse(Map<String, Offset> write) {
         sweeps = 0;
+        sum = "";
         note(write);
         Map<String, Offset> all = new HashMap<>(write);
         all.put(NAME, new Offset(0, ""));
@@ -39,10 +48,20 @@ final class Idleness {
     /** The write that counts a sweep, or ends the group. One with no offsets has nothing to keep, and lasts for one. */
     Map<String, Offset> onSweep(long limit) {
         boolean ends = ++sweeps > (hasOffsets ? limit : 1);
-        return Map.of(ends ? GroupMessages.FORGET : NAME, new Offset(sweeps, ""));
+        return Map.of(ends ? GroupMessages.FORGET : NAME, new Offset(sweeps, sum));
     }
 
     private void note(Map<String, Offset> offsets) {
-        hasOffsets |= offsets.keySet().stream().anyMatch(name -> !name.startsWith("#"));
+        hasOffsets |= committed(offsets).findAny().isPresent();
+    }
+
+    private static String sum(Map<String, Offset> offsets) {
+        return Long.toString(committed(offsets).sum());
+    }
+
+    private static LongStream committed(Map<String, Offset> offsets) {
+        return offsets.entrySet().stream()
+                .filter(entry -> !entry.getKey().startsWith("#"))
+                .mapToLong(entry -> entry.getValue().offset());
     }
 }

@@ -7,17 +7,24 @@ import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
 import io.weft.client.Publisher;
 import java.io.IOException;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.internals.TransactionManager;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -26,6 +33,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -76,7 +84,55 @@ class KafkaForgettingTest {
         }
     }
 
-    /** To a listener, a request that it reads after a long pause is the same as a retry that arrives late. */
+    /** The client's own id is too young to be forgotten, so its name is deleted by hand. */
+    @Test
+    void javasProducerCarriesOnAfterItsNameIsGone() throws Exception {
+        cluster.create("seldom", 1);
+        try (KafkaProducer<String, String> producer = cluster.producer()) {
+            producer.send(new ProducerRecord<>("seldom", "before")).get();
+            String name = "kafka/0/" + producerId(producer) + "/seldom/0";
+            assertThat(orderedUnder(name)).isOne();
+            cluster.weft.deletePublisherName(name);
+
+            producer.send(new ProducerRecord<>("seldom", "after")).get();
+        }
+        assertThat(cluster.values("seldom")).containsExactly("before", "after");
+    }
+
+    /** To a listener, a request that it reads after a long pause is the same as one that arrives late. */
+    @Test
+    void aFirstBatchThatIsReadAfterItsProducerHasExpiredIsNotRepeated() throws Exception {
+        cluster.create("stale", 1);
+        try (Line paused = new Line(cluster.port(1))) {
+            try (Line other = new Line(cluster.port(1))) {
+                assertThat(other.append("stale", record(0, 0, LONG_AGO))).isInstanceOf(Long.class);
+            }
+            awaitExpiry("stale");
+
+            paused.send(Line.produce("stale", record(0, 0, LONG_AGO)), 9);
+            paused.send(Line.produce("stale", record(0, 1, LONG_AGO)), 9);
+
+            assertThat(paused.outcome()).isEqualTo(Errors.PRODUCER_FENCED);
+            assertThat(paused.outcome()).isEqualTo(Errors.PRODUCER_FENCED);
+            assertThat(cluster.readAll("stale")).hasSize(1);
+        }
+    }
+
+    @Test
+    void aFirstBatchThatOnlyLooksStaleIsPublished() throws Exception {
+        cluster.create("doubted", 1);
+        try (Line line = new Line(cluster.port(1))) {
+            assertThat(line.append("doubted", record(0, 1, LONG_AGO))).isNotInstanceOf(Long.class);
+            cluster.weft.deletePublisherName("kafka/0/7/doubted/0");
+
+            Object outcome = line.append("doubted", record(0, 0, System.currentTimeMillis()));
+
+            assertThat(cluster.readAll("doubted"))
+                    .map(message -> (Object) message.position())
+                    .containsExactly(outcome);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {LONG_AGO, RecordBatch.NO_TIMESTAMP, Long.MAX_VALUE / 2})
     void aRetryThatOutlivesItsProducersNameEndsTheProducerAndIsNotRepeated(long timestamp) throws Exception {
@@ -161,6 +217,30 @@ class KafkaForgettingTest {
         }
     }
 
+    @Test
+    void aGroupThatAProgramHasTakenOverFromKafkaDoesNotExpireUnderIt() throws Exception {
+        Map<TopicPartition, OffsetAndMetadata> offsets =
+                Map.of(cluster.create("taken", 1).get(0), new OffsetAndMetadata(0));
+        Groups groups = cluster.weft.groups();
+        try (KafkaConsumer<String, String> adopted = cluster.consumer("group.id=adopted")) {
+            adopted.commitSync(offsets);
+        }
+        while (groups.describe("adopted").offsets().get("#idle").offset() < 2) {
+            Thread.sleep(20);
+        }
+        long fence = groups.fenceAsync("adopted").join();
+        Map<String, GroupInfo.Offset> own = Map.of("taken/0", new GroupInfo.Offset(5, ""));
+        groups.commitOffsets("adopted", fence, own);
+
+        try (KafkaConsumer<String, String> abandoned = cluster.consumer("group.id=abandoned")) {
+            abandoned.commitSync(offsets);
+        }
+        awaitGone("abandoned", () -> LockSupport.parkNanos(100_000_000));
+
+        assertThat(groups.describe("adopted").offsets()).containsAllEntriesOf(own);
+        groups.commitOffsets("adopted", fence, own);
+    }
+
     private static void join(KafkaConsumer<String, String> consumer, String topic) {
         consumer.subscribe(List.of(topic));
         while (consumer.assignment().isEmpty()) {
@@ -228,17 +308,22 @@ class KafkaForgettingTest {
 
     /** Each probe opens the name, which starts its idleness afresh. A name that is gone has no count. */
     private static void awaitExpiry(String topic) throws InterruptedException {
-        long ordered = 1;
-        while (ordered > 0) {
+        do {
             Thread.sleep(2_000);
-            try (Publisher probe = cluster.weft
-                    .publisher()
-                    .name("kafka/0/7/" + topic + "/0")
-                    .term(1)
-                    .open()) {
-                ordered = probe.orderedBefore();
-            }
+        } while (orderedUnder("kafka/0/7/" + topic + "/0") > 0);
+    }
+
+    private static long orderedUnder(String name) {
+        try (Publisher probe = cluster.weft.publisher().name(name).term(1).open()) {
+            return probe.orderedBefore();
         }
+    }
+
+    private static long producerId(KafkaProducer<?, ?> producer) throws ReflectiveOperationException {
+        Field manager = KafkaProducer.class.getDeclaredField("transactionManager");
+        Method id = TransactionManager.class.getDeclaredMethod("producerIdAndEpoch");
+        AccessibleObject.setAccessible(new AccessibleObject[] {manager, id}, true);
+        return ((ProducerIdAndEpoch) id.invoke(manager.get(producer))).producerId;
     }
 
     private static MemoryRecords record(int epoch, int sequence, long timestamp) {
