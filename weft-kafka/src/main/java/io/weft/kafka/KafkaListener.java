@@ -48,7 +48,7 @@ public final class KafkaListener {
      * @param gate decides who a client is
      * @param defaultPartitions for a topic that was not created with a number
      * @param cacheBytes how much of the log is kept for fetches
-     * @param timestampLeadNs the most by which any record's timestamp is ahead of the cluster's clock
+     * @param timestampLeadNs the most by which any record's timestamp is ahead of the cluster's clock, or the largest long for no bound
      */
     public record Options(
             String clusterId,

@@ -27,6 +27,7 @@ public final class BlockCache {
 
     final Interests interests = new Interests();
     final Searched searched = new Searched();
+    final Timeline timeline = new Timeline();
 
     private final Weft weft;
     private final long maxBytes;

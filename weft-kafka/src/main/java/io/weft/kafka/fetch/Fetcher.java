@@ -57,7 +57,7 @@ public final class Fetcher {
             TopicTable topics,
             BlockCache cache,
             Budget unsent,
-            long timestampLeadMs) {}
+            long timestampLeadNs) {}
 
     public Fetcher(Context context) {
         this.context = context;

@@ -18,13 +18,16 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartit
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Answers ListOffsets. Every partition starts and ends where the log does. A time is found by a search for the first
  * record whose own timestamp has reached it. Timestamps are the publishers' own and have no index, so the search passes
- * over only what an earlier one has seen, or what was ordered too long before to be stamped so late.
+ * over only what this listener has read before, or what was ordered too long before to be stamped so late.
  */
 public final class OffsetFinder {
+    private static final Logger LOG = LoggerFactory.getLogger(OffsetFinder.class);
     private static final long SEARCH_MS = 5_000;
 
     private final Fetcher.Context context;
@@ -71,23 +74,43 @@ public final class OffsetFinder {
     private CompletableFuture<Void> search(List<Search> searches, Bounds bounds) {
         long earliestMs =
                 searches.stream().mapToLong(search -> search.timeMs).min().orElseThrow();
-        BooleanSupplier ended =
-                () -> searches.stream().allMatch(search -> search.isDone() || search.cursor >= bounds.end());
-        long safeMs = earliestMs - context.timestampLeadMs();
+        BooleanSupplier ended = () -> searches.stream().allMatch(search -> search.hasEnded(bounds));
         Searched searched = context.cache().searched;
-        return (safeMs > 0 ? context.log().positionAtAsync(Instant.ofEpochMilli(safeMs)) : completedFuture(0L))
+        return firstThatMayReach(earliestMs)
                 .thenCompose(position -> {
                     long from = Math.max(bounds.start(), position);
                     searches.forEach(
                             search -> search.cursor = Math.max(from, searched.from(search.key, search.timeMs)));
                     return new Walk(context.loop(), context.cache(), searches, ended, bounds.end()).start(SEARCH_MS);
                 })
-                .thenRun(() -> searches.forEach(search -> {
-                    searched.reached(search.key, search.timeMs, search.cursor);
-                    if (!search.isDone() && search.cursor < bounds.end()) {
-                        search.answer.setErrorCode(Errors.LEADER_NOT_AVAILABLE.code()); // Every client asks again.
-                    }
-                }));
+                .thenRun(() -> {
+                    searches.forEach(search -> searched.reached(search.key, search.timeMs, search.cursor));
+                    putOff(
+                            searches.stream()
+                                    .filter(search -> !search.hasEnded(bounds))
+                                    .toList(),
+                            bounds);
+                });
+    }
+
+    private CompletableFuture<Long> firstThatMayReach(long timeMs) {
+        long leadNs = context.timestampLeadNs();
+        return leadNs == Long.MAX_VALUE
+                ? completedFuture(0L)
+                : context.log().positionAtAsync(Instant.ofEpochMilli(timeMs).minusNanos(leadNs));
+    }
+
+    /** Every client asks again after this error. It has no room for a reason, so that goes to the node's log. */
+    private static void putOff(List<Search> unfinished, Bounds bounds) {
+        unfinished.forEach(search -> search.answer.setErrorCode(Errors.LEADER_NOT_AVAILABLE.code()));
+        if (!unfinished.isEmpty()) {
+            LOG.warn(
+                    "A Kafka search by time in {} has reached position {} of {}, and goes on when the client asks again."
+                            + " kafka.timestamp.lead shortens such searches",
+                    unfinished.get(0).name,
+                    unfinished.get(0).cursor,
+                    bounds.end());
+        }
     }
 
     private static final class Search extends Partition {
@@ -105,6 +128,15 @@ public final class OffsetFinder {
             this.key = new Searched.Key(name, isWholeLog() ? principal.readScope() : 0);
             this.timeMs = wanted.timestamp();
             this.answer = answer;
+        }
+
+        boolean hasEnded(Bounds bounds) {
+            return isDone() || cursor >= bounds.end();
+        }
+
+        @Override
+        void skip(Timeline timeline) {
+            cursor = timeline.skip(cursor, timeMs);
         }
 
         @Override

@@ -30,6 +30,9 @@ abstract class Partition {
     /** Takes a message, or returns false to stop before it. */
     abstract boolean take(Block block, int row);
 
+    /** Moves the cursor over what it is known to have no use for. */
+    void skip(Timeline timeline) {}
+
     final boolean isWholeLog() {
         return topic.equals(TopicTable.WHOLE_LOG);
     }

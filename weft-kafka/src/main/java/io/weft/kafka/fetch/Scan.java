@@ -95,6 +95,7 @@ final class Scan {
         if (block.to() == from) {
             block.bytes.release();
         }
+        cache.timeline.add(block);
         cache.onRead(this, block.to() == from ? null : block);
     }
 

@@ -87,6 +87,7 @@ final class Walk {
 
     private void advance(Partition partition) {
         for (int left = BLOCKS_PER_STEP; left > 0 && !partition.isDone(); left--) {
+            partition.skip(cache.timeline);
             Block block = cache.at(partition.cursor, since);
             if (block == null) {
                 return;
@@ -99,10 +100,11 @@ final class Walk {
         }
     }
 
-    /** Runs on a scan's thread. */
+    /** Runs on a scan's thread. After a stretch, a search may be able to skip. */
     private boolean cares(Block block) {
         return topics.contains(TopicTable.WHOLE_LOG)
                 || !Collections.disjoint(topics, block.topics())
+                || Timeline.endsAStretch(block)
                 || (block.from < end && block.to() >= end);
     }
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.client.Publisher;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -48,16 +50,83 @@ class KafkaSearchTest {
             }
 
             assertThat(Errors.forCode(answer.errorCode())).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
-            while (answer.errorCode() == Errors.LEADER_NOT_AVAILABLE.code()) {
-                answer = search(line, soon - 1);
-            }
+            answer = finish(line, "sought", soon - 1);
             assertThat(List.of(answer.offset(), answer.timestamp())).containsExactly(offset, soon);
         }
     }
 
+    @Test
+    void whatHasBeenReadOnceIsNotReadAgainForAnotherTopicOrAnEarlierTime(@TempDir Path folder) throws Exception {
+        try (KafkaCluster cluster = new KafkaCluster(folder, 2, false, "shards=1");
+                Line line = new Line(cluster.port(1));
+                Publisher filler = cluster.weft.publisher().open()) {
+            cluster.create("first", 1);
+            cluster.create("sought", 1);
+            IntStream.range(0, 200)
+                    .forEach(i -> filler.publish("sought", new byte[1000]).join());
+            IntStream.range(0, 300_000).forEach(i -> filler.publish("filler", new byte[0]));
+            filler.flush();
+            long soon = System.currentTimeMillis() + 60_000;
+            assertThat(finish(line, "first", soon + 1).offset()).isEqualTo(-1);
+
+            cluster.nodes.node(2).pause();
+            try {
+                assertThat(search(line, soon)).isEqualTo(new ListOffsetsPartitionResponse());
+            } finally {
+                cluster.nodes.node(2).resume();
+            }
+        }
+    }
+
+    /** One record in a long log is stamped ahead, and the last one in microseconds. */
+    @Test
+    void searchesInAnyOrderAgreeWithTheLog(@TempDir Path folder) throws Exception {
+        try (KafkaCluster cluster = new KafkaCluster(folder, 1, false);
+                Line line = new Line(cluster.port(1));
+                Publisher publisher = cluster.weft.publisher().open()) {
+            List<String> topics = List.of("a", "b", "c");
+            for (String topic : topics) {
+                cluster.create(topic, 1);
+            }
+            Random random = new Random(1);
+            long[] times = random.longs(600_000, 0, 5_000).toArray();
+            Arrays.setAll(times, i -> times[i] + i);
+            times[131_072] = 400_000;
+            times[times.length - 1] = 1_800_000_000_000_000L;
+            for (int i = 0; i < times.length; i++) {
+                publisher.publish(topics.get(i % 3), Publisher.BY_KEY, times[i], null, List.of(), null);
+            }
+            publisher.flush();
+
+            for (int round = 0; round < 60; round++) {
+                int topic = round < 2 ? 2 : random.nextInt(3);
+                long time = round == 0 ? times[times.length - 1] : round == 1 ? 400_000 : random.nextInt(620_000);
+                int first = IntStream.range(0, times.length)
+                        .filter(i -> i % 3 == topic && times[i] >= time)
+                        .findFirst()
+                        .orElse(-1);
+                assertThat(finish(line, topics.get(topic), time).offset())
+                        .as("topic %d at %d", topic, time)
+                        .isEqualTo(first);
+            }
+        }
+    }
+
+    private static ListOffsetsPartitionResponse finish(Line line, String topic, long timeMs) throws IOException {
+        ListOffsetsPartitionResponse answer;
+        do {
+            answer = search(line, topic, timeMs);
+        } while (answer.errorCode() == Errors.LEADER_NOT_AVAILABLE.code());
+        return answer;
+    }
+
     private static ListOffsetsPartitionResponse search(Line line, long timeMs) throws IOException {
+        return search(line, "sought", timeMs);
+    }
+
+    private static ListOffsetsPartitionResponse search(Line line, String name, long timeMs) throws IOException {
         ListOffsetsTopic topic = new ListOffsetsTopic()
-                .setName("sought")
+                .setName(name)
                 .setPartitions(List.of(new ListOffsetsPartition().setTimestamp(timeMs)));
         return line.call(new ListOffsetsRequestData().setTopics(List.of(topic)), 5, ListOffsetsResponseData.class)
                 .topics()

@@ -258,7 +258,10 @@ class FailoverTest {
     @Test
     void suspicionMovesNoShardToAStandbyThatIsStillLoading() {
         int dead = start(Victim.SHARD, 2);
-        Status.Shard orphan = before.shards().stream().filter(shard -> shard.node() == dead).findFirst().orElseThrow();
+        Status.Shard orphan = before.shards().stream()
+                .filter(shard -> shard.node() == dead)
+                .findFirst()
+                .orElseThrow();
         world.network()
                 .intercept(frame -> frame.service() == Service.FETCH
                         ? SimNetwork.Verdict.delay(ofSeconds(2))
