@@ -44,6 +44,11 @@ public final class BlockCache {
         this.maxBytes = maxBytes;
     }
 
+    /** For each scan. All together take about as much as the cache. */
+    int readAheadBytes() {
+        return (int) Math.max(1 << 20, Math.min(8 << 20, maxBytes / MAX_SCANS));
+    }
+
     /** The block that has a position, with a selection of at least that version, which the caller must release. */
     synchronized @Nullable Block at(long position, long since) {
         Block block = find(position, since);

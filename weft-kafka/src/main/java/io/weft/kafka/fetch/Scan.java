@@ -17,7 +17,6 @@ final class Scan {
     private static final Logger LOG = LoggerFactory.getLogger(Scan.class);
     private static final int LEAST_BLOCK_BYTES = 2 << 10;
     private static final int MOST_BLOCK_BYTES = 1 << 20;
-    private static final int READ_AHEAD_BYTES = 8 << 20;
     private static final Duration TURN = Duration.ofMillis(100);
     private static final BlockIsFull FULL = new BlockIsFull();
 
@@ -118,7 +117,8 @@ final class Scan {
     private Reader readerAt(long from) {
         if (reader == null || reader.position() != from) {
             closeReader();
-            reader = weft.reader().from(from).bufferBytes(READ_AHEAD_BYTES).open();
+            reader =
+                    weft.reader().from(from).bufferBytes(cache.readAheadBytes()).open();
         }
         return reader;
     }

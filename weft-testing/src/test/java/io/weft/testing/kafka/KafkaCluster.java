@@ -33,10 +33,13 @@ final class KafkaCluster implements AutoCloseable {
     private final int firstPort;
 
     KafkaCluster(Path folder, int count, boolean secure, String... settings) throws IOException {
+        this(folder, count, new Layout().secure(secure), settings);
+    }
+
+    KafkaCluster(Path folder, int count, Layout layout, String... settings) throws IOException {
         int port = Layout.freePorts(2 * count);
         firstPort = port + count;
-        Layout layout =
-                new Layout().nodes(count).faults((count - 1) / 2).port(port).secure(secure);
+        layout.nodes(count).faults((count - 1) / 2).port(port);
         Stream.of(settings).map(setting -> setting.split("=")).forEach(pair -> layout.set(pair[0], pair[1]));
         nodes = LocalCluster.temporary(folder, layout.set("kafka.port", "" + firstPort));
         weft = nodes.connect();
