@@ -113,6 +113,9 @@ final class FrontCalls {
         private final Consumer<Failure> onFailure;
         private final long firstAttemptNs;
         private int attempts;
+        /** Only an attempt that ran out of time gives the next one more. */
+        private int timeouts;
+
         private Failure lastFailure = LATE;
 
         Call(Request<R> request, long deadlineNs, long attemptNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
@@ -134,8 +137,12 @@ final class FrontCalls {
                 return;
             }
             Session used = session();
-            long attemptNs = Math.min(firstAttemptNs << Math.min(attempts++, 3), deadlineNs - sentNs);
-            used.call(request, attemptNs, this::succeed, failure -> failed(used, sentNs, failure));
+            long attemptNs = Math.min(firstAttemptNs << Math.min(timeouts, 3), deadlineNs - sentNs);
+            attempts++;
+            used.call(request, attemptNs, this::succeed, failure -> {
+                timeouts += loop.nowNs() - sentNs >= attemptNs ? 1 : 0;
+                failed(used, sentNs, failure);
+            });
         }
 
         private void succeed(R reply) {

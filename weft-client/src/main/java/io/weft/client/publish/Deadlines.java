@@ -101,8 +101,10 @@ final class Deadlines {
 
     private long patienceNs(Batch oldest) {
         int tries = oldest.sends + oldest.asksSinceSend;
+        boolean overtaken = oldest.state == State.SENT && oldest.link != null && oldest.link.isOvertaken();
+        long overdueNs = home.latency().overdueNs(Math.max(1 + oldest.asksSinceSend, tries - 2), overtaken);
         return oldest.sequence == missingSequence && tries == 1
-                ? home.latency().gapNs()
-                : home.latency().overdueNs(Math.max(1 + oldest.asksSinceSend, tries - 2));
+                ? Math.min(home.latency().gapNs(), overtaken ? overdueNs : Long.MAX_VALUE)
+                : overdueNs;
     }
 }

@@ -36,8 +36,9 @@ final class Latency {
     }
 
     /** How long to wait before asking about a batch that has been tried a number of times. */
-    long overdueNs(int tries) {
-        return Math.max(Math.min(200 * MS << Math.min(tries - 1, 3), 1_000 * MS), Math.min(6 * smoothedNs, 5_000 * MS));
+    long overdueNs(int tries, boolean overtaken) {
+        long leastNs = Math.min(200 * MS << Math.min(tries - 1, 3), 1_000 * MS);
+        return overtaken ? leastNs : Math.max(leastNs, Math.min(6 * smoothedNs, 5_000 * MS));
     }
 
     boolean isLate(long linkLatencyNs) {

@@ -80,6 +80,10 @@ final class Link implements Receiver {
     private long allowanceUntilNs = Long.MIN_VALUE;
     private long latencyNs;
     private long slowUntilNs = Long.MIN_VALUE;
+    /** Whether a batch has had to be taken elsewhere since the last outcome. */
+    private boolean failedLast;
+
+    private boolean wasOvertaken;
     private boolean sampled;
     private int failures;
 
@@ -114,6 +118,20 @@ final class Link implements Receiver {
     /** A broker that is cut off from the others answers pings, and orders nothing while they do. */
     boolean isSlow(long nowNs) {
         return nowNs < slowUntilNs || (usedUnits > 0 && group.progressNs() > progressNs + STUCK_NS);
+    }
+
+    /** Whether it brings no outcomes at all. That is worse than being slow, as all seem after a stall of the root. */
+    boolean isStuck(long nowNs) {
+        return (failedLast && nowNs < slowUntilNs) || owesLongBefore(nowNs);
+    }
+
+    /** Whether batches that were sent elsewhere well after this one's last outcome have had theirs. */
+    boolean isOvertaken() {
+        return owesLongBefore(group.answeredSentNs());
+    }
+
+    private boolean owesLongBefore(long timeNs) {
+        return usedUnits > 0 && timeNs > progressNs + STUCK_NS && home.latency().isSlow(timeNs - progressNs);
     }
 
     /**
@@ -206,8 +224,9 @@ final class Link implements Receiver {
     void observe(long sampleNs, long nowNs) {
         if (!sampled) {
             sampled = true;
+            failedLast = false;
             progressNs = nowNs;
-            group.onProgress(nowNs);
+            group.onProgress(nowNs - sampleNs, nowNs);
             home.latency().add(sampleNs);
             latencyNs += (sampleNs - latencyNs) / 4;
             if (home.latency().isSlow(Math.min(latencyNs, sampleNs))) {
@@ -216,8 +235,14 @@ final class Link implements Receiver {
         }
     }
 
+    /** A batch that was sent here so long ago has not reached its shard. */
+    void onUndelivered(long waitedNs, long nowNs) {
+        failedLast = true;
+        passOver(waitedNs, nowNs);
+    }
+
     /** Tries this broker again only after many times the wait that it caused. */
-    void passOver(long waitedNs, long nowNs) {
+    private void passOver(long waitedNs, long nowNs) {
         slowUntilNs = nowNs + Math.min(8 * waitedNs, CONNECT_NS);
     }
 
@@ -363,6 +388,7 @@ final class Link implements Receiver {
         // A broker with thousands of connections is slow to come round to each. Pings and resends would slow it more.
         long sinceNs = Math.max(quietSinceNs, Math.min(broker.heardNs, quietSinceNs + CONNECT_NS));
         long quietNs = nowNs - sinceNs;
+        noteOvertaking();
         if (newest == null) {
             alarm.ringBy(wantedNs + IDLE_NS);
         } else if (quietNs >= patienceNs) {
@@ -376,6 +402,15 @@ final class Link implements Receiver {
             alarm.ringBy(Math.min(nowNs + PING_NS, sinceNs + patienceNs));
         } else {
             alarm.ringBy(sinceNs + PING_NS);
+        }
+    }
+
+    /** Its publishers may have set their alarms by a latency that is over. */
+    private void noteOvertaking() {
+        boolean isNews = isOvertaken() && !wasOvertaken;
+        wasOvertaken = isOvertaken();
+        for (Batch batch = newest; isNews && batch != null; batch = batch.previous) {
+            Objects.requireNonNull(batch.pipeline).wake();
         }
     }
 

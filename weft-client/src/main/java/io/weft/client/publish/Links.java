@@ -16,6 +16,7 @@ final class Links {
     private List<String> brokers = List.of();
     private @Nullable Link[] byIndex = new Link[0];
     private long progressNs = Long.MIN_VALUE;
+    private long answeredSentNs = Long.MIN_VALUE;
 
     Links(PublishLoop home, int lane) {
         this.home = home;
@@ -55,8 +56,14 @@ final class Links {
         return progressNs;
     }
 
-    void onProgress(long nowNs) {
+    /** When the newest batch that is known to have got an outcome was sent. */
+    long answeredSentNs() {
+        return answeredSentNs;
+    }
+
+    void onProgress(long sentNs, long nowNs) {
         progressNs = nowNs;
+        answeredSentNs = Math.max(answeredSentNs, sentNs);
     }
 
     void onLinkChange() {

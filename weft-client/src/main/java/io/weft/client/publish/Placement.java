@@ -74,7 +74,7 @@ final class Placement {
             }
             long cost = link.weighLateness()
                     + (link.isFree() ? 0 : (1L + link.waiters().size()) << 36)
-                    + (link == avoid ? 1L << 61 : poor ? 1L << 60 : 0);
+                    + (link == avoid ? 1L << 62 : link.isStuck(nowNs) ? 1L << 61 : poor ? 1L << 60 : 0);
             if (link.isUp() && cost < bestCost) {
                 best = link;
                 bestCost = cost;

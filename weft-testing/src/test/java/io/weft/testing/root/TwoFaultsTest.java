@@ -38,8 +38,13 @@ class TwoFaultsTest {
                                         first, second, 37 * round + 6 * first.ordinal() + second.ordinal()))));
     }
 
+    /** After the stall every healthy broker seems slow, and the deaf ones, which have answered nothing, do not. */
+    static Stream<Arguments> deafLeaders() {
+        return Stream.of(Arguments.of(Fault.DEAF, Fault.DEAF, 28), Arguments.of(Fault.DEAF, Fault.PAUSE, 62));
+    }
+
     @ParameterizedTest
-    @MethodSource("pairs")
+    @MethodSource({"pairs", "deafLeaders"})
     void noPublisherWaitsForTheFaultsToEnd(Fault first, Fault second, int seed) {
         SimCluster cluster = new SimCluster(seed, 2).start();
         SimWorld world = cluster.world();
