@@ -46,6 +46,9 @@ final class Repairer {
     private final long bytesPerSecond;
     private final Counter repairedBytes;
     private int stepBytes = LEAST_STEP_BYTES;
+    /** What a step takes however short it is, as for its sync. Shortening steps for that would only hold repair up. */
+    private long fixedNs;
+
     private long writtenBytes;
     private boolean busy;
 
@@ -82,7 +85,8 @@ final class Repairer {
     private long restNs(long stepNs) {
         boolean besideAppends = shelf.writtenBytes() != writtenBytes;
         writtenBytes = shelf.writtenBytes();
-        stepBytes = besideAppends && stepNs > STEP_NS
+        fixedNs = stepBytes == LEAST_STEP_BYTES ? stepNs : Math.min(fixedNs, stepNs);
+        stepBytes = besideAppends && stepNs > 2 * fixedNs + STEP_NS
                 ? Math.max(LEAST_STEP_BYTES, stepBytes / 2)
                 : Math.min(MOST_STEP_BYTES, stepBytes + stepBytes / 4);
         return besideAppends ? Math.min(REST_STEPS * stepNs, MOST_REST_NS) : 0;

@@ -63,6 +63,28 @@ class KeepingTest {
     }
 
     @Test
+    void repairBesideAppendsIsNotHeldUpBySlowSyncs() {
+        StoreRig rig = new StoreRig(12, 1, 3, "segment.bytes", "4MiB");
+        StoreRig.Load load = rig.new Load(1);
+        rig.run(60_000);
+        rig.ids().forEach(node -> rig.machine(node).disk().setSyncTime(Duration.ofMillis(30)));
+        int lost = rig.machine(2).disk().usedBytes() > rig.machine(3).disk().usedBytes() ? 2 : 3;
+        long sinceNs = rig.world.nowNs();
+        rig.destroy(lost);
+        rig.run(100);
+        rig.world.runUntil(
+                "all is repaired",
+                Duration.ofSeconds(60),
+                () -> rig.root.catalog().underReplicatedSegments() == 0);
+
+        double bytesPerSecond = rig.counter("weft.store.repaired.bytes") * 1e9 / (rig.world.nowNs() - sinceNs);
+        System.out.printf("Repaired %.1f MB a second (simulated)%n", bytesPerSecond / 1e6);
+        assertThat(bytesPerSecond).isGreaterThan(1.5e6);
+        load.finish();
+        rig.verify();
+    }
+
+    @Test
     void aRestartCopiesNothing() {
         StoreRig rig = written(new StoreRig(2, 2, 5));
         rig.machine(2).cutPower();
