@@ -44,15 +44,20 @@ public final class FileDisk implements Disk {
     @Override
     public Appender overwrite(String name, boolean cached) throws IOException {
         Path file = path.resolve(name);
-        if (cached || store.type().equals("tmpfs") || store.getBlockSize() > Appender.BLOCK_BYTES) {
+        if (cached || !suitsDirectIo()) {
             return new CachedAppender(file);
         }
         try {
             return new DirectAppender(file);
-        } catch (FileSystemException e) {
-            // Some file systems have no direct I/O.
+        } catch (FileSystemException | UnsupportedOperationException e) {
+            // Only an open shows that a file system has no direct I/O.
             return new CachedAppender(file);
         }
+    }
+
+    /** The open would succeed in both cases. On tmpfs it only adds a copy, and the JDK refuses a write of part of a block. */
+    private boolean suitsDirectIo() throws IOException {
+        return !store.type().equals("tmpfs") && store.getBlockSize() <= Appender.BLOCK_BYTES;
     }
 
     @Override
