@@ -1,5 +1,6 @@
 package io.weft.testing.fuzz;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -111,6 +112,13 @@ class HandwrittenTest {
             assertThat(epoch.endPosition()).isEqualTo(position);
             assertThat(ByteBufUtil.getBytes(copy)).isEqualTo(bytes);
             assertNoPrefixIsRead(bytes, Epoch::read);
+        }
+    }
+
+    @Test
+    void aStringIsWrittenAsTheJdkEncodesIt() {
+        for (String text : List.of("", "plain", "café", "\ud83d\ude00", "\ud800", "\ud800é")) {
+            assertThat(Wire.toBytes(String.class, text)).isEqualTo(Wire.toBytes(byte[].class, text.getBytes(UTF_8)));
         }
     }
 
