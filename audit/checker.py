@@ -137,6 +137,8 @@ class Checker:
             self.check_name(histories)
         self.check_readers()
         self.check_searches()
+        for history in self.of_kind("idle-group"):
+            self.check_idle_groups(history)
         for histories in self.grouped("member", "group"):
             self.check_group(histories)
         return self.report
@@ -446,6 +448,18 @@ class Checker:
                              or offset in self.log and self.log[offset] not in late)
                 if wrong:
                     self.fail("search", f"{history.name} got {offset} for the time {time}, not {first}")
+
+    def check_idle_groups(self, history):
+        """An unused Kafka group keeps its offset for all of kafka.group.expiry."""
+        expiry_ns = (self.run.header.get("group_expiry_s") or NEVER) * 1e9
+        for kind, time, (offset,) in history.all("commit", "kept"):
+            if kind == "commit":
+                committed, since = offset, time
+            elif offset == "-1" and time + SLACK_NS >= since + expiry_ns:
+                self.counts["Kafka groups expired"] += 1
+            elif offset != committed:
+                self.fail("early-expiry", f"{history.name} found {offset} for {committed} "
+                          f"after {(time - since) / 1e9:.1f} s")
 
     def check_group(self, histories):
         """Follows each key of a shared group, or the whole stream of an exclusive one."""

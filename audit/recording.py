@@ -72,11 +72,9 @@ def content(topic, key, value):
 class Recording:
     """All clients of one run. `hosts` are two command prefixes that place a client on a host."""
 
-    def __init__(self, tools, folder, env, seed, rate, patience, hosts=((), ()), upgrades=False,
-                 bulk_rate=0, **run):
+    def __init__(self, tools, folder, env, seed, rate, patience, hosts=((), ()), bulk_rate=0, **run):
         self.tools, self.folder, self.patience, self.hosts = tools, folder, patience, hosts
         self.env, self.bulk_rate = {**os.environ, **env}, bulk_rate
-        self.upgrades = upgrades  # Then an older version runs at first, which made fewer promises.
         self.random = random.Random(seed)
         self.rate = max(1, rate // 14)  # About fourteen publishers are busy at a time.
         self.numbers = itertools.count(1)
@@ -140,8 +138,6 @@ class Recording:
                           "group:shared:fickle group:exclusive:fickle")
         if "WEFT_CA_FILE" in self.env:
             self.start_limited_user()
-            if not self.upgrades:
-                self.background(self.overreach, *self.create_watcher())
         for name, host in zip(("named1", "named2"), self.hosts):
             self.background(self.harass, host, f"publish:{name} publish:plain "
                             "group:shared:steady group:exclusive:steady", 5)
@@ -149,13 +145,18 @@ class Recording:
             self.start_client("steady", self.hosts[0],
                               "kafka-publish kafka-read:orders kafka-read:__weft_log kafka-group")
             self.background(self.harass, self.hosts[1], "kafka-publish kafka-group", 10)
-        if not self.upgrades:
-            self.start_client("asker", (), "switch-topics" + " kafka-search" * ("AUDIT_KAFKA" in self.env))
         if self.bulk_rate:
             self.start_bulk()
         self.background(self.publish_lines)
         self.background(self.load_file)
         self.await_acknowledgement("at the start")
+
+    def start_newer(self):
+        """Starts the clients whose promises an older version did not make."""
+        kafka = " kafka-search kafka-idle-groups" if "AUDIT_KAFKA" in self.env else ""
+        self.start_client("asker", (), "switch-topics" + kafka)
+        if "WEFT_CA_FILE" in self.env:
+            self.background(self.overreach, *self.create_watcher())
 
     def start_bulk(self):
         """Ten publishers of large batches share the rate. Some time out, and some are killed."""

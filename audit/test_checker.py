@@ -9,7 +9,7 @@ from checker import Checker, History, kafka_hash
 
 # Times are in seconds here. The log is: a0 a1 a3 n0 n1 m0 f0 f1. Only a2 and n2 stay out of it.
 CORRECT = {
-    "run": """{"kind": "run", "base": 0}
+    "run": """{"kind": "run", "group_expiry_s": 30, "base": 0}
         attempt 50 may 0 describe
         attempt 51 may-not 1 reset
         trim 55 1
@@ -76,6 +76,10 @@ CORRECT = {
     "search": """{"kind": "search"}
         found 20 19000000000 t 0 1 5 1 1
         found 21 20000000000 t 0 1 6 0 -1""",
+    "idle": """{"kind": "idle-group"}
+        commit 10 7
+        kept 39 7
+        kept 41 -1""",
     "g": """{"kind": "member", "group": "g", "by_key": true, "topics": ["t"]}
         opening 30
         poll 31
@@ -151,6 +155,9 @@ PLANTED = [
     ("group-rewind", ("h", "poll 41", "poll 41\nmessage 41 0 a0 t/x/1 5 -\npoll 41")),
     ("stale-commit", ("g", "error 46 commit FENCED", "committed 46")),
     ("error", ("g", "commit FENCED", "commit INVALID")),
+    ("early-expiry", ("idle", "39 7", "39 -1")),
+    ("early-expiry", ("idle", "41 -1", "41 6")),
+    ("early-expiry", ("run", '"group_expiry_s": 30, ', "")),
     ("stuck", ("run", "finished", "stuck 69 a reader\nfinished")),
     ("crash", ("run", "finished", "crash 69 node 1\nfinished")),
 ]

@@ -13,6 +13,7 @@ import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -81,6 +82,28 @@ final class KafkaClients {
       }
     }
     histories.forEach(history -> history.event("closed"));
+  }
+
+  /** Commits an offset for one new group after another, and watches each until it has expired. */
+  void abandonGroups() throws Exception {
+    try (History history = recorder.history("kafka-idle", "{'kind':'idle-group'}")) {
+      for (int round = 0; !recorder.finishing(); round++) {
+        Map<String, Object> settings = settings();
+        settings.put("group.id", "idle-" + recorder.base + "-" + round);
+        try (var consumer = consumer(settings)) {
+          TopicPartition partition = new TopicPartition(TOPIC, 0);
+          consumer.partitionsFor(TOPIC);
+          history.event("commit", round);
+          consumer.commitSync(Map.of(partition, new OffsetAndMetadata(round)));
+          OffsetAndMetadata kept;
+          do {
+            Thread.sleep(500);
+            kept = consumer.committed(Set.of(partition)).get(partition);
+            history.event("kept", kept == null ? -1 : kept.offset());
+          } while (kept != null && !recorder.finishing());
+        }
+      }
+    }
   }
 
   /** Follows every partition of a topic, or the whole log, with no group. */

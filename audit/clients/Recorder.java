@@ -77,6 +77,7 @@ public final class Recorder {
       case "group" -> new Membership(this, random).run(parts[1], parts[2]);
       case "kafka-publish" -> new KafkaClients(this, random).produce(false);
       case "kafka-bulk-publish" -> new KafkaClients(this, random).produce(true);
+      case "kafka-idle-groups" -> new KafkaClients(this, random).abandonGroups();
       case "kafka-search" -> new KafkaClients(this, random).search();
       case "kafka-read" -> new KafkaClients(this, random).consume(parts[1]);
       case "kafka-group" -> new KafkaClients(this, random).join();
