@@ -133,11 +133,25 @@ final class GroupsCommand {
             String name = group.checked();
             Place place = Place.parse("--to", to);
             try (Weft weft = server.connect()) {
+                if (hasOnlyNamedOffsets(weft, name)) {
+                    throw new IllegalStateException("group " + name + " has only named offsets, which a reset does not"
+                            + " move. For Kafka's consumers, use `kafka-consumer-groups --reset-offsets`");
+                }
                 long position = place.find(weft.log());
                 weft.groups().reset(name, position);
                 System.out.println(position);
             }
             return 0;
+        }
+
+        /** A group that cannot be described is new, or its reset fails for the same reason. */
+        private static boolean hasOnlyNamedOffsets(Weft weft, String name) {
+            return weft.groups()
+                    .describeAsync(name)
+                    .thenApply(known ->
+                            known.position().isEmpty() && !known.offsets().isEmpty())
+                    .exceptionally(thrown -> false)
+                    .join();
         }
     }
 

@@ -9,6 +9,7 @@ import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Message;
 import io.weft.client.Publisher;
 import io.weft.protocol.batch.Header;
+import io.weft.testing.process.Cli;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -219,6 +221,24 @@ class KafkaClientsTest extends OnThreeListeners {
         }
         cluster.weft.groups().delete("fickle");
         assertThat(seen).containsExactlyInAnyOrder("a0", "a1", "a2", "s0", "s1", "s2");
+    }
+
+    @Test
+    void aResetThatWouldNotMoveKafkasConsumersIsRefused() throws Exception {
+        TopicPartition partition = cluster.create("unmoved", 1).get(0);
+        Cli cli = Cli.at(cluster.nodes.node(1).address());
+        try (KafkaConsumer<String, String> consumer = cluster.consumer("group.id=unmoved")) {
+            consumer.commitSync(Map.of(partition, new OffsetAndMetadata(0)));
+        }
+
+        assertThat(cli.run("groups", "reset", "unmoved", "--to", "end")
+                        .expect(1)
+                        .err())
+                .contains("--reset-offsets");
+        assertThat(cluster.weft.groups().describe("unmoved").position()).isEmpty();
+        cluster.weft.groups().delete("unmoved");
+        cli.run("groups", "reset", "unmoved", "--to", "end").expect(0);
+        cluster.weft.groups().delete("unmoved");
     }
 
     @Test
