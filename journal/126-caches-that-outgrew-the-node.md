@@ -17,5 +17,8 @@ whole chunk of 4 MiB for any block that is left in it.
 | Evict when the pool is nearly full | Evicting a block seldom frees its chunk |
 | Cut each default to a sixteenth of the buffers | Chosen. The scans' read-ahead shrinks with the cache |
 
-A machine of 10 GiB or more keeps its sizes. The cut is made where the process starts, so a simulated run does not depend on the
+That was not all. In the next run the relay stopped: each of its loops may have 64 fills, each 8 MiB ahead, outside the cache's
+count. Closing fills above a budget would pull their bytes twice on large machines too, so their read-ahead is cut to fit instead.
+
+A machine of 10 GiB or more keeps its caches' sizes. The cut is made where the process starts, so a simulated run does not depend on the
 machine. It is a margin and not a proof: a node's bounds still do not share one budget.

@@ -3,6 +3,7 @@ package io.weft.node;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.internal.PlatformDependent;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
@@ -78,6 +79,11 @@ public final class ProcessHost implements Host, AutoCloseable {
     @Override
     public Settings settings() {
         return configuration.settings();
+    }
+
+    @Override
+    public long bufferBytes() {
+        return PlatformDependent.maxDirectMemory();
     }
 
     @Override

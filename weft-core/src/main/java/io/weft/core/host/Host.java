@@ -10,6 +10,9 @@ import java.util.List;
 public interface Host {
     Settings settings();
 
+    /** The most memory that all the node's buffers can take. */
+    long bufferBytes();
+
     MeterRegistry metrics();
 
     /** Starts a thread. A loop that serves no connections may block on the disk. */

@@ -39,6 +39,7 @@ final class ChunkCache {
     private final Loop loop;
     private final Stripes stripes;
     private final long limitBytes;
+    private final int fillBytes;
     private final Upstream upstream;
     private final Counter pulledBytes;
     private final TreeMap<Long, Piece> pieces = new TreeMap<>();
@@ -59,10 +60,12 @@ final class ChunkCache {
         ChunkSource open(long from, long to, int bufferBytes, ChunkSource.Listener listener);
     }
 
-    ChunkCache(Loop loop, Stripes stripes, long limitBytes, Upstream upstream, Counter pulledBytes) {
+    /** All fills together read ahead by no more than {@code aheadBytes}, or by a batch each. */
+    ChunkCache(Loop loop, Stripes stripes, long limitBytes, long aheadBytes, Upstream upstream, Counter pulledBytes) {
         this.loop = loop;
         this.stripes = stripes;
         this.limitBytes = limitBytes;
+        this.fillBytes = (int) Math.min(MAX_FILL_BYTES, Math.min(limitBytes / 4, aheadBytes / MAX_FILLS));
         this.upstream = upstream;
         this.pulledBytes = pulledBytes;
     }
@@ -262,7 +265,7 @@ final class ChunkCache {
         }
 
         private ChunkSource openSource() {
-            return upstream.open(fetchedPosition, limit, (int) Math.min(MAX_FILL_BYTES, limitBytes / 4), this);
+            return upstream.open(fetchedPosition, limit, fillBytes, this);
         }
     }
 }

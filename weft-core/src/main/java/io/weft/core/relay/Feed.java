@@ -55,7 +55,8 @@ public final class Feed {
         this.context = ReadContext.ranked(cluster.loop(), this::indexServers);
         long cacheBytes = host.settings().get(RelaySettings.CACHE_BYTES) / loops;
         Counter pulledBytes = host.metrics().counter("weft.relay.pulled.bytes");
-        this.cache = new ChunkCache(cluster.loop(), stripes, cacheBytes, this::openUpstream, pulledBytes);
+        long aheadBytes = host.bufferBytes() / (cluster.self().has(Role.BROKER) ? 8 : 4) / loops;
+        this.cache = new ChunkCache(cluster.loop(), stripes, cacheBytes, aheadBytes, this::openUpstream, pulledBytes);
     }
 
     /** Has any node tell readers where to read, and a broker or a relay serve them once it has joined. */

@@ -42,6 +42,12 @@ public final class SimHost implements Host {
         return settings;
     }
 
+    /** A seed must replay on any machine. */
+    @Override
+    public long bufferBytes() {
+        return Long.MAX_VALUE;
+    }
+
     @Override
     public MeterRegistry metrics() {
         return metrics;
