@@ -31,21 +31,6 @@ final class UnevenCluster {
     private final Map<SimMachine, Wire> wires = new HashMap<>();
     private final List<Weft> clients = new ArrayList<>();
 
-    /** A machine's link, on which payloads queue in both directions. */
-    private static final class Wire {
-        final double bytesPerS;
-        long busyUntilNs;
-
-        Wire(double bytesPerS) {
-            this.bytesPerS = bytesPerS;
-        }
-
-        long carry(int bytes, long nowNs) {
-            busyUntilNs = Math.max(busyUntilNs, nowNs) + (long) (bytes * 1e9 / bytesPerS);
-            return busyUntilNs - nowNs;
-        }
-    }
-
     /** Offers a share of what the links could carry if each broker's load followed its speed. */
     UnevenCluster(long seed, double share, Duration duration) {
         cluster = new SimCluster(seed, 2)
@@ -57,8 +42,7 @@ final class UnevenCluster {
         for (int i = 0; i < BROKERS; i++) {
             int node = cluster.addNode("broker");
             cluster.set(node, "machine", "m" + (100 + node));
-            double speed = (2 + 2.0 * (i * 7 % BROKERS) / (BROKERS - 1)) / 3;
-            wires.put(cluster.machine(node), new Wire(speed * MEAN_BYTES_PER_S));
+            wires.put(cluster.machine(node), new Wire(Wire.unevenSpeed(i) * MEAN_BYTES_PER_S));
         }
         cluster.world().network().setDelay(ofMillis(1));
         cluster.start().world().network().intercept(this::queue);
@@ -89,6 +73,10 @@ final class UnevenCluster {
     }
 
     double resentShare() {
+        return resentShare(clients);
+    }
+
+    static double resentShare(List<Weft> clients) {
         List<PublishStats> stats = clients.stream().map(Weft::publishStats).toList();
         return stats.stream().mapToDouble(PublishStats::resends).sum()
                 / stats.stream().mapToDouble(PublishStats::batches).sum();
