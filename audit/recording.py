@@ -215,8 +215,7 @@ class Recording:
     def create_watcher(self):
         """Makes an idle group, and a user who may watch it and read its topic."""
         group, token = f"watched-{self.base}", self.folder / "watcher.token"
-        self.attempt("may", "read", "--group", group, "--topic", "orders", "--from", self.base,
-                     "--count", 1, "--follow")
+        self.attempt("may", "read", "--group", group, "--topic", "orders", "--from", "end", "--count", 1, "--follow")
         token.write_text(self.weft("tokens", "create", group, "--watch", group, "--read", "orders").stdout)
         return group, {"WEFT_TOKEN_FILE": str(token)}
 
