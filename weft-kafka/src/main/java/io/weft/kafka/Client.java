@@ -71,6 +71,7 @@ final class Client extends ChannelInboundHandlerAdapter {
     private final Producer producer;
     private final Fetcher fetcher;
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
+    private final long connectedNs = System.nanoTime();
     private Loop.@Nullable Timer checks;
     private @Nullable CompletableFuture<?> inControl;
     private @Nullable Exchange holding;
@@ -274,7 +275,8 @@ final class Client extends ChannelInboundHandlerAdapter {
             return producer.newId(init).thenApply(exchange::encode);
         }
         String host = "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString();
-        Caller caller = new Caller(principal, request.version(), exchange.header.clientId(), host);
+        Caller caller =
+                new Caller(principal, request.version(), exchange.header.clientId(), host, connectedNs, channel::close);
         CompletableFuture<ApiMessage> answer = lane.control().handle(caller, request);
         inControl = answer;
         return onLane(answer).thenApply(exchange::encode);

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.weft.client.GroupInfo.Offset;
+import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Register;
 import io.weft.protocol.net.Loop;
@@ -65,6 +66,7 @@ final class Group {
     private final Loop loop;
     private final Register register;
     private final Idleness idleness;
+    private final CommitOrder order = new CommitOrder();
     private final Map<String, Member> members = new LinkedHashMap<>();
     private State state;
     private String protocolType;
@@ -93,6 +95,7 @@ final class Group {
             members.put(member.id, member);
         }
         state = members.isEmpty() ? State.EMPTY : State.STABLE;
+        order.admit(taken.offsets(), System.nanoTime());
     }
 
     CompletableFuture<JoinGroupResponseData> join(JoinGroupRequestData request, Member.Terms terms) {
@@ -149,12 +152,15 @@ final class Group {
     }
 
     /** Someone who is no member may commit only while there are none. */
-    CompletableFuture<Void> commit(OffsetCommitRequestData request, Map<String, Offset> offsets) {
+    CompletableFuture<Void> commit(Caller caller, OffsetCommitRequestData request, Map<String, Offset> offsets) {
         if (request.generationIdOrMemberEpoch() >= 0 || state != State.EMPTY) {
             current(request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
         }
         if (state == State.SYNCING) {
             throw Errors.REBALANCE_IN_PROGRESS.exception();
+        } else if (state != State.EMPTY && !order.admit(offsets, caller.connectedNs())) {
+            caller.hangUp().run(); // A client that means it sends it again, on a new connection.
+            throw Errors.NOT_COORDINATOR.exception();
         }
         return write(offsets);
     }
@@ -270,6 +276,7 @@ final class Group {
             return;
         }
         generation++;
+        order.clear();
         if (members.isEmpty()) {
             state = State.EMPTY;
             write(Map.of(Roster.NAME, Roster.EMPTY.toOffset(generation)));

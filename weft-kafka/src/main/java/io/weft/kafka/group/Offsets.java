@@ -70,7 +70,7 @@ public final class Offsets {
                         caller,
                         request.groupId(),
                         request.generationIdOrMemberEpoch() < 0,
-                        group -> group.commit(request, offsets))
+                        group -> group.commit(caller, request, offsets))
                 .handle((done, thrown) -> {
                     Errors error = thrown == null ? Errors.NONE : Coordinator.error(thrown);
                     accepted.forEach(answer -> answer.setErrorCode(error.code()));

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * waits a period between sweeps. A visit that fails is left to the next sweep.
  */
 public final class Sweeper {
-    private static final Caller SELF = new Caller(Principal.TRUSTED, (short) 0, "", "");
+    private static final Caller SELF = new Caller(Principal.TRUSTED, (short) 0, "", "", 0, () -> {});
 
     private final Loop loop;
     private final Groups store;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.GroupInfo;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Groups;
 import io.weft.client.Reader;
@@ -56,6 +57,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Listeners that are switched, paused, killed and sent nonsense, on three real nodes. */
 class KafkaFaultsTest extends OnThreeListeners {
@@ -127,39 +130,68 @@ class KafkaFaultsTest extends OnThreeListeners {
 
     @Test
     void staleCommitsAreFencedAndAGroupOutlivesItsCoordinator() throws Exception {
-        cluster.create("fenced", 1);
-        int first = coordinator(1, 0);
+        cluster.create("g", 1);
+        int first = coordinator(1, 0, "g");
         try (Line old = line(first)) {
-            JoinGroupResponseData joined = join(old, "");
-            assertThat(commit(old, joined, 5)).isEqualTo(Errors.NONE);
+            JoinGroupResponseData joined = join(old, "g", "");
+            assertThat(commit(old, "g", joined, 5)).isEqualTo(Errors.NONE);
             cluster.nodes.node(first).pause();
-            try (Line next = line(coordinator(first % 3 + 1, first))) {
-                old.send(commitOf(joined, 1), 8);
-                Errors moved = commit(next, joined, 6);
+            try (Line next = line(coordinator(first % 3 + 1, first, "g"))) {
+                old.send(commitOf("g", joined, 1), 8);
+                Errors moved = commit(next, "g", joined, 6);
                 while (moved == Errors.NOT_COORDINATOR || moved == Errors.COORDINATOR_NOT_AVAILABLE) {
-                    moved = commit(next, joined, 6);
+                    moved = commit(next, "g", joined, 6);
                 }
                 assertThat(moved)
                         .as("the member carries on at the new coordinator")
                         .isEqualTo(Errors.NONE);
-                JoinGroupResponseData again = join(next, joined.memberId());
-                assertThat(commit(next, again, 9)).isEqualTo(Errors.NONE);
-                assertThat(commit(next, joined, 2)).isEqualTo(Errors.ILLEGAL_GENERATION);
-                assertThat(commit(next, new JoinGroupResponseData(), 3)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+                JoinGroupResponseData again = join(next, "g", joined.memberId());
+                assertThat(commit(next, "g", again, 9)).isEqualTo(Errors.NONE);
+                assertThat(commit(next, "g", joined, 2)).isEqualTo(Errors.ILLEGAL_GENERATION);
+                assertThat(commit(next, "g", new JoinGroupResponseData(), 3)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
             } finally {
                 cluster.nodes.node(first).resume();
             }
 
             assertThat(error(old.receive(OffsetCommitResponseData.class))).isNotEqualTo(Errors.NONE);
-            assertThat(cluster.weft
-                            .groups()
-                            .describe("g")
-                            .offsets()
-                            .get("fenced/0")
-                            .offset())
+            assertThat(cluster.weft.groups().describe("g").offsets().get("g/0").offset())
                     .isEqualTo(9);
         }
         cluster.nodes.awaitReady();
+    }
+
+    /** A second takeover of the register stands for a coordinator that has come and gone meanwhile. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCommitOnAnAbandonedConnectionDoesNotUndoALaterOne(boolean elsewhere) throws Exception {
+        String topic = cluster.create("undone-" + elsewhere, 1).get(0).topic();
+        Groups groups = cluster.weft.groups();
+        int node = coordinator(1, 0, topic);
+        try (Line old = line(node)) {
+            JoinGroupResponseData member = join(old, topic, "");
+            assertThat(commit(old, topic, member, 5)).isEqualTo(Errors.NONE);
+            if (elsewhere) {
+                long fence = groups.fenceAsync(topic).join() + (1L << 40);
+                groups.commitOffsets(topic, fence, Map.of(topic + "/0", new GroupInfo.Offset(7, "")));
+                assertThat(commit(old, topic, member, 6)).isEqualTo(Errors.NOT_COORDINATOR);
+            } else {
+                try (Line next = line(node)) {
+                    assertThat(commit(next, topic, member, 7)).isEqualTo(Errors.NONE);
+                }
+            }
+
+            old.send(commitOf(topic, member, 6), 8);
+
+            assertThat(old.isClosedByListener()).isTrue();
+            assertThat(groups.describe(topic).offsets().get(topic + "/0").offset())
+                    .isEqualTo(7);
+            try (Line rewinding = line(node)) {
+                assertThat(commit(rewinding, topic, member, 3)).isEqualTo(Errors.NONE);
+                assertThat(commit(rewinding, topic, member, 2)).isEqualTo(Errors.NONE);
+            }
+            assertThat(groups.describe(topic).offsets().get(topic + "/0").offset())
+                    .isEqualTo(2);
+        }
     }
 
     @Test
@@ -279,7 +311,7 @@ class KafkaFaultsTest extends OnThreeListeners {
     }
 
     /** The coordinator of the group, once a listener knows of all nodes but the one that is gone, if any. */
-    private static int coordinator(int asked, int gone) throws IOException, InterruptedException {
+    private static int coordinator(int asked, int gone, String group) throws IOException, InterruptedException {
         try (Line line = line(asked)) {
             while (line.call(new MetadataRequestData(), 9, MetadataResponseData.class)
                             .brokers()
@@ -287,14 +319,14 @@ class KafkaFaultsTest extends OnThreeListeners {
                     != (gone == 0 ? 3 : 2)) {
                 Thread.sleep(20);
             }
-            return line.call(new FindCoordinatorRequestData().setKey("g"), 3, FindCoordinatorResponseData.class)
+            return line.call(new FindCoordinatorRequestData().setKey(group), 3, FindCoordinatorResponseData.class)
                     .nodeId();
         }
     }
 
-    private static JoinGroupResponseData join(Line line, String member) throws IOException {
+    private static JoinGroupResponseData join(Line line, String group, String member) throws IOException {
         JoinGroupRequestData request = new JoinGroupRequestData()
-                .setGroupId("g")
+                .setGroupId(group)
                 .setMemberId(member)
                 .setSessionTimeoutMs(600_000)
                 .setProtocolType("test");
@@ -304,25 +336,27 @@ class KafkaFaultsTest extends OnThreeListeners {
             joined = line.call(request, 7, JoinGroupResponseData.class);
         }
         SyncGroupRequestData sync = new SyncGroupRequestData()
-                .setGroupId("g")
+                .setGroupId(group)
                 .setMemberId(joined.memberId())
                 .setGenerationId(joined.generationId());
         assertThat(line.call(sync, 5, SyncGroupResponseData.class).errorCode()).isZero();
         return joined;
     }
 
-    private static OffsetCommitRequestData commitOf(JoinGroupResponseData member, long offset) {
+    /** Each group reads the topic of its own name. */
+    private static OffsetCommitRequestData commitOf(String group, JoinGroupResponseData member, long offset) {
         return new OffsetCommitRequestData()
-                .setGroupId("g")
+                .setGroupId(group)
                 .setMemberId(member.memberId())
                 .setGenerationIdOrMemberEpoch(member.generationId())
                 .setTopics(List.of(new OffsetCommitRequestTopic()
-                        .setName("fenced")
+                        .setName(group)
                         .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset)))));
     }
 
-    private static Errors commit(Line line, JoinGroupResponseData member, long offset) throws IOException {
-        return error(line.call(commitOf(member, offset), 8, OffsetCommitResponseData.class));
+    private static Errors commit(Line line, String group, JoinGroupResponseData member, long offset)
+            throws IOException {
+        return error(line.call(commitOf(group, member, offset), 8, OffsetCommitResponseData.class));
     }
 
     private static Errors error(OffsetCommitResponseData response) {
