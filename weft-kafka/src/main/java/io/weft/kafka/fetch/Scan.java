@@ -78,15 +78,14 @@ final class Scan {
     }
 
     private void takeTurn(long from) throws InterruptedException {
-        Block block = new Block(from, cache.interests.selection(), blockBytes, blockMessages);
+        Block block;
         try {
-            fill(block, readerAt(from));
-        } catch (RuntimeException e) {
+            block = readBlock(from);
+        } catch (RuntimeException | OutOfMemoryError e) {
             if (!(e instanceof TrimmedException)) {
                 LOG.warn("Cannot read position {} for Kafka's consumers: {}", from, e.toString());
                 Thread.sleep(TURN.toMillis());
             }
-            block.bytes.release();
             closeReader();
             cache.onFailed(this);
             return;
@@ -96,6 +95,17 @@ final class Scan {
         }
         cache.timeline.add(block);
         cache.onRead(this, block.to() == from ? null : block);
+    }
+
+    private Block readBlock(long from) {
+        Block block = new Block(from, cache.interests.selection(), blockBytes, blockMessages);
+        try {
+            fill(block, readerAt(from));
+            return block;
+        } catch (RuntimeException | OutOfMemoryError e) {
+            block.bytes.release();
+            throw e;
+        }
     }
 
     /** A block never grows, which would copy it. Instead the next one is sized by how this one turned out. */
