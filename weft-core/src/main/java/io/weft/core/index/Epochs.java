@@ -20,6 +20,9 @@ final class Epochs {
     private static final long DIRECTORY_PAUSE_NS = 50_000_000;
     private static final int STEP_BYTES = 512 << 10;
 
+    /** Of epochs with stored slices, beyond one that must wait. Each fetch that ends brings another look at them all. */
+    private static final int MAX_AHEAD = 32;
+
     private final Cluster cluster;
     private final long cacheBytes;
     private final Runnable onProgress;
@@ -86,12 +89,15 @@ final class Epochs {
         }
         List<Epoch> run = found.epochs();
         int ready = 0;
+        int ahead = 0;
         long bytes = 0;
         // It goes on past an epoch that must wait, so that the slices of later ones are fetched meanwhile.
-        for (int i = 0; i < run.size() && bytes < Math.min(STEP_BYTES, cacheBytes); i++) {
+        for (int i = 0; i < run.size() && ahead < MAX_AHEAD && bytes < Math.min(STEP_BYTES, cacheBytes); i++) {
             Epoch epoch = run.get(i);
             if (fetch(epoch, wanted) && ready == i) {
                 ready++;
+            } else if (epoch.storedBytes() > 0) {
+                ahead++;
             }
             bytes += EpochWindow.bytes(epoch) + epoch.storedBytes();
         }
