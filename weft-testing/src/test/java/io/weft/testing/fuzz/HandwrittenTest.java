@@ -122,6 +122,18 @@ class HandwrittenTest {
         }
     }
 
+    /** The pinned forms give both one name. */
+    @Test
+    void aBufferIsWrittenAsAnArrayIs() {
+        byte[] array = Wire.toBytes(byte[].class, new byte[] {1, 2, 3});
+
+        assertThat(Wire.toBytes(
+                        ByteBuf.class,
+                        Unpooled.wrappedBuffer(new byte[] {0, 1, 2, 3}).skipBytes(1)))
+                .isEqualTo(array);
+        assertThat(ByteBufUtil.getBytes(Wire.fromBytes(array, ByteBuf.class))).containsExactly(1, 2, 3);
+    }
+
     private static void assertNoPrefixIsRead(byte[] bytes, Consumer<ByteBuf> read) {
         for (int length = 0; length < bytes.length; length += 1 + length / 100) {
             ByteBuf prefix = Unpooled.wrappedBuffer(bytes).writerIndex(length);
