@@ -191,6 +191,7 @@ class KafkaForgettingTest {
                 KafkaConsumer<String, String> left = cluster.consumer("group.id=left");
                 Admin admin = cluster.admin()) {
             join(member, "swept");
+            String memberId = member.groupMetadata().memberId();
             try (KafkaConsumer<String, String> console =
                     cluster.consumer("group.id=console", "enable.auto.commit=false")) {
                 join(console, "swept");
@@ -209,6 +210,9 @@ class KafkaForgettingTest {
 
             assertThat(Duration.ofNanos(System.nanoTime() - usedNs)).isGreaterThan(Duration.ofSeconds(20));
             assertThat(groups.list()).contains("own", "member");
+            assertThat(member.groupMetadata().memberId())
+                    .as("it never had to join afresh")
+                    .isEqualTo(memberId);
             assertThat(busy.committed(offsets.keySet()).get(partition).metadata())
                     .isEqualTo("kept");
             groups.commitOffsets("own", 1, Map.of());
