@@ -1,6 +1,6 @@
 # A thousand simulated nodes
 
-All figures here are simulated, from `ScaleTest` at 2a81bf0 unless another commit is named. The table of traffic is in
+All figures here are simulated, from `ScaleTest` at 2a81bf0 unless another commit is named. Today's table of traffic is in
 [docs/scale.md](../docs/scale.md).
 
 ## What broke, in the order found

@@ -1,6 +1,6 @@
 # What stopped Weft on separate machines
 
-The figures that stand are in [docs/scale.md](../docs/scale.md), with the hardware. This is the order in which things broke.
+The hardware is in [docs/scale.md](../docs/scale.md). This is the order in which things broke.
 
 1. **Getting machines.** A request for 41 was refused. Ten minutes later we got 14, then 113 of 135 more, and a request for 105
    with four cores was refused. So 96 brokers was the largest size, on two cores, and there was no run near 1,000.
@@ -18,6 +18,7 @@ The figures that stand are in [docs/scale.md](../docs/scale.md), with the hardwa
    with 48 brokers and 300 groups, and 1,810 ms with 96. **Not solved.** In the two long ones, the logs show the takeover itself done
    within 0.3 s of the verdict, so the time goes after it. Each time the new owner was the root leader's node, and only in the 258 ms
    case had it run a shard before. Our guess is uncompiled code on two busy cores meeting every broker's resends. It is untested.
+   A second move of the same shard, to even the counts, turned out to cost as much ([101](101-old-and-new-on-the-same-machines.md)).
 6. **The tail at 96 brokers.** The p99 passed 100 ms at 21,000 a broker, where 48 had 67 ms, and the median went from 25 to 36.
    The voters were 74% busy against 59%, most of it in the tunnels. We did not find out whether they or the slowest brokers are the
    cause. More shards, on machines of their own, is the next thing to try.
@@ -46,3 +47,16 @@ later one had 71 ms there, and 307 ms while five JVMs started. Neither was trace
 
 **Wrong in the method.** The first socket count of `bench/scale kestrel` was taken as the run ended and missed the publishers'
 sockets, so it is now taken halfway. Steps of 20% make "100% of linear" coarse: 6 to 48 brokers all passed the same step and failed the next.
+
+## The first figures for adding brokers
+
+End to end up to the acknowledgement, with no readers.
+
+**Two cores a broker**, at 78cabfc, where publishers did not yet do that. The rate rose in steps of 20% until the p99 passed the bound.
+
+| Brokers | 6 | 12 | 24 | 48 | 96 |
+| --- | --- | --- | --- | --- | --- |
+| Messages/s | 151,000 | 303,000 | 605,000 | 1,209,000 | 1,519,000, or **63% of linear** |
+| Ack p50 / p99, ms | 21 / 76 | 22 / 62 | 21 / 59 | 27 / 76 | 25 / 72 |
+
+The aim is 85%. 96 brokers took 2,015,000 at a p99 of 106 ms. The figure for 6 is from 4445fa1 with 2bbfe51's change.

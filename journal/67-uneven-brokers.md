@@ -43,5 +43,5 @@ A slow broker still takes its two predecessors' copies, which are 40% of an even
 (`alternatives/leave-slower-replicas.patch`) held 0.8 on one seed of two. It is left out: each move rewrites a backlog, and
 on real disks a replica is often twice as slow for a moment. A writer still leaves a replica that is eight times slower.
 
-The cost is that a publisher compares up to three links for a batch, where it took the next. Beyond 0.75 the cluster still collapses into resends
-and does not merely queue, since a lane admits 12 MiB however slow its link is. Admission by delay is the next thing to try.
+The cost is that a publisher compares up to three links for a batch, where it took the next. Beyond 0.75 the cluster still collapsed into resends
+and did not merely queue. [100](100-queueing-near-capacity.md) has what cured that.
