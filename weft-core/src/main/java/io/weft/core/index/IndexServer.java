@@ -54,7 +54,7 @@ public final class IndexServer {
                 new Epochs(cluster, places, window, host.settings().get(IndexSettings.CACHE_BYTES), this::onFetched);
         this.questions = new Questions(cluster, epochs, readerRoutes);
         this.pump = new OncePerTurn(cluster.loop(), this::pump);
-        this.upstream = new Upstream(cluster, window, this::demand, this::onEpochs);
+        this.upstream = new Upstream(cluster, window, this::demand, this::needsHistory, this::onEpochs);
     }
 
     /** Serves from the time the node has joined. Shards may follow the result from then on. */
@@ -95,10 +95,13 @@ public final class IndexServer {
         if (!readers.isEmpty() || questions.awaitsEpochs() || children.hasEagerFollower()) {
             return Upstream.Demand.AT_ONCE;
         }
-        boolean wanted = children.hasFollower()
-                || !shards.isEmpty()
+        return children.hasFollower() || needsHistory() ? Upstream.Demand.SOON : Upstream.Demand.NONE;
+    }
+
+    /** Shards replay the epochs since their checkpoints, and the top of the tree keeps those for them. */
+    private boolean needsHistory() {
+        return !shards.isEmpty()
                 || cluster.view().members().headMap(cluster.self().id()).size() < Tree.FANOUT;
-        return wanted ? Upstream.Demand.SOON : Upstream.Demand.NONE;
     }
 
     private void onEpochs(NewEpochs news) {

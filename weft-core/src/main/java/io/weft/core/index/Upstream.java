@@ -3,6 +3,7 @@ package io.weft.core.index;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.Tree;
+import io.weft.core.index.EpochMessages.AskDirectory;
 import io.weft.core.index.EpochMessages.FollowEpochs;
 import io.weft.core.index.EpochMessages.NewEpochs;
 import io.weft.protocol.net.Endpoint;
@@ -12,6 +13,7 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps a node's epochs coming. The leader's node follows the root itself, which so feeds one follower only. Every other
  * node follows its parent in the {@link Tree}, and when that is silent, the next node up. While nobody on a node or below it
  * needs epochs, it follows no one, so what the tree carries grows with the readers and not with the cluster.
+ *
+ * <p>A node that wakes skips the epochs that the epoch log has, unless it is likely to need them. Many may wake at once, and
+ * each would otherwise take all that its parent has cached.
  */
 final class Upstream {
     private static final long CHECK_NS = 50_000_000;
@@ -38,6 +43,7 @@ final class Upstream {
     private final Cluster cluster;
     private final EpochWindow window;
     private final Supplier<Demand> demand;
+    private final BooleanSupplier needsHistory;
     private final Routes routes;
     private List<Endpoint> sources = List.of();
     private @Nullable Session session;
@@ -45,11 +51,19 @@ final class Upstream {
     private int checks;
     private int eagerChecksLeft;
     private int awakeChecksLeft;
+    private boolean askingWhereToBegin;
+    private long firstWantedEpoch;
 
-    Upstream(Cluster cluster, EpochWindow window, Supplier<Demand> demand, Consumer<NewEpochs> onEpochs) {
+    Upstream(
+            Cluster cluster,
+            EpochWindow window,
+            Supplier<Demand> demand,
+            BooleanSupplier needsHistory,
+            Consumer<NewEpochs> onEpochs) {
         this.cluster = cluster;
         this.window = window;
         this.demand = demand;
+        this.needsHistory = needsHistory;
         this.routes = new Routes().onNotice(NewEpochs.class, (from, epochs) -> {
             patience.onHeard();
             onEpochs.accept(epochs);
@@ -75,7 +89,19 @@ final class Upstream {
     private void stayAwake() {
         boolean wasAsleep = awakeChecksLeft == 0;
         awakeChecksLeft = AWAKE_CHECKS;
-        if (wasAsleep) {
+        if (wasAsleep && needsHistory.getAsBoolean()) {
+            beginAt(0);
+        } else if (wasAsleep && !askingWhereToBegin) {
+            askingWhereToBegin = true;
+            // The last archived epoch is wanted too, since on an idle log no other would tell where it ends.
+            cluster.askRoot(new AskDirectory(), directory -> beginAt(directory.endEpoch() - 1), failure -> beginAt(0));
+        }
+    }
+
+    private void beginAt(long epoch) {
+        askingWhereToBegin = false;
+        if (session == null) {
+            firstWantedEpoch = epoch;
             findSources();
         }
     }
@@ -90,7 +116,7 @@ final class Upstream {
     }
 
     private void findSources() {
-        if (awakeChecksLeft == 0) {
+        if (awakeChecksLeft == 0 || askingWhereToBegin) {
             return;
         }
         Endpoint leader = cluster.rootLeader();
@@ -153,7 +179,7 @@ final class Upstream {
 
     private void ask() {
         if (session != null) {
-            session.tell(new FollowEpochs(window.endEpoch(), eagerChecksLeft > 0));
+            session.tell(new FollowEpochs(Math.max(firstWantedEpoch, window.endEpoch()), eagerChecksLeft > 0));
         }
     }
 }

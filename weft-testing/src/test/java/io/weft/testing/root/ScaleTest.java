@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 /**
  * Whole clusters of production nodes at several sizes, with the same load on each node and a shard for every 25 nodes.
  * It prints the busiest node's traffic for each service. {@code -Dweft.sizes=50,200,1000} runs the large ones.
- * For their waits add {@code -Dweft.cache=1MiB}: a burst overflows the tiny index cache, and waits for the archive.
+ * For their waits add {@code -Dweft.cache=16MiB}: a burst overflows the tiny index cache, and waits for the archive.
  */
 class ScaleTest {
     private static final List<Integer> SIZES = Stream.of(
