@@ -33,7 +33,6 @@ the sizes and shares were arguments. "Before" is 5b248b5 and "after" is fe413f7,
 | 96 | 0.70 | 1,315, 176 | 0.3% | 259, 249 | 0 |
 | 96 | 0.76 | **10,860 and rising** | 45% | 359, 201 | 0 |
 | 96 | 0.82 | **12,254 and rising** | 55% | 564, 399 | 0 |
-BIG
 
 **Wrong guess.** We had blamed the leader's kill. In the runs that collapse, the wait starts to rise when repair does, a second after the brokers
 die, and then grows by most of a second each second. Halving the load on the clients' links, at shares of 0.6 and 0.7, changed little.

@@ -2,7 +2,8 @@
 
 **Problem.** At 2c57e1f, Kestrel's shape ran on 130 separate machines with 760 cores in all. The data nodes were both brokers and relays, and
 300 groups between them read everything. 4.0 M messages a second were acknowledged and delivered for 410 s, with 0 violations. All readers
-stalled together three times, for 8 to 17 s. Only this summary of the run was kept.
+stalled together three times, for 8 to 17 s. Only this summary of the run was kept. [95](95-filtered-readers-at-scale.md) gives the stalls as 8 to 10 s, and no
+record is left to say which is right.
 
 **The suspect.** A relay asks its parent in the tree for the entries of its stripes, and its last resort was its own index. After 100 ms of
 silence above it, every relay therefore woke its index, which took all the recent epochs that its parent held. Each parent then sent its whole cache
@@ -39,5 +40,4 @@ At 60% of their links, relays fall 2 to 3 s behind in 20 s with no fault, with o
 queues are uneven. Relays then also pull about a sixth more, probably because readers move stripes off those that seem slow. We did not change that, and
 the sizing guide says to stay under 45%.
 
-A node that wakes for another reason, such as a new standby or a direct reader, still takes its parent's whole cache of epochs once
-([65](65-a-thousand-simulated-nodes.md)).
+Nodes that woke for other reasons took their parent's whole cache too ([103](103-waking-without-history.md)).

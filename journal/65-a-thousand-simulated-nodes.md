@@ -25,18 +25,19 @@ The same can happen for real once half a second of epochs outgrows `index.cache.
 5. **The root's connections** grew from 7 to 162. Of those at 1,000, 69 were replicas that had asked once about a closed segment and then
    idled for 2 s. A rare caller now closes after 100 ms (6563f67), which left 102.
 6. **Connections for fetching** went from 54, 240 and 1,100 to 59, 431 and 1,625 between two runs half an hour apart, while the read side was
-   being changed (762a6d4). That fails the test at 200 nodes. The lost rack's stall at 1,000 went from 248 to 693 ms. **Neither was traced.**
+   being changed (762a6d4). That fails the test at 200 nodes. The lost rack's stall at 1,000 went from 248 to 693 ms. Both were traced later: the first
+   below, and the second in [103](103-waking-without-history.md).
 
 ## What would break at 10,000
 
-This is extrapolation. Nothing was run at that size.
+This is extrapolation from 33370a7. Nothing was run at that size.
 
 | What | At 1,000 | At 10,000 |
 | --- | --- | --- |
-| Epochs: every node that follows gets every inline slice, and a parent sends them 16 times | 35 MB/s at the busiest node, for 20 batches/s a node | 350 MB/s, which is a whole link. This goes first. Lowering `shard.inline.bytes` trades it for a third sync. The leader feeds 16 nodes even with no reader, so the cure is a smaller fan-out at the top |
+| Epochs: every node that follows gets every inline slice, and a parent sends them 16 times | 29 MB/s at the busiest node, for 20 batches/s a node | 290 MB/s, which is a whole link. This goes first. Lowering `shard.inline.bytes` trades it for a third sync. The leader feeds 16 nodes even with no reader, so the cure is a smaller fan-out at the top |
 | Shards, at one for 25 nodes | 40 | 400, beyond the limit of 256. A run of eight brokers for each of 1,024 buckets also reaches only 8,192 brokers |
 | The root's loop | 43,000 frames/s | About 430,000, on one thread |
-| Whoever assembles the whole log connects to every broker | 922 connections | About 10,000 for each feed server and direct reader. A first ring of relays bounds how many do so, but not how many each has |
+| Whoever assembles the whole log connects to every broker | 1,007 connections | About 10,000 for each feed server and direct reader. A first ring of relays bounds how many do so, but not how many each has |
 | The view holds every member and open segment on every node, and finding a parent takes time in proportion to it | | A mass restart costs each node work that grows with the square of the cluster |
 
 ## Feed loops multiplied the connections

@@ -47,7 +47,7 @@ parent delays the stripes of sixteen relays.
 Kestrel's 4 M a second were then delivered ([scale.md](../docs/scale.md)), but three times all readers stalled for 8 to 10 s, once just after
 the leader was killed. The likely cause was new: a relay's last resort was its own index. Any silence of the whole tree thus woke
 every relay, and each then took its parent's recent epochs, 64 MiB in that run. `FeedTest` shows the waking, and the last resort is now
-the top of the tree. The run's logs do not prove that this was the cause.
+the top of the tree. The run's logs do not prove that this was the cause. [102](102-why-all-readers-stalled.md) tests it in the simulator.
 
 ## Not built
 
