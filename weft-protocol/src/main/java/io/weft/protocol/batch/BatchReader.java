@@ -20,13 +20,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchReader {
     private static final Compression[] COMPRESSIONS = Compression.values();
-    private static final int CACHED_NAMES = 1024;
+    private static final int NAME_BITS = 10;
 
     private final Records checksums = new Records();
     private final Body body = new Body();
     /** Recent topic names by hash, so that reading a batch allocates nothing. */
-    private final @Nullable String[] names = new String[CACHED_NAMES];
+    private final @Nullable Name[] names = new Name[1 << NAME_BITS];
 
+    private final long[] words = new long[256 / Long.BYTES];
     private String[] topics = new String[4];
     private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
     private int index;
@@ -241,33 +242,49 @@ public final class BatchReader {
         }
         int at = from;
         for (int topic = 0; topic < topicCount; topic++) {
-            require(at < end && bytes.getUnsignedByte(at) < end - at, "truncated topic in a batch");
-            topics[topic] = name(at + 1, bytes.getUnsignedByte(at));
-            at += 1 + topics[topic].length();
+            int size = at < end ? 1 + bytes.getUnsignedByte(at) : 1;
+            require(size <= end - at, "truncated topic in a batch");
+            topics[topic] = name(at, size);
+            at += size;
         }
         require(at == end, "bytes after the end of a batch");
     }
 
-    private String name(int at, int length) {
-        int hash = 0;
-        for (int i = 0; i < length; i++) {
-            hash = hash * 31 + bytes.getByte(at + i);
+    /** Looks a name up with its length byte, eight bytes at a time. The header before it makes a short word safe to read. */
+    private String name(int at, int size) {
+        int count = 0;
+        long hash = 0;
+        for (int left = size; left > 0; left -= Long.BYTES) {
+            long word = bytes.getLong(at + left - Long.BYTES);
+            words[count] = left < Long.BYTES ? word & (1L << left * Byte.SIZE) - 1 : word;
+            hash = (hash + words[count++]) * 0x9E3779B97F4A7C15L;
         }
-        int slot = (hash ^ hash >>> 16) & (CACHED_NAMES - 1);
-        String name = names[slot];
-        if (name == null || !matches(name, at, length)) {
-            name = bytes.toString(at, length, US_ASCII);
-            require(Topics.isValid(name), "invalid topic name in a batch");
+        int slot = (int) (hash >>> Long.SIZE - NAME_BITS);
+        Name name = names[slot];
+        if (name == null || !name.has(words, count)) {
+            String text = bytes.toString(at + 1, size - 1, US_ASCII);
+            require(Topics.isValid(text), "invalid topic name in a batch");
+            name = new Name(text, Arrays.copyOf(words, count));
             names[slot] = name;
         }
-        return name;
+        return name.text;
     }
 
-    private boolean matches(String name, int at, int length) {
-        boolean same = name.length() == length;
-        for (int i = 0; same && i < length; i++) {
-            same = name.charAt(i) == bytes.getByte(at + i);
+    private static final class Name {
+        final String text;
+        private final long[] words;
+
+        Name(String text, long[] words) {
+            this.text = text;
+            this.words = words;
         }
-        return same;
+
+        boolean has(long[] others, int count) {
+            boolean same = words.length == count;
+            for (int i = 0; same && i < count; i++) {
+                same = words[i] == others[i];
+            }
+            return same;
+        }
     }
 }

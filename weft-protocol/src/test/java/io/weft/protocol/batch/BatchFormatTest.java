@@ -160,6 +160,24 @@ class BatchFormatTest {
         }
     }
 
+    /** There are more names than the reader remembers, so some share a slot. */
+    @Example
+    void oneReaderTellsApartNamesOfEveryLengthThatDifferInOneLetter() {
+        BatchReader reader = new BatchReader();
+        for (int length = 1; length <= Topics.MAX_NAME_LENGTH; length++) {
+            for (int place = 0; place < length; place++) {
+                String name = "a".repeat(place) + "b" + "a".repeat(length - place - 1);
+                ByteBuf batch = build(List.of(new Sent(name, 3, 4, null, List.of(), null)), Compression.NONE);
+
+                assertThat(reader.wrap(batch, 0, batch.readableBytes()).topic(0))
+                        .isEqualTo(name);
+                batch.setByte(batch.readableBytes() - length + place, '/');
+                assertThatThrownBy(() -> reader.wrap(batch, 0, batch.readableBytes()))
+                        .isInstanceOf(MalformedException.class);
+            }
+        }
+    }
+
     @Example
     void everyTruncationIsRefused() {
         ByteBuf batch = build(List.of(small(), small()), Compression.NONE);
