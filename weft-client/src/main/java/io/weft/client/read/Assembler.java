@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * perhaps with other readers, it keeps to one window at a time, and its windows grow instead.
  */
 public final class Assembler implements ChunkSource {
-    private static final int MAX_WINDOW_BYTES = 2 << 20;
+    private static final int MAX_WINDOW_BYTES = 8 << 20;
     private static final int WINDOW_OVERHEAD_BYTES = 1024;
 
     /** Each byte that is released lets it read so many more ahead. */

@@ -24,6 +24,9 @@ final class Window {
     /** Fetching this much that is not wanted costs about as much as one more request. */
     private static final int MAX_GAP_BYTES = 8 << 10;
 
+    /** Neighbours are joined up to this size, which the pool of buffers still serves. */
+    private static final int MAX_RANGE_BYTES = 2 << 20;
+
     private final ByteBuf entries;
     private final int bytes;
     private final long firstEntryPosition;
@@ -73,7 +76,7 @@ final class Window {
             int at = at(order[next]);
             ByteBuf pushed =
                     ahead.find(Entries.segment(entries, at), Entries.offset(entries, at), Entries.length(entries, at));
-            Range range = rangeFrom(order, next, pushed == null ? Records.MAX_BYTES : pushed.readableBytes());
+            Range range = rangeFrom(order, next, pushed == null ? MAX_RANGE_BYTES : pushed.readableBytes());
             next = range.end;
             fetchedBytes += range.length;
             Consumer<ByteBuf> onBytes = fetched -> {
