@@ -66,5 +66,14 @@ Only the second round had a like host, and both gains there are about 8%.
 ## Catching up
 
 The first valid run, with `--behind-retention 17500`: at 1,183,000/s, half of the peak, a reader 20 s behind read 38.8 GB in 12 s, and the ack p99
-went from 7.4 to 23.9 ms. That **misses** the aim of at most twice. Nothing slows a replay for the publishers' sake, and here it
-shares their cores, though that was not shown to be the cause.
+went from 7.4 to 23.9 ms. That **misses** the aim of at most twice. Three more followed on one cluster at 13f34ad, at 1,029,000/s, on a host that
+kept the CPUs waiting 653 s in 249:
+
+| The reader's process | Caught up in, s | Ack p99 before and meanwhile, ms |
+| --- | --- | --- |
+| As it is | 10.3 | 18.9, 20.2 |
+| At the lowest priority | 14.0 | 8.0, 16.4 |
+| On three cores | 22.4, which outlasted the load | 6.4, 8.1 |
+
+So the harm seems to follow the replay's speed, which nothing limits, on a machine whose cores it shares with the publishers. A limit
+was not built.
