@@ -34,6 +34,8 @@ the sizes and shares were arguments. "Before" is 5b248b5 and "after" is fe413f7,
 | 96 | 0.76 | **10,860 and rising** | 45% | 359, 201 | 0 |
 | 96 | 0.82 | **12,254 and rising** | 55% | 564, 399 | 0 |
 
+With 968 brokers the cure is only partial ([104](104-a-few-full-brokers.md)).
+
 **Wrong guess.** We had blamed the leader's kill. In the runs that collapse, the wait starts to rise when repair does, a second after the brokers
 die, and then grows by most of a second each second. Halving the load on the clients' links, at shares of 0.6 and 0.7, changed little.
 

@@ -36,6 +36,7 @@ This is extrapolation from 33370a7. Nothing was run at that size.
 | --- | --- | --- |
 | Epochs: every node that follows gets every inline slice, and a parent sends them 16 times | 29 MB/s at the busiest node, for 20 batches/s a node | 290 MB/s, which is a whole link. This goes first. Lowering `shard.inline.bytes` trades it for a third sync. The leader feeds 16 nodes even with no reader, so the cure is a smaller fan-out at the top |
 | Shards, at one for 25 nodes | 40 | 400, beyond the limit of 256. A run of eight brokers for each of 1,024 buckets also reaches only 8,192 brokers |
+| Resends where a few brokers are full ([104](104-a-few-full-brokers.md)) | Waits were still rising after 14 s, at 76% of the links | Likely at a lower load, since the fullest neighbourhood of ten times as many is fuller |
 | The root's loop | 43,000 frames/s | About 430,000, on one thread |
 | Whoever assembles the whole log connects to every broker | 1,007 connections | About 10,000 for each feed server and direct reader. A first ring of relays bounds how many do so, but not how many each has |
 | The view holds every member and open segment on every node, and finding a parent takes time in proportion to it | | A mass restart costs each node work that grows with the square of the cluster |

@@ -55,7 +55,7 @@ Four client processes started too late in that run, and two machines lost links.
    that run the leader held 1,840 files and 2.6 GB, and publishers stalled for 7.9 s with no kill. Readers that are behind may be sending relays to the root for the
    archive and for places. **Not solved**, and the ten minutes were not run.
 
-[100](100-queueing-near-capacity.md) answers 2, 5 and 6, and [95](95-filtered-readers-at-scale.md) answers 7.
+[100](100-queueing-near-capacity.md) answers 2, 6 and most of 5, [104](104-a-few-full-brokers.md) has the rest of that, and [95](95-filtered-readers-at-scale.md) answers 7.
 
 ## What would break next, at 10,000
 

@@ -20,7 +20,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A cluster of many small machines near its capacity loses two brokers, a shard's owner and the root's leader, two seconds
- * apart. Clients' links are nearly full too. {@code -Dweft.brokers=968} makes it 1,001 nodes. Times are simulated.
+ * apart. Clients' links are nearly full too. {@code -Dweft.brokers=968} makes it 1,001 nodes, which needs a heap of 20 GB,
+ * and fails as {@code docs/scale.md} describes. Times are simulated.
  */
 class RecoveryTest {
     private static final int BROKERS = Integer.getInteger("weft.brokers", 48);
