@@ -103,8 +103,11 @@ final class Deadlines {
         int tries = oldest.sends + oldest.asksSinceSend;
         boolean overtaken = oldest.state == State.SENT && oldest.link != null && oldest.link.isOvertaken();
         long overdueNs = home.latency().overdueNs(Math.max(1 + oldest.asksSinceSend, tries - 2), overtaken);
-        return oldest.sequence == missingSequence && tries == 1
+        long usualNs = oldest.sequence == missingSequence && tries == 1
                 ? Math.min(home.latency().gapNs(), overtaken ? overdueNs : Long.MAX_VALUE)
                 : overdueNs;
+        return oldest.link == null || oldest.state != State.SENT
+                ? usualNs
+                : Math.max(usualNs, oldest.link.lag().patienceNs(oldest.sentNs));
     }
 }

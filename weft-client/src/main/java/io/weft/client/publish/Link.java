@@ -62,6 +62,7 @@ final class Link implements Receiver {
     private final Alarm alarm;
     private final OncePerTurn flush;
     private final Waiters waiters = new Waiters();
+    private final Lag lag = new Lag();
     private State state = State.IDLE;
     private @Nullable Connection connection;
     private @Nullable ByteBuf frame;
@@ -156,6 +157,10 @@ final class Link implements Receiver {
         return usedUnits >= CROWDED_UNITS || home.busyLinks() >= CROWDED_UNITS;
     }
 
+    Lag lag() {
+        return lag;
+    }
+
     Waiters waiters() {
         return waiters;
     }
@@ -228,6 +233,7 @@ final class Link implements Receiver {
             progressNs = nowNs;
             group.onProgress(nowNs - sampleNs, nowNs);
             home.latency().add(sampleNs);
+            lag.add(sampleNs);
             latencyNs += (sampleNs - latencyNs) / 4;
             if (home.latency().isSlow(Math.min(latencyNs, sampleNs))) {
                 passOver(sampleNs, nowNs);
@@ -235,10 +241,11 @@ final class Link implements Receiver {
         }
     }
 
-    /** A batch that was sent here so long ago has not reached its shard. */
-    void onUndelivered(long waitedNs, long nowNs) {
+    /** A batch that was sent here has not reached its shard. */
+    void onUndelivered(long publisher, Batch batch, long nowNs) {
         failedLast = true;
-        passOver(waitedNs, nowNs);
+        lag.onTakenAway(publisher, batch, nowNs);
+        passOver(nowNs - batch.sentNs, nowNs);
     }
 
     /** Tries this broker again only after many times the wait that it caused. */
@@ -303,6 +310,9 @@ final class Link implements Receiver {
         for (int at = from; at < to; at += Reports.BYTES) {
             Pipeline pipeline = home.pipeline(Reports.publisher(body, at));
             byte code = Reports.code(body, at);
+            if (code == Outcomes.ORDERED || code == Outcomes.STALE || code == Outcomes.HELD) {
+                lag.onReport(Reports.publisher(body, at), Reports.sequence(body, at), nowNs);
+            }
             if (pipeline != null && code != Outcomes.STALE) {
                 pipeline.onReport(this, code, Reports.sequence(body, at), Reports.value(body, at), nowNs);
             }

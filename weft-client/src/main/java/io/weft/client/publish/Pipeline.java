@@ -169,7 +169,7 @@ public final class Pipeline {
             case Outcomes.HELD, Outcomes.STILL_HELD -> onHeld(batch, current && code == Outcomes.HELD, value);
             case Outcomes.RESEND -> {
                 if (batch.asksSinceSend > 0 && batch.link != null && batch.state == State.SENT) {
-                    batch.link.onUndelivered(nowNs - batch.sentNs, nowNs);
+                    batch.link.onUndelivered(id(), batch, nowNs);
                 }
                 if (current || batch.asksSinceSend > 0) {
                     window.requeue(index);

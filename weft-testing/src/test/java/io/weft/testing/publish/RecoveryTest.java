@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -52,7 +53,17 @@ class RecoveryTest {
 
     @Test
     void waitsStayShortAndNextToNothingIsSentAgain() {
-        startNodes();
+        survive(broker -> SHARE_OF_BROKERS_LINKS);
+    }
+
+    /** In a large cluster a few full links hardly change the latency that a client usually sees. */
+    @Test
+    void soDoTheyWhenOnlyAFewBrokersAreFull() {
+        survive(broker -> broker < 16 ? 1.05 : 0.4);
+    }
+
+    private void survive(IntToDoubleFunction shareOfLink) {
+        startNodes(shareOfLink);
         startLoad();
         var status = cluster.status();
 
@@ -74,7 +85,7 @@ class RecoveryTest {
         Sender.assertAllOrdered(cluster, senders);
     }
 
-    private void startNodes() {
+    private void startNodes(IntToDoubleFunction shareOfLink) {
         cluster.ids().forEach(voter -> cluster.set(voter, "roles", "root"));
         for (int i = 0; i < SHARDS + 2; i++) {
             cluster.addNode("sequencer");
@@ -85,7 +96,7 @@ class RecoveryTest {
             brokers.add(cluster.machine(node));
             // A batch crosses brokers' links five times: it is received three times and sent twice.
             double needed = Wire.unevenSpeed(i) * BATCHES_PER_S_FOR_EACH_BROKER * 5 * BATCH_BYTES;
-            wires.put(cluster.machine(node), new Wire(needed / SHARE_OF_BROKERS_LINKS));
+            wires.put(cluster.machine(node), new Wire(needed / shareOfLink.applyAsDouble(i)));
         }
         cluster.world().network().setDelay(ofMillis(1));
         cluster.start().world().run(ofSeconds(3));
