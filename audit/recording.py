@@ -220,7 +220,10 @@ class Recording:
         return group, {"WEFT_TOKEN_FILE": str(token)}
 
     def attempt(self, right, *args, env=None):
-        answer = self.weft(*args, env=env)
+        """A timeout is neither a grant nor a refusal, so the command is repeated while patience lasts."""
+        deadline = time.monotonic() + self.patience
+        while "no answer" in (answer := self.weft(*args, env=env)).stderr and time.monotonic() < deadline:
+            pass
         self.history.event("attempt", right, answer.returncode, args, answer.stderr)
 
     def overreach(self, group, env):
