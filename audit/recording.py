@@ -36,10 +36,10 @@ class Tools:
             javac = ["javac", "-proc:none", "-cp", f"{self.lib}/*", "-d", classes]
             subprocess.run([*javac, *sources], check=True)
 
-    def java(self, options, *args):
+    def java(self, options, *args, optimized=False):
         """The same JVM as bin/weft starts, but small enough for many to share a machine."""
         return ["java", f"@{self.lib}/all.options", f"@{self.lib}/{options}.options", "-Xmx1g",
-                "-XX:ActiveProcessorCount=4", "-XX:TieredStopAtLevel=1",
+                "-XX:ActiveProcessorCount=4", f"-XX:TieredStopAtLevel={4 if optimized else 1}",
                 "-cp", f"{self.lib}/*:{self.classes}", *map(str, args)]
 
     def weft(self, *args):
@@ -117,8 +117,10 @@ class Recording:
 
     def start_client(self, prefix, host, clients, env=None):
         name = f"{prefix}{next(self.numbers)}"
+        # Kafka's client decrypts in Java. Without the optimizing compiler it cannot follow a heavy log.
         command = self.tools.java("command", "Recorder", self.folder, name,
-                                  self.random.getrandbits(60), self.base, self.rate, *clients.split())
+                                  self.random.getrandbits(60), self.base, self.rate, *clients.split(),
+                                  optimized="kafka-read" in clients)
         self.clients[name] = self.spawn(name, [*host, *command], env)
         return name
 
