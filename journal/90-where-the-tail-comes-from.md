@@ -86,6 +86,16 @@ inside the sync. Holding the lock through that sync was worse (7.5 / 18 against 
 The longest run shows 2%, and the peak did not move (799k to 927k/s with it, 852k to 928k without). It would also cost a node with a
 quick disk of its own some parallelism. So it is [not in the product](alternatives/short-disk-queue.patch).
 
+## Fragmented memory
+
+After 100 minutes of tests, the idle machine gave an ack p50 / p99 of 17 / 55, 49 / 956 and 26 / 83 ms at 700,000, 800,000 and 900,000/s. In runs of 60 s it gave 13 / 41 at 600,000/s and
+11 / 49 at 500,000. Only 6 GB of its free memory was in blocks of 4 MiB. Small pages make more pieces of each write, and this disk is paid by the request.
+
+So we had a program touch 104 GiB of huge pages and end, after which 96 GB was in such blocks. `fio` went from 1.1 to 1.6 GB/s, and the next run at 600,000/s gave 5.1 / 15, over 10 s.
+Five runs of 60 s at 600,000 and 700,000/s then had a p50 of 6 to 7 ms.
+
+That is one trial, and not the whole story. The very next run, at 500,000/s, gave 16 / 59 with memory still whole, so the host drifts by as much.
+
 ## What would still help
 
 Only a smaller ρ or a smaller N. The [journal](24-one-journal-for-each-disk.md) cuts N, and with it the median. A disk for each node
