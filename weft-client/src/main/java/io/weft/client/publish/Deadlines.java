@@ -101,13 +101,12 @@ final class Deadlines {
 
     private long patienceNs(Batch oldest) {
         int tries = oldest.sends + oldest.asksSinceSend;
-        boolean overtaken = oldest.state == State.SENT && oldest.link != null && oldest.link.isOvertaken();
+        Link sentOn = oldest.state == State.SENT ? oldest.link : null;
+        boolean overtaken = sentOn != null && sentOn.isOvertaken();
         long overdueNs = home.latency().overdueNs(Math.max(1 + oldest.asksSinceSend, tries - 2), overtaken);
         long usualNs = oldest.sequence == missingSequence && tries == 1
                 ? Math.min(home.latency().gapNs(), overtaken ? overdueNs : Long.MAX_VALUE)
                 : overdueNs;
-        return oldest.link == null || oldest.state != State.SENT
-                ? usualNs
-                : Math.max(usualNs, oldest.link.lag().patienceNs(oldest.sentNs));
+        return sentOn == null ? usualNs : Math.max(usualNs, sentOn.lag().patienceNs(oldest.sentNs));
     }
 }

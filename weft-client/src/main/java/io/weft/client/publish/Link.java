@@ -417,8 +417,9 @@ final class Link implements Receiver {
 
     /** Its publishers may have set their alarms by a latency that is over. */
     private void noteOvertaking() {
-        boolean isNews = isOvertaken() && !wasOvertaken;
-        wasOvertaken = isOvertaken();
+        boolean overtaken = isOvertaken();
+        boolean isNews = overtaken && !wasOvertaken;
+        wasOvertaken = overtaken;
         for (Batch batch = newest; isNews && batch != null; batch = batch.previous) {
             Objects.requireNonNull(batch.pipeline).wake();
         }
