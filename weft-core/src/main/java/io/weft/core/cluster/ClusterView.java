@@ -1,6 +1,7 @@
 package io.weft.core.cluster;
 
 import io.weft.core.segment.SegmentInfo;
+import io.weft.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.pcollections.TreePMap;
  * @param start the trim point: the first position that is kept
  * @param spell that of the leader under which this version was committed
  * @param leader that leader's node, which may have lost the lead since
+ * @param facts by their tags. There are none until the cluster is {@link #upgraded}
  */
 public record ClusterView(
         long version,
@@ -28,9 +30,21 @@ public record ClusterView(
         long nextSegment,
         long start,
         long spell,
-        int leader) {
+        int leader,
+        SortedMap<Integer, ViewChange.FactSet> facts) {
     public static final ClusterView EMPTY =
-            new ClusterView(0, TreePMap.empty(), List.of(), TreePMap.empty(), 1, 0, 0, 0);
+            new ClusterView(0, TreePMap.empty(), List.of(), TreePMap.empty(), 1, 0, 0, 0, TreePMap.empty());
+
+    /** Whether every member runs a release that knows format 2. It never turns false again. See {@link Upgrade}. */
+    public boolean upgraded() {
+        return !facts.isEmpty();
+    }
+
+    /** Decodes the latest fact of a type, so keep the result on a path that matters. Null if none was ever set. */
+    public <T extends Record> @Nullable T fact(Class<T> type) {
+        ViewChange.FactSet fact = facts.get(Wire.tag(type));
+        return fact == null ? null : Wire.fromBytes(fact.value(), type);
+    }
 
     public @Nullable ShardInfo shardOf(int bucket) {
         for (ShardInfo shard : shards) {
@@ -65,6 +79,7 @@ public record ClusterView(
         long newStart = start;
         long newSpell = spell;
         int newLeader = leader;
+        SortedMap<Integer, ViewChange.FactSet> newFacts = facts;
         if (change instanceof ViewChange.MemberSet set) {
             newMembers = persistent(members).plus(set.member().id(), set.member());
         } else if (change instanceof ViewChange.MemberRemoved removed) {
@@ -79,11 +94,21 @@ public record ClusterView(
         } else if (change instanceof ViewChange.SpellBegan began) {
             newSpell = began.spell();
             newLeader = began.leader();
+        } else if (change instanceof ViewChange.FactSet fact) {
+            newFacts = persistent(facts).plus(fact.tag(), fact);
         } else {
             newStart = ((ViewChange.StartSet) change).start();
         }
         return new ClusterView(
-                version + 1, newMembers, newShards, newSegments, newNextSegment, newStart, newSpell, newLeader);
+                version + 1,
+                newMembers,
+                newShards,
+                newSegments,
+                newNextSegment,
+                newStart,
+                newSpell,
+                newLeader,
+                newFacts);
     }
 
     private List<ShardInfo> shardsAfter(ViewChange.ShardsSet set) {

@@ -42,7 +42,7 @@ final class Joiner {
         this.loop = loop;
         this.timeoutNs = timeoutNs;
         this.onJoined = onJoined;
-        this.process = loop.random().nextLong();
+        this.process = Upgrade.newProcess(loop.random());
         this.self = describe(host.settings());
     }
 

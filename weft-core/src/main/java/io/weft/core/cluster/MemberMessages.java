@@ -14,7 +14,7 @@ public final class MemberMessages {
      * does not belong in this cluster.
      *
      * @param node with the incarnation that this process had before, or 0. A repeat gets the first answer
-     * @param process drawn at random when the process starts
+     * @param process drawn when the process starts, by {@link Upgrade#newProcess}
      */
     public record Join(Member node, long process, String clusterId, int faults) implements Request<Joined> {}
 

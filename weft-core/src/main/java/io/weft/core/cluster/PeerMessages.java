@@ -32,7 +32,7 @@ public final class PeerMessages {
     public record FollowView(long version) {}
 
     /**
-     * Changes that follow a version, or a {@link WholeView} for a follower that is too far behind. It is sent with
+     * Changes that follow a version, or a {@link WholeView} and its facts for a follower that is too far behind. It is sent with
      * neither as a heartbeat, and has the leader only if the follower has not been told.
      */
     public record News(

@@ -1,6 +1,7 @@
 package io.weft.core.cluster;
 
 import io.weft.core.segment.SegmentInfo;
+import io.weft.protocol.wire.Wire;
 import java.util.List;
 
 /** The step from one version of a {@link ClusterView} to the next. */
@@ -22,4 +23,11 @@ public sealed interface ViewChange {
 
     /** Moves the trim point. */
     record StartSet(long start) implements ViewChange {}
+
+    /** Sets one of the view's facts: a small record, of which there is one for each type. See {@link ClusterView#fact}. */
+    record FactSet(int tag, byte[] value) implements ViewChange {
+        public static FactSet of(Record fact) {
+            return new FactSet(Wire.tag(fact.getClass()), Wire.toBytes(fact.getClass(), fact));
+        }
+    }
 }

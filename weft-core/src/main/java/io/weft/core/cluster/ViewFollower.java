@@ -130,7 +130,7 @@ final class ViewFollower {
         patience.onHeard();
         ticksWithoutNews = 0;
         if (news.whole() != null) {
-            views.replace(news.whole().toView());
+            views.replace(news.whole().toView(news.changes()));
         } else {
             MalformedException.require(
                     views.append(news.afterVersion(), news.changes()), "a gap in the view's changes");

@@ -54,7 +54,7 @@ final class ViewLog {
     News since(long version, @Nullable Leader leader) {
         long behind = Math.max(0, view.version() - version);
         if (behind > recent.size()) {
-            return new News(leader, version, List.of(), WholeView.of(view));
+            return new News(leader, version, List.copyOf(view.facts().values()), WholeView.of(view));
         }
         return new News(leader, version, recent.subList(recent.size() - (int) behind, recent.size()), null);
     }

@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.pcollections.TreePMap;
 
-/** A {@link ClusterView} as it is sent and stored. */
+/** A {@link ClusterView} as it is sent and stored. Its facts travel beside it. */
 public record WholeView(
         long version,
         List<Member> members,
@@ -30,7 +30,7 @@ public record WholeView(
                 view.leader());
     }
 
-    public ClusterView toView() {
+    public ClusterView toView(List<? extends ViewChange> facts) {
         return new ClusterView(
                 version,
                 index(members, Member::id),
@@ -39,7 +39,8 @@ public record WholeView(
                 nextSegment,
                 start,
                 spell,
-                leader);
+                leader,
+                index(facts.stream().map(ViewChange.FactSet.class::cast).toList(), ViewChange.FactSet::tag));
     }
 
     private static <K extends Comparable<? super K>, V> TreePMap<K, V> index(List<V> values, Function<V, K> key) {

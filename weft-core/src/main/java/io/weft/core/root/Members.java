@@ -7,6 +7,7 @@ import io.weft.core.cluster.MemberMessages.Depart;
 import io.weft.core.cluster.MemberMessages.Join;
 import io.weft.core.cluster.MemberMessages.Joined;
 import io.weft.core.cluster.Tree;
+import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.protocol.admin.AdminMessages.Drain;
@@ -31,6 +32,9 @@ final class Members implements RootPart {
 
     /** {@link Remove}, once the leader has checked that the node does not vote. */
     record Forget(int node) implements Request<Done> {}
+
+    /** Ends the {@link Upgrade}, if every member runs this release. */
+    record FinishUpgrade() implements Request<Done> {}
 
     /** {@code drained} is the operator's wish, which outlasts incarnations. */
     private record Note(int node, long process, boolean drained) {}
@@ -59,6 +63,29 @@ final class Members implements RootPart {
         requests.command(Depart.class, this::depart);
         requests.command(Drain.class, this::drain);
         requests.command(Forget.class, this::forget);
+        requests.command(FinishUpgrade.class, this::finishUpgrade);
+    }
+
+    @Override
+    public void lead(Leadership leadership) {
+        Runnable check = () -> {
+            if (canFinishUpgrade()) {
+                leadership.submit(new FinishUpgrade());
+            }
+        };
+        check.run();
+        leadership.onViewChange(check);
+    }
+
+    private boolean canFinishUpgrade() {
+        return !machine.view().upgraded() && notes.values().stream().allMatch(note -> Upgrade.isCurrent(note.process));
+    }
+
+    private Done finishUpgrade(FinishUpgrade command) {
+        if (canFinishUpgrade()) {
+            machine.change(ViewChange.FactSet.of(new Upgrade.Finished(2)));
+        }
+        return new Done();
     }
 
     String clusterId() {
@@ -120,6 +147,11 @@ final class Members implements RootPart {
                     Failure.Code.INVALID,
                     "cluster.id is '%s', but this is cluster '%s': check cluster.id and seeds"
                             .formatted(join.clusterId(), clusterId));
+        }
+        if (machine.view().upgraded() && !Upgrade.isCurrent(join.process())) {
+            throw new Refusal(
+                    Failure.Code.INVALID,
+                    "this cluster has been upgraded to a later release of Weft: upgrade this node");
         }
         if (join.faults() != machine.faults()) {
             throw new Refusal(

@@ -242,7 +242,7 @@ public final class Root implements Requests {
 
     private void lead(Consensus consensus) {
         Settings settings = host.settings();
-        Spell leading = new Spell(loop, consensus, host.metrics().timer("weft.root.commit"));
+        Spell leading = new Spell(loop, consensus, machine, host.metrics().timer("weft.root.commit"));
         spell = leading;
         announce(leading, consensus);
         long timeoutNs = settings.get(ClusterSettings.FAILURE_TIMEOUT);

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -29,7 +30,11 @@ import java.util.function.Function;
  * earlier owners of its buckets.
  */
 public final class RootMachine implements Consensus.StateMachine, RootState {
-    private static final int SNAPSHOT_VERSION = 1;
+    private static final int SNAPSHOT_VERSION = 2;
+
+    /** All that a snapshot may hold until the cluster is upgraded, since a voter of format 1 may have to load it. */
+    private static final Set<String> FORMAT_1_PARTS =
+            Set.of("catalog", "checkpoints", "epochs", "members", "shards", "topics", "users");
 
     private final List<RootPart> parts = new ArrayList<>();
     private final Map<Integer, Function<byte[], Object>> commands = new HashMap<>();
@@ -62,6 +67,8 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
             int faults,
             List<Turns.Saved> turns,
             List<String> parts) {}
+
+    private record SavedFacts(List<ViewChange.FactSet> facts) {}
 
     void add(RootPart part) {
         parts.add(part);
@@ -191,11 +198,17 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
 
     @Override
     public void save(ByteBuf out) {
-        List<String> names = parts.stream().map(RootPart::name).toList();
-        out.writeByte(SNAPSHOT_VERSION);
+        List<String> names = savedParts().stream().map(RootPart::name).toList();
+        out.writeByte(view.upgraded() ? SNAPSHOT_VERSION : 1);
         Wire.write(
                 out, Saved.class, new Saved(WholeView.of(view), nextEpoch, end, wallMs, faults, turns.save(), names));
-        for (RootPart part : parts) {
+        if (view.upgraded()) {
+            Wire.write(
+                    out,
+                    SavedFacts.class,
+                    new SavedFacts(List.copyOf(view.facts().values())));
+        }
+        for (RootPart part : savedParts()) {
             int lengthAt = out.writerIndex();
             part.save(out.writeInt(0));
             out.setInt(lengthAt, out.writerIndex() - lengthAt - Integer.BYTES);
@@ -204,17 +217,24 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
 
     @Override
     public List<byte[]> blocks() {
-        return parts.stream().flatMap(part -> part.blocks().stream()).toList();
+        return savedParts().stream().flatMap(part -> part.blocks().stream()).toList();
+    }
+
+    private List<RootPart> savedParts() {
+        return parts.stream()
+                .filter(part -> view.upgraded() || FORMAT_1_PARTS.contains(part.name()))
+                .toList();
     }
 
     @Override
     public void load(ByteBuf in) {
-        if (in.readByte() != SNAPSHOT_VERSION) {
+        int version = in.readByte();
+        if (version < 1 || version > SNAPSHOT_VERSION) {
             throw new IllegalStateException(
                     "the root's snapshot was written by a later version of Weft: upgrade this node");
         }
         Saved saved = Wire.read(in, Saved.class);
-        view = saved.view.toView();
+        view = saved.view.toView(version == 1 ? List.of() : Wire.read(in, SavedFacts.class).facts);
         nextEpoch = saved.nextEpoch;
         end = saved.end;
         wallMs = saved.wallMs;

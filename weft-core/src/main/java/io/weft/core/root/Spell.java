@@ -3,6 +3,7 @@ package io.weft.core.root;
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.weft.core.cluster.Upgrade;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
@@ -43,6 +44,7 @@ final class Spell implements Leadership {
 
     private final Loop loop;
     private final Consensus consensus;
+    private final RootState state;
     private final Timer commits;
     private final OncePerTurn flush;
     private final OncePerTurn viewChanged;
@@ -61,7 +63,8 @@ final class Spell implements Leadership {
     /** A command, or with none, a slice. */
     private record Queued(Entry.@Nullable Command command, int bytes, Consumer<Object> onOutcome) {}
 
-    Spell(Loop loop, Consensus consensus, Timer commits) {
+    Spell(Loop loop, Consensus consensus, RootState state, Timer commits) {
+        this.state = state;
         this.commits = commits;
         this.loop = loop;
         this.consensus = consensus;
@@ -83,6 +86,10 @@ final class Spell implements Leadership {
 
     @Override
     public <R> void submit(Request<R> command, Consumer<R> onApplied, Consumer<Failure> onFailure) {
+        if (command instanceof Upgrade.Required && !state.view().upgraded()) {
+            loop.execute(() -> onFailure.accept(Upgrade.UNFINISHED));
+            return;
+        }
         Entry.Command encoded = Entry.Command.of(command);
         enqueue(
                 commands,

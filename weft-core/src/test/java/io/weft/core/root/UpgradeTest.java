@@ -1,0 +1,49 @@
+package io.weft.core.root;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.weft.core.cluster.MemberMessages.DeclareDead;
+import io.weft.core.cluster.Upgrade;
+import io.weft.protocol.wire.Failure;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class UpgradeTest {
+    private final Random random = new Random(1);
+    private final LoneRoot root = LoneRoot.formed(3, 2);
+
+    private void restartUpgraded(int... nodes) {
+        for (int node : nodes) {
+            root.apply(LoneRoot.join(node, "machine" + node, Upgrade.newProcess(random)));
+        }
+        root.apply(new Members.FinishUpgrade());
+    }
+
+    private ByteBuf snapshot() {
+        ByteBuf snapshot = Unpooled.buffer();
+        root.machine.save(snapshot);
+        return snapshot;
+    }
+
+    @Test
+    void anOldMemberKeepsTheOldFormatEvenWhileItIsDown() {
+        root.apply(new DeclareDead(3, 3));
+        restartUpgraded(1, 2);
+
+        assertThat(root.machine.view().upgraded()).isFalse();
+        assertThat(snapshot().readByte()).isEqualTo((byte) 1);
+    }
+
+    @Test
+    void theLastMemberEndsTheUpgradeForGood() {
+        restartUpgraded(1, 2, 3);
+        LoneRoot copy = new LoneRoot();
+        copy.machine.load(snapshot());
+
+        assertThat(copy.machine.view().upgraded()).isTrue();
+        assertThat(((Failure) copy.apply(LoneRoot.join(3, "machine3", 33))).message())
+                .contains("upgrade this node");
+    }
+}
