@@ -47,13 +47,13 @@ final class Control {
         Weft weft = Weft.on(List.of(loop), options.seeds());
         Listeners listeners = new Listeners(loop, weft, options.nodeId());
         this.loop = loop;
-        topics = new TopicTable(loop, weft, options.nodeId(), options.defaultPartitions());
+        topics = new TopicTable(loop, weft, options.nodeId(), options.shared());
         discovery = new Discovery(options.clusterId(), listeners, topics);
         topicAdmin = new TopicAdmin(topics);
         coordinator = new Coordinator(loop, weft.groups(), listeners);
         offsets = new Offsets(weft.groups(), coordinator, topics);
         groupAdmin = new GroupAdmin(weft.groups(), coordinator);
-        loop.execute(new Sweeper(loop, weft.groups(), coordinator, options.groupExpiryNs())::sweepLater);
+        loop.execute(new Sweeper(loop, weft.groups(), coordinator, options.shared())::sweepLater);
     }
 
     /** From any thread. */

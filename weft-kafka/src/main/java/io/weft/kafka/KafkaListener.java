@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.weft.client.Weft;
+import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.fetch.BlockCache;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.NettyLoop;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,9 +48,8 @@ public final class KafkaListener {
      * @param seeds addresses of some of the cluster's nodes
      * @param tls the server side of TLS, or null for plain TCP
      * @param gate decides who a client is
-     * @param defaultPartitions for a topic that was not created with a number
      * @param cacheBytes how much of the log is kept for fetches
-     * @param timestampLeadNs the most by which any record's timestamp is ahead of the cluster's clock, or the largest long for no bound
+     * @param shared is cheap, and any thread may ask it
      */
     public record Options(
             String clusterId,
@@ -59,10 +60,8 @@ public final class KafkaListener {
             Gate gate,
             int threads,
             int maxConnections,
-            int defaultPartitions,
             long cacheBytes,
-            long groupExpiryNs,
-            long timestampLeadNs) {}
+            Supplier<SharedSettings> shared) {}
 
     /** Binds the port, and serves it for as long as the loops run. */
     public KafkaListener(Options options, Function<String, NettyLoop> newLoop) throws IOException {

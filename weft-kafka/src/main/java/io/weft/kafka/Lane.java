@@ -35,6 +35,6 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
                         control.topics,
                         cache,
                         new Budget(loop, BUDGET_BYTES),
-                        options.timestampLeadNs()));
+                        options.shared()));
     }
 }

@@ -1,10 +1,13 @@
 package io.weft.node;
 
+import io.weft.core.broker.BrokerSettings;
 import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
+import io.weft.core.segment.StoreSettings;
 import io.weft.kafka.KafkaListener;
+import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.NettyLoop;
@@ -57,6 +60,7 @@ final class KafkaRole {
         if (port == 0) {
             return;
         }
+        SharedSettings shared = shared(settings);
         KafkaListener.Options options = new KafkaListener.Options(
                 settings.get(NodeSettings.CLUSTER_ID),
                 settings.get(NodeSettings.NODE_ID),
@@ -68,11 +72,20 @@ final class KafkaRole {
                 gate,
                 settings.get(THREADS),
                 settings.get(ProcessSettings.MAX_CONNECTIONS),
-                settings.get(PARTITIONS),
                 settings.get(CACHE_BYTES),
-                settings.get(GROUP_EXPIRY),
-                settings.get(TIMESTAMP_LEAD));
+                () -> shared);
         KafkaListener listener = new KafkaListener(options, name -> (NettyLoop) host.newLoop(name));
         host.metrics().gauge("weft.kafka.connections", listener, KafkaListener::connections);
+    }
+
+    private static SharedSettings shared(Settings settings) {
+        return new SharedSettings(
+                settings.get(NodeSettings.FAULTS),
+                settings.get(PARTITIONS),
+                settings.get(GROUP_EXPIRY),
+                settings.get(TIMESTAMP_LEAD),
+                settings.get(StoreSettings.RETENTION_TIME),
+                settings.get(StoreSettings.RETENTION_BYTES),
+                settings.get(BrokerSettings.BATCH_MAX_BYTES));
     }
 }

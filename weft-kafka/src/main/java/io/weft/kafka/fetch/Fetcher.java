@@ -6,6 +6,7 @@ import io.weft.client.Bounds;
 import io.weft.client.Log;
 import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Fresh;
+import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -57,7 +59,7 @@ public final class Fetcher {
             TopicTable topics,
             BlockCache cache,
             Budget unsent,
-            long timestampLeadNs) {}
+            Supplier<SharedSettings> shared) {}
 
     public Fetcher(Context context) {
         this.context = context;

@@ -94,7 +94,7 @@ public final class OffsetFinder {
     }
 
     private CompletableFuture<Long> firstThatMayReach(long timeMs) {
-        long leadNs = context.timestampLeadNs();
+        long leadNs = context.shared().get().timestampLeadNs();
         return leadNs == Long.MAX_VALUE
                 ? completedFuture(0L)
                 : context.log().positionAtAsync(Instant.ofEpochMilli(timeMs).minusNanos(leadNs));

@@ -4,11 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Groups;
 import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.SharedSettings;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Expires the unused Kafka groups that this listener coordinates. It visits them one at a time, on the control loop, and
@@ -16,32 +18,50 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Sweeper {
     private static final Caller SELF = new Caller(Principal.TRUSTED, (short) 0, "", "", 0, () -> {});
+    private static final long LEAST_PERIOD_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MOST_PERIOD_NS = TimeUnit.HOURS.toNanos(1);
 
     private final Loop loop;
     private final Groups store;
     private final Coordinator coordinator;
-    private final long periodNs;
-    private final long sweeps;
+    private final Supplier<SharedSettings> shared;
+    /** How many sweeps make up the expiry time that held when this sweep began. */
+    private long sweeps;
 
-    public Sweeper(Loop loop, Groups store, Coordinator coordinator, long expiryNs) {
+    public Sweeper(Loop loop, Groups store, Coordinator coordinator, Supplier<SharedSettings> shared) {
         this.loop = loop;
         this.store = store;
         this.coordinator = coordinator;
-        periodNs = Math.max(TimeUnit.SECONDS.toNanos(1), Math.min(TimeUnit.HOURS.toNanos(1), expiryNs / 16));
-        sweeps = (expiryNs - 1) / periodNs + 1;
+        this.shared = shared;
     }
 
     /** On the loop. */
     public void sweepLater() {
-        loop.schedule(
-                periodNs,
-                () -> store.listAsync().whenComplete((names, thrown) -> {
-                    if (thrown == null) {
-                        visit(names.stream().filter(coordinator::coordinates).iterator());
-                    } else {
-                        sweepLater();
-                    }
-                }));
+        await(LEAST_PERIOD_NS);
+    }
+
+    /** Waits in short steps, since the expiry time can change meanwhile. */
+    private void await(long waitedNs) {
+        loop.schedule(LEAST_PERIOD_NS, () -> {
+            long expiryNs = shared.get().groupExpiryNs();
+            long periodNs = Math.max(LEAST_PERIOD_NS, Math.min(MOST_PERIOD_NS, expiryNs / 16));
+            if (waitedNs < periodNs) {
+                await(waitedNs + LEAST_PERIOD_NS);
+            } else {
+                sweeps = (expiryNs - 1) / periodNs + 1;
+                sweep();
+            }
+        });
+    }
+
+    private void sweep() {
+        store.listAsync().whenComplete((names, thrown) -> {
+            if (thrown == null) {
+                visit(names.stream().filter(coordinator::coordinates).iterator());
+            } else {
+                sweepLater();
+            }
+        });
     }
 
     private void visit(Iterator<String> names) {

@@ -9,6 +9,7 @@ import io.weft.client.Weft;
 import io.weft.kafka.common.Fresh;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Register;
+import io.weft.kafka.common.SharedSettings;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -47,17 +49,17 @@ public final class TopicTable {
     private final Loop loop;
     private final Weft weft;
     private final int nodeId;
-    private final int defaultPartitions;
+    private final Supplier<SharedSettings> shared;
     private final Map<String, Integer> counts = new ConcurrentHashMap<>(Map.of(WHOLE_LOG, 1));
     private final Fresh<Optional<GroupInfo>> stored;
     private final Fresh<List<String>> published;
     private CompletableFuture<?> lastCreation = completedFuture(null);
 
-    public TopicTable(Loop loop, Weft weft, int nodeId, int defaultPartitions) {
+    public TopicTable(Loop loop, Weft weft, int nodeId, Supplier<SharedSettings> shared) {
         this.loop = loop;
         this.weft = weft;
         this.nodeId = nodeId;
-        this.defaultPartitions = defaultPartitions;
+        this.shared = shared;
         this.published = new Fresh<>(weft::topicsAsync);
         this.stored = new Fresh<>(() -> Register.read(weft.groups(), GROUP).thenApply(info -> {
             info.ifPresent(group -> learn(group.offsets()));
@@ -71,7 +73,7 @@ public final class TopicTable {
     }
 
     public int defaultPartitions() {
-        return defaultPartitions;
+        return shared.get().defaultPartitions();
     }
 
     /** Whether a principal may know of a topic. The whole log shows each reader only its own topics. */
@@ -131,7 +133,7 @@ public final class TopicTable {
     }
 
     private CompletableFuture<Set<String>> createDefault(List<String> topics) {
-        return create(topics.stream().collect(Collectors.toMap(topic -> topic, topic -> defaultPartitions)));
+        return create(topics.stream().collect(Collectors.toMap(topic -> topic, topic -> defaultPartitions())));
     }
 
     private CompletableFuture<Set<String>> attempt(Map<String, Integer> wanted, int attempt) {
@@ -162,7 +164,7 @@ public final class TopicTable {
         Map<String, Offset> added = new HashMap<>();
         long inAll = counts.values().stream().mapToLong(count -> count).sum();
         for (String topic : unknown(wanted.keySet())) {
-            int count = wanted.getOrDefault(topic, defaultPartitions);
+            int count = wanted.getOrDefault(topic, defaultPartitions());
             if (counts.size() + added.size() <= MAX_TOPICS && inAll + count <= MAX_PARTITIONS_IN_ALL) {
                 inAll += count;
                 added.put(topic, new Offset(count, ""));
