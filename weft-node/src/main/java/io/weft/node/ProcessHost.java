@@ -9,6 +9,7 @@ import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.node.watch.Metrics;
+import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.netty.Credentials;
@@ -114,6 +115,11 @@ public final class ProcessHost implements Host, AutoCloseable {
                         lanes.stream()
                                 .map(lane -> new Listener.Lane((NettyLoop) lane.loop(), lane.routes()))
                                 .toList());
+    }
+
+    @Override
+    public HistoryGate historyGate() {
+        return transport.historyGate();
     }
 
     /** Has the port serve HTTP too. */

@@ -1,6 +1,7 @@
 package io.weft.core.host;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
@@ -26,6 +27,9 @@ public interface Host {
 
     /** Starts accepting connections for a service. Until then they are refused as unavailable. */
     void serve(Service service, List<Lane> lanes);
+
+    /** Keeps connections of other histories away from the services. */
+    HistoryGate historyGate();
 
     /** Ends the process at once, because it cannot go on safely. */
     void halt(String reason);

@@ -12,6 +12,9 @@ public interface Connection {
     int HEADER_BYTES = 5;
     int MAX_FRAME_BYTES = 32 << 20;
 
+    /** Counts the releases that changed what is sent. Release 0.1 is 1. */
+    int RELEASE = 2;
+
     /** Allocates a frame with its header. Write the body to it, then send it. */
     ByteBuf frame(FrameType type, int expectedBodyBytes);
 
@@ -31,6 +34,9 @@ public interface Connection {
 
     /** Who is at the other end of an accepted connection. */
     Principal principal();
+
+    /** The {@link #RELEASE} of the other end. On an outgoing connection it is 0 until the node has answered. */
+    int peerRelease();
 
     /** Closes the connection. The receiver gets no further call, not even {@code onClose}. */
     void close();

@@ -13,6 +13,9 @@ public interface Receiver {
      */
     void onFrame(FrameType type, ByteBuf body);
 
+    /** On an outgoing connection, before anything else arrives: the history that the node has. */
+    default void onWelcome(History history) {}
+
     default void onWritable() {}
 
     void onClose(Failure cause);

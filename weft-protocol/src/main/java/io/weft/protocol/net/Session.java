@@ -28,6 +28,7 @@ public final class Session implements Receiver {
     private int nextId;
     private @Nullable Failure closedBy;
     private @Nullable Object attachment;
+    private Runnable whenClosed = () -> {};
 
     /** {@code open} gives the connection whose frames this session will receive. */
     public Session(Loop loop, Routes routes, Function<Receiver, Connection> open) {
@@ -46,6 +47,10 @@ public final class Session implements Receiver {
 
     public boolean isOpen() {
         return closedBy == null;
+    }
+
+    void whenClosed(Runnable task) {
+        whenClosed = task;
     }
 
     /** The state that the service keeps for this session, created on first use. */
@@ -124,6 +129,7 @@ public final class Session implements Receiver {
     private void end(Failure cause) {
         List<Call<?>> open = new ArrayList<>(calls.values());
         calls.clear();
+        whenClosed.run();
         routes.closed(this, cause);
         for (Call<?> call : open) {
             call.timer.cancel();

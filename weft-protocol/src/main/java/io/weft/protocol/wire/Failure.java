@@ -16,7 +16,9 @@ public record Failure(Code code, String message) {
         /** The position lies below the trim point. */
         TRIMMED,
         /** A quota or the disk is used up. */
-        FULL
+        FULL,
+        /** The cluster has been replaced or recovered under this client. A client finds this, and no node sends it. */
+        OTHER_HISTORY
     }
 
     /** Whether the same request can succeed later. */

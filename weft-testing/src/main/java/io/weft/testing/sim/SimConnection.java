@@ -8,6 +8,8 @@ import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FileRange;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.History;
+import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Receiver;
 import io.weft.protocol.net.Service;
@@ -32,6 +34,9 @@ final class SimConnection implements Connection {
     private @Nullable SimConnection peer;
     private @Nullable SimLoop loop;
     private @Nullable Receiver receiver;
+    /** The WELCOME, which arrives with the first packet. */
+    private @Nullable History welcome;
+
     private long incomingBytes;
     private boolean full;
     private boolean pumping;
@@ -51,15 +56,16 @@ final class SimConnection implements Connection {
         far.peer = near;
         near.attach(loop, receiver);
         long roundTripNs = 2 * world.network().delayNs(near.machine, far.machine, 0);
-        world.at(world.localNs() + roundTripNs, () -> far.accept(endpoint));
+        History expected = loop.host().historyGate().expectedAt(endpoint);
+        world.at(world.localNs() + roundTripNs, () -> far.accept(endpoint, expected));
         return near;
     }
 
-    private void accept(Endpoint endpoint) {
+    private void accept(Endpoint endpoint, History expected) {
         SimNetwork network = world.network();
         if (!network.carries(peer().machine, machine) || !network.carries(machine, peer().machine)) {
             if (!peer().closed) {
-                network.whenChanged(() -> accept(endpoint));
+                network.whenChanged(() -> accept(endpoint, expected));
             }
             return;
         }
@@ -73,7 +79,14 @@ final class SimConnection implements Connection {
             shut(new Failure(Failure.Code.UNAVAILABLE, machine + " does not serve " + service + " now"));
             return;
         }
-        new Session(lane.loop(), lane.routes(), session -> attach((SimLoop) lane.loop(), session));
+        Session session = new Session(lane.loop(), lane.routes(), accepted -> attach((SimLoop) lane.loop(), accepted));
+        History own = host.historyGate().admit(session, lane.loop(), expected);
+        peer().welcome = own;
+        if (own.excludes(expected)) {
+            Failure refusal = HistoryGate.refusal(own);
+            shut(refusal);
+            lane.loop().execute(() -> session.onClose(refusal));
+        }
         pump();
     }
 
@@ -172,6 +185,11 @@ final class SimConnection implements Connection {
     }
 
     private void receive() {
+        History met = welcome;
+        welcome = null;
+        if (met != null && !closed) {
+            receiver().onWelcome(met);
+        }
         while (reading && !incoming.isEmpty() && incoming.peek().dueNs <= world.nowNs()) {
             Packet packet = incoming.remove();
             incomingBytes -= packet.body.length;
@@ -222,6 +240,11 @@ final class SimConnection implements Connection {
     @Override
     public Principal principal() {
         return peer().machine.principal();
+    }
+
+    @Override
+    public int peerRelease() {
+        return RELEASE;
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.Settings;
 import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class SimHost implements Host {
     private final List<SimLoop> loops = new ArrayList<>();
     private final Map<Service, List<Lane>> services = new EnumMap<>(Service.class);
     private final Set<SimConnection> connections = new LinkedHashSet<>();
+    private final HistoryGate historyGate = new HistoryGate();
     private boolean alive = true;
     private boolean paused;
     private @Nullable String haltReason;
@@ -75,6 +77,11 @@ public final class SimHost implements Host {
         if (services.put(service, List.copyOf(lanes)) != null) {
             throw new IllegalStateException(service + " is served already");
         }
+    }
+
+    @Override
+    public HistoryGate historyGate() {
+        return historyGate;
     }
 
     /** Ends the process if its disk was made to fail. Otherwise there was no cause, and the test fails. */

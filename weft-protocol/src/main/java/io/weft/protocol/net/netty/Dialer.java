@@ -43,7 +43,8 @@ final class Dialer {
             return connection;
         }
         connection.sayHello(
-                new Hello(credentials.clusterId(), endpoint.service(), endpoint.lane(), credentials.token()));
+                new Hello(credentials.clusterId(), endpoint.service(), endpoint.lane(), credentials.token()),
+                loop.transport().historyGate().expectedAt(endpoint));
         if (NetUtil.createByteArrayFromIpAddressString(address.getHostString()) != null) {
             connect(channel, connection, Addresses.resolve(address));
         } else {

@@ -9,6 +9,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.History;
+import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Failure;
@@ -32,6 +34,7 @@ final class Greeter extends ChannelInboundHandlerAdapter implements Gate.Visitor
     private @Nullable ByteBuf early;
     private @Nullable SslHandler tls;
     private @Nullable Hello hello;
+    private Greeting peer = new Greeting(0, History.NONE);
     /** Set once the socket is on its way to a lane. From then on only that lane's loop touches this object's state. */
     private volatile Listener.@Nullable Lane lane;
 
@@ -160,7 +163,9 @@ final class Greeter extends ChannelInboundHandlerAdapter implements Gate.Visitor
         if (bytes.readableBytes() < Integer.BYTES + length) {
             return;
         }
-        Hello greeting = Hello.read(bytes.skipBytes(HEADER_BYTES).readSlice(length - 1));
+        ByteBuf body = bytes.skipBytes(HEADER_BYTES).readSlice(length - 1);
+        Hello greeting = Hello.read(body);
+        peer = Greeting.read(body, History.NONE);
         hello = greeting;
         channel.config().setAutoRead(false);
         String ours = loop.transport().credentials().clusterId();
@@ -215,9 +220,13 @@ final class Greeter extends ChannelInboundHandlerAdapter implements Gate.Visitor
             accepted.chargeTo(listener.frameBudget(), listener.backlogBudget());
         }
         channel.pipeline().replace(this, null, accepted);
-        accepted.send(Hello.writePreamble(accepted.frame(FrameType.WELCOME, 8)));
-        target.accept(accepted, accepted::setReceiver);
+        accepted.setPeerRelease(peer.release());
+        History own = target.accept(accepted, peer.history(), accepted::setReceiver);
+        accepted.send(Greeting.write(Hello.writePreamble(accepted.frame(FrameType.WELCOME, 32)), own));
         accepted.setReading(true);
+        if (own.excludes(peer.history())) {
+            accepted.refuse(HistoryGate.refusal(own));
+        }
         if (refusedOnTheWay != null) {
             accepted.refuse(refusedOnTheWay);
         }

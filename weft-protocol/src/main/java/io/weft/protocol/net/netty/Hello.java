@@ -5,7 +5,7 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
 
-/** A connection's first frame. The magic number and the protocol's version come before these fields. */
+/** A connection's first frame. The magic number and the protocol's version come before these fields, and a {@link Greeting} after. */
 public record Hello(String clusterId, Service service, int lane, String token) {
     static final int MAX_BYTES = 1024;
     static final int VERSION = 1;
@@ -23,7 +23,7 @@ public record Hello(String clusterId, Service service, int lane, String token) {
         return Wire.read(body, Hello.class);
     }
 
-    /** Reads the start of a HELLO, which is also the whole of a WELCOME. */
+    /** Reads the start of a HELLO, which is also that of a WELCOME. */
     static void readPreamble(ByteBuf body) {
         MalformedException.require(body.readableBytes() >= 8 && body.readInt() == MAGIC, "not Weft's protocol");
         int version = body.readInt();

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.internal.PlatformDependent;
 import io.weft.protocol.net.Connection;
+import io.weft.protocol.net.History;
 import io.weft.protocol.net.Receiver;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
@@ -51,8 +52,11 @@ public final class Listener {
 
     /** One loop of a service, and what it does with its sessions. */
     public record Lane(NettyLoop loop, Routes routes) {
-        void accept(Connection connection, Consumer<Receiver> setReceiver) {
-            setReceiver.accept(new Session(loop, routes, receiver -> connection));
+        /** Returns the history that the connection has met. */
+        History accept(Connection connection, History expected, Consumer<Receiver> setReceiver) {
+            Session session = new Session(loop, routes, receiver -> connection);
+            setReceiver.accept(session);
+            return loop.transport().historyGate().admit(session, loop, expected);
         }
     }
 

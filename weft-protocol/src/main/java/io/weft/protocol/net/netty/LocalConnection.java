@@ -5,6 +5,8 @@ import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FileRange;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.History;
+import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Receiver;
 import io.weft.protocol.wire.Failure;
@@ -55,7 +57,14 @@ final class LocalConnection implements Connection {
         near.receiver = receiver;
         near.other = far;
         far.other = near;
-        far.loop.execute(() -> lane.accept(far, accepted -> far.receiver = accepted));
+        History expected = loop.transport().historyGate().expectedAt(endpoint);
+        far.loop.execute(() -> {
+            History own = lane.accept(far, expected, accepted -> far.receiver = accepted);
+            loop.execute(() -> near.welcome(own));
+            if (own.excludes(expected)) {
+                far.fail(HistoryGate.refusal(own));
+            }
+        });
         return near;
     }
 
@@ -127,9 +136,20 @@ final class LocalConnection implements Connection {
     }
 
     @Override
+    public int peerRelease() {
+        return RELEASE;
+    }
+
+    @Override
     public void close() {
         receiver = null;
         fail(new Failure(Failure.Code.UNREACHABLE, "the connection within this node was closed"));
+    }
+
+    private void welcome(History history) {
+        if (receiver != null) {
+            receiver.onWelcome(history);
+        }
     }
 
     private static FrameType readHeader(ByteBuf frame, int tailBytes) {

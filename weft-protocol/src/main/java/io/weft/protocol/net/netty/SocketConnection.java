@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FileRange;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.History;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Receiver;
 import io.weft.protocol.wire.Failure;
@@ -42,6 +43,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private @Nullable FrameBudget budget;
     private @Nullable Backlog backlog;
     private int chargedBytes;
+    private int peerRelease;
     private boolean awaitsWelcome;
     private boolean flushRequested;
     private boolean open = true;
@@ -83,9 +85,13 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         this.receiver = receiver;
     }
 
-    void sayHello(Hello hello) {
+    void setPeerRelease(int release) {
+        peerRelease = release;
+    }
+
+    void sayHello(Hello hello, History expected) {
         awaitsWelcome = true;
-        send(hello.write(frame(FrameType.HELLO, 128)));
+        send(Greeting.write(hello.write(frame(FrameType.HELLO, 128)), expected));
     }
 
     @Override
@@ -147,6 +153,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     }
 
     @Override
+    public int peerRelease() {
+        return peerRelease;
+    }
+
+    @Override
     public void close() {
         receiver = null;
         if (open) {
@@ -194,7 +205,12 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         } else if (awaitsWelcome) {
             MalformedException.require(type == FrameType.WELCOME, "no WELCOME");
             Hello.readPreamble(body);
+            Greeting welcome = Greeting.read(body, History.UNNAMED);
             awaitsWelcome = false;
+            peerRelease = welcome.release();
+            if (receiver != null) {
+                receiver.onWelcome(welcome.history());
+            }
         } else if (receiver != null) {
             receiver.onFrame(type, body);
         }

@@ -2,6 +2,7 @@ package io.weft.protocol.net.netty;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -23,6 +24,7 @@ public final class Transport implements AutoCloseable {
 
     private final Credentials credentials;
     private final Consumer<Throwable> onEscape;
+    private final HistoryGate historyGate = new HistoryGate();
     private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
     private final ThreadPoolExecutor resolver = new ThreadPoolExecutor(
             RESOLVER_THREADS, RESOLVER_THREADS, 5, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), task -> {
@@ -53,6 +55,10 @@ public final class Transport implements AutoCloseable {
     public void close() {
         loops.forEach(NettyLoop::stop);
         loops.forEach(NettyLoop::awaitStop);
+    }
+
+    public HistoryGate historyGate() {
+        return historyGate;
     }
 
     Credentials credentials() {

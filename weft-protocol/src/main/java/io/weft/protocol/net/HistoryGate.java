@@ -1,0 +1,58 @@
+package io.weft.protocol.net;
+
+import io.weft.protocol.wire.Failure;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A process's history, and the sessions that rely on it. It keeps true that a connection which expects another history
+ * is served nothing, and that one which was let in is closed when the history changes under it. Any thread may use it.
+ */
+public final class HistoryGate {
+    private final Map<Session, Guest> guests = new ConcurrentHashMap<>();
+    private final AtomicLong arrivals = new AtomicLong();
+    private volatile History history = History.NONE;
+
+    private record Guest(long number, Session session, Loop loop, History expected) {}
+
+    public History history() {
+        return history;
+    }
+
+    /** Call it before anything of the new history reaches the loops that serve. */
+    public void enter(History next) {
+        if (next.equals(history)) {
+            return;
+        }
+        history = next;
+        // In order of arrival, so that a simulated run repeats.
+        guests.values().stream()
+                .filter(guest -> guest.expected.equals(History.FIRST_MET) || next.excludes(guest.expected))
+                .sorted(Comparator.comparingLong(Guest::number))
+                .forEach(guest -> guest.loop.execute(guest.session::close));
+    }
+
+    /** What a connection from this process expects. A node must still learn of a new history from peers and voters. */
+    public History expectedAt(Endpoint endpoint) {
+        boolean bound = endpoint.service() != Service.PEER && endpoint.service() != Service.RAFT;
+        return bound && endpoint.history().equals(History.NONE) ? history.anyBranch() : endpoint.history();
+    }
+
+    /**
+     * On the session's loop: takes in a session before it has had a frame, and returns the history to name in its
+     * WELCOME. If that excludes the expected one, refuse the connection with {@link #refusal}.
+     */
+    public History admit(Session session, Loop loop, History expected) {
+        if (!expected.equals(History.NONE)) {
+            guests.put(session, new Guest(arrivals.incrementAndGet(), session, loop, expected));
+            session.whenClosed(() -> guests.remove(session));
+        }
+        return history;
+    }
+
+    public static Failure refusal(History own) {
+        return new Failure(Failure.Code.UNAVAILABLE, "this node has another history, " + own);
+    }
+}
