@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -39,7 +38,9 @@ public final class PublishLoop {
     private final Records checksums = new Records();
     private final LongObjectHashMap<Pipeline> pipelines = new LongObjectHashMap<>();
     private final ArrayDeque<Pipeline> woken = new ArrayDeque<>();
+    /** Kept as long as the links that share them, also while a broker is away. */
     private final Map<String, Link.Broker> knownBrokers = new HashMap<>();
+
     private final OncePerTurn runWoken;
     private final Timers timers;
     private final Links probes;
@@ -275,7 +276,6 @@ public final class PublishLoop {
         List<Server> servers =
                 context.topology().servers().stream().filter(Server::broker).toList();
         brokers = servers.stream().map(Server::address).toList();
-        knownBrokers.keySet().retainAll(Set.copyOf(brokers));
         brokersDigest = Reports.digest(servers.stream().mapToInt(Server::id));
         sharedLinks().onLinkChange();
     }

@@ -167,6 +167,30 @@ class PublisherTest {
     }
 
     @Test
+    void aFullLinkToABrokerThatHasRestartedIsNotTakenForSilence() {
+        Sender sender = Sender.open(cluster, weft.publisher().spread(5));
+        for (int node : cluster.ids()) {
+            sender.sendFor(ofSeconds(2), 50);
+            cluster.world().run(ofMillis(500));
+            cluster.stop(node);
+            cluster.world().run(ofSeconds(2));
+            cluster.start(node);
+            cluster.awaitHealthy();
+        }
+        sender.sendFor(ofSeconds(4), 50);
+        cluster.world().run(ofSeconds(16));
+        long resends = weft.publishStats().resends();
+
+        cluster.world()
+                .network()
+                .intercept(frame -> Sender.payloadsIn(frame).isEmpty() ? Verdict.DELIVER : Verdict.delay(ofMillis(160)));
+        sender.send();
+
+        Sender.assertAllOrdered(cluster, List.of(sender));
+        assertThat(weft.publishStats().resends()).isEqualTo(resends);
+    }
+
+    @Test
     void aFencedPublisherIsToldSo() {
         Sender first = Sender.open(cluster, weft.publisher().name("n"));
         open(cluster.client("other").publisher().name("n"));
