@@ -21,10 +21,20 @@ public final class MessageBatch {
     private @Nullable BatchBuilder builder;
     private long timestampMs;
     private int keylessRouting;
+    private boolean divisible;
 
     MessageBatch(Publisher publisher, int expectedBytes) {
         this.expectedBytes = expectedBytes;
         this.publisher = publisher;
+    }
+
+    /**
+     * Gives up "all or none", for this and every later filling. If the brokers refuse some of its messages for good, the
+     * others then go in without them, and the callback is told of each run of messages in turn.
+     */
+    public MessageBatch divisible() {
+        divisible = true;
+        return this;
     }
 
     /** Adds a message, with the time at which the batch was begun. */
@@ -98,6 +108,10 @@ public final class MessageBatch {
             throw new IllegalArgumentException("the batch is empty: add a message first");
         }
         return builder;
+    }
+
+    boolean isDivisible() {
+        return divisible;
     }
 
     void onHandedOver() {

@@ -179,7 +179,8 @@ public final class Publisher implements AutoCloseable {
 
     private boolean offer(MessageBatch batch, BatchCallback callback, boolean wait) {
         try {
-            boolean taken = outbox.offer(batch.builder(), new Forwarder(Objects.requireNonNull(callback)), wait);
+            Receipt receipt = new Forwarder(Objects.requireNonNull(callback), batch.isDivisible());
+            boolean taken = outbox.offer(batch.builder(), receipt, wait);
             if (taken) {
                 batch.onHandedOver();
             }
@@ -201,7 +202,7 @@ public final class Publisher implements AutoCloseable {
         }
     }
 
-    private record Forwarder(BatchCallback callback) implements Receipt {
+    private record Forwarder(BatchCallback callback, boolean isDivisible) implements Receipt {
         @Override
         public void onOrdered(long firstPosition, int messages) {
             callback.onOrdered(firstPosition, messages);

@@ -21,7 +21,7 @@ final class LineSender implements Lines.Sink {
 
     LineSender(Publisher publisher, Receipts receipts, Format format, long toSkip) {
         this.publisher = publisher;
-        this.batch = publisher.newBatch();
+        this.batch = publisher.newBatch().divisible();
         this.receipts = receipts;
         this.format = format;
         this.toSkip = toSkip;

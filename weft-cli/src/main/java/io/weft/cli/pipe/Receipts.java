@@ -4,6 +4,8 @@ import io.weft.client.BatchCallback;
 import io.weft.client.OutcomeUnknownException;
 import io.weft.client.PublishException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -28,31 +30,41 @@ final class Receipts {
     private long failedLines;
     private String firstFailure = "";
 
-    /** The outcome of a run of lines. */
+    /** The outcome of a run of lines: the first one's position, {@link #LOST} or {@link #UNKNOWN}. */
+    private record Outcome(int lines, long position, String cause) {}
+
+    /** The outcomes of a batch of lines. It has several if the batch was split. */
     static final class Receipt implements BatchCallback {
-        private final CompletableFuture<Long> position = new CompletableFuture<>();
-        private final int lines;
-        private String cause = "";
+        private final List<Outcome> outcomes = new ArrayList<>(1);
+        private final CompletableFuture<List<Outcome>> all = new CompletableFuture<>();
+        private int linesLeft;
 
         private Receipt(int lines) {
-            this.lines = lines;
+            this.linesLeft = lines;
         }
 
         @Override
         public void onOrdered(long firstPosition, int messages) {
-            position.complete(firstPosition);
+            add(new Outcome(messages, firstPosition, ""));
         }
 
         @Override
         public void onFailed(PublishException failure, int messages) {
-            cause = String.valueOf(failure.getMessage());
-            position.complete(failure instanceof OutcomeUnknownException ? UNKNOWN : LOST);
+            long position = failure instanceof OutcomeUnknownException ? UNKNOWN : LOST;
+            add(new Outcome(messages, position, String.valueOf(failure.getMessage())));
         }
 
         /** The lines were never sent. */
         void refuse(String why) {
-            cause = why;
-            position.complete(LOST);
+            add(new Outcome(linesLeft, LOST, why));
+        }
+
+        private void add(Outcome outcome) {
+            outcomes.add(outcome);
+            linesLeft -= outcome.lines;
+            if (linesLeft == 0) {
+                all.complete(outcomes);
+            }
         }
     }
 
@@ -99,9 +111,9 @@ final class Receipts {
     private void run() {
         try {
             for (Receipt receipt = open.take(); receipt != end; receipt = open.take()) {
-                report(receipt, receipt.position.join());
+                receipt.all.join().forEach(this::report);
                 Receipt next = open.peek();
-                if (out != null && (next == null || !next.position.isDone())) {
+                if (out != null && (next == null || !next.all.isDone())) {
                     out.flush();
                 }
             }
@@ -110,16 +122,17 @@ final class Receipts {
         }
     }
 
-    private void report(Receipt receipt, long position) {
+    private void report(Outcome outcome) {
+        long position = outcome.position;
         if (position < 0) {
             if (failedLines == 0) {
-                firstFailure = "Line " + (lines + 1) + ": " + receipt.cause;
+                firstFailure = "Line " + (lines + 1) + ": " + outcome.cause;
             }
-            failedLines += receipt.lines;
+            failedLines += outcome.lines;
             stopped |= stopsAtLoss || position == UNKNOWN;
         }
-        lines += receipt.lines;
-        for (int i = 0; out != null && i < receipt.lines; i++) {
+        lines += outcome.lines;
+        for (int i = 0; out != null && i < outcome.lines; i++) {
             out.println(position == LOST ? "lost" : position == UNKNOWN ? "unknown" : Long.toString(position + i));
         }
     }

@@ -1,6 +1,8 @@
 package io.weft.client.publish;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.batch.BatchBuilder;
+import io.weft.protocol.batch.Compression;
 import io.weft.protocol.wire.Failure;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,11 @@ final class Batch {
     int sends;
     int asksSinceSend;
     int fullRefusals;
+    /** How many refusals may still come for a batch that this one was cut from, and whose number it has. */
+    int doubtfulRefusals;
+    /** Why it is to be split, once its shard has said that it has no copy. */
+    Splitter.@Nullable Refusal splitFor;
+
     boolean wasHeld;
     /** Why the publisher has given up on it, if it has. From then on that request is sent in its place. */
     @Nullable
@@ -65,9 +72,11 @@ final class Batch {
 
     int units;
 
-    Batch(ByteBuf bytes, int messages, long createdNs, Receipt receipt) {
-        this.bytes = bytes;
-        this.messages = messages;
+    Batch(BatchBuilder builder, Compression compression, long createdNs, Receipt receipt) {
+        this.bytes = builder.finish(compression);
+        this.messages = builder.messages();
+        // Here the bytes are still in the cache, and the loop has no time to spare when one publisher fills it.
+        this.crc = builder.crcAfterHeader();
         this.bufferedBytes = bytes.capacity() + OBJECT_BYTES;
         this.createdNs = createdNs;
         this.receipt = receipt;

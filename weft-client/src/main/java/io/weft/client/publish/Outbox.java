@@ -32,8 +32,8 @@ public final class Outbox {
     private int expectedBytes;
     private int keylessRouting;
     private long bufferedBytes;
-    private long batchesAccepted;
-    private long batchesDelivered;
+    private long messagesAccepted;
+    private long messagesDelivered;
     private int blockedCallers;
     private boolean loopWaits = true;
     private boolean closed;
@@ -108,11 +108,11 @@ public final class Outbox {
     public synchronized CompletableFuture<Void> flush() {
         finishOpen();
         CompletableFuture<Void> done = new CompletableFuture<>();
-        if (batchesDelivered == batchesAccepted) {
+        if (messagesDelivered == messagesAccepted) {
             done.complete(null);
         } else {
             flushes = flushes == null ? new ArrayDeque<>(2) : flushes;
-            flushes.add(new Flush(batchesAccepted, done));
+            flushes.add(new Flush(messagesAccepted, done));
         }
         return done;
     }
@@ -170,18 +170,24 @@ public final class Outbox {
         return openDueNs;
     }
 
+    /** Counts memory that is held until {@link #delivered}. */
+    synchronized void charge(long bytes) {
+        bufferedBytes += bytes;
+        home.addBufferedBytes(bytes);
+    }
+
     /** Frees the room of batches whose outcomes have been delivered. */
-    void delivered(int batches, long bytes) {
+    void delivered(long messages, long bytes) {
         home.onFreed(bytes);
         List<CompletableFuture<Void>> done = null;
         synchronized (this) {
             bufferedBytes -= bytes;
-            batchesDelivered += batches;
+            messagesDelivered += messages;
             if (blockedCallers > 0) {
                 home.countFreed();
                 notifyAll();
             }
-            while (flushes != null && !flushes.isEmpty() && flushes.element().batches <= batchesDelivered) {
+            while (flushes != null && !flushes.isEmpty() && flushes.element().messages <= messagesDelivered) {
                 done = done == null ? new ArrayList<>() : done;
                 done.add(flushes.remove().done);
             }
@@ -223,18 +229,15 @@ public final class Outbox {
 
     private void accept(BatchBuilder builder, long createdNs, Receipt receipt) {
         expectedBytes = builder.bytes();
-        Batch batch = new Batch(builder.finish(options.compression()), builder.messages(), createdNs, receipt);
-        // Here the bytes are still in the cache, and the loop has no time to spare when one publisher fills it.
-        batch.crc = builder.crcAfterHeader();
+        Batch batch = new Batch(builder, options.compression(), createdNs, receipt);
         if (lastFinished == null) {
             firstFinished = batch;
         } else {
             lastFinished.next = batch;
         }
         lastFinished = batch;
-        batchesAccepted++;
-        bufferedBytes += batch.bufferedBytes;
-        home.addBufferedBytes(batch.bufferedBytes);
+        messagesAccepted += batch.messages;
+        charge(batch.bufferedBytes);
         wakeLoop();
     }
 
@@ -245,7 +248,7 @@ public final class Outbox {
         }
     }
 
-    private record Flush(long batches, CompletableFuture<Void> done) {}
+    private record Flush(long messages, CompletableFuture<Void> done) {}
 
     /** The batch that single messages go into, with a receipt for each. */
     final class OpenBatch implements Receipt {
@@ -253,6 +256,7 @@ public final class Outbox {
         private final int routing;
         private final long sinceNs = home.loop().nowNs();
         private final List<Receipt> receipts = new ArrayList<>();
+        private int told;
 
         OpenBatch(BatchBuilder builder, int routing) {
             this.builder = builder;
@@ -262,13 +266,20 @@ public final class Outbox {
         @Override
         public void onOrdered(long firstPosition, int messages) {
             for (int i = 0; i < messages; i++) {
-                receipts.get(i).onOrdered(firstPosition + i, 1);
+                receipts.get(told++).onOrdered(firstPosition + i, 1);
             }
         }
 
         @Override
         public void onFailed(Failure cause, boolean lost, int messages) {
-            receipts.forEach(receipt -> receipt.onFailed(cause, lost, 1));
+            for (int i = 0; i < messages; i++) {
+                receipts.get(told++).onFailed(cause, lost, 1);
+            }
+        }
+
+        @Override
+        public boolean isDivisible() {
+            return true;
         }
     }
 }

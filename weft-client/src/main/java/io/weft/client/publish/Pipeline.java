@@ -9,6 +9,7 @@ import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.publish.Reports;
 import io.weft.protocol.publish.Submissions;
 import io.weft.protocol.wire.Failure;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,8 @@ import org.slf4j.LoggerFactory;
  * delivered, and keeps these true:
  *
  * <ul>
- *   <li>Batches are numbered in send order, and keep their identity, number and bytes however often they are sent.
+ *   <li>Batches are numbered in send order, and keep their identity, number and bytes however often they are sent. Only
+ *       the {@link Splitter} changes their boundaries.
  *   <li>Outcomes are delivered in that order, and confirmed to the shard only afterwards.
  *   <li>A batch is reported lost only on its shard's word, or if it never left this process.
  *   <li>After an unknown outcome, no batch is acknowledged.
@@ -167,14 +169,7 @@ public final class Pipeline {
                 end(Causes.ending(code, options.name()));
             }
             case Outcomes.HELD, Outcomes.STILL_HELD -> onHeld(batch, current && code == Outcomes.HELD, value);
-            case Outcomes.RESEND -> {
-                if (batch.asksSinceSend > 0 && batch.link != null && batch.state == State.SENT) {
-                    batch.link.onUndelivered(id(), batch, nowNs);
-                }
-                if (current || batch.asksSinceSend > 0) {
-                    window.requeue(index);
-                }
-            }
+            case Outcomes.RESEND -> onResend(index, current, nowNs);
             case Outcomes.RETRY, Reports.BUSY -> {
                 if (current) {
                     backOff(index, nowNs);
@@ -184,7 +179,7 @@ public final class Pipeline {
                 if (current && code == Reports.DISKS_FULL && ++batch.fullRefusals < FULL_REFUSALS) {
                     backOff(index, nowNs);
                 } else if (current) {
-                    window.giveUp(index, Causes.refusal(code, value, batch), nowNs);
+                    onRefused(index, link, new Splitter.Refusal(code, value), nowNs);
                 }
             }
         }
@@ -284,8 +279,12 @@ public final class Pipeline {
     }
 
     private void number(Batch batch) {
-        batch.sequence = nextSequence;
+        stamp(batch, nextSequence);
         nextSequence += batch.messages;
+    }
+
+    private void stamp(Batch batch, long sequence) {
+        batch.sequence = sequence;
         Batches.stamp(batch.bytes, 0, id(), batch.sequence);
         batch.crc = home.crc(batch.bytes, batch.crc);
     }
@@ -312,6 +311,47 @@ public final class Pipeline {
         } else if (batch.isOrphan()) {
             batch.asksSinceSend = 0;
         }
+    }
+
+    private void onResend(int index, boolean isOwnAnswer, long nowNs) {
+        Batch batch = window.get(index);
+        if (batch.splitFor != null && batch.givenUpFor == null) {
+            replace(index, new Splitter(home, options.compression(), batch, batch.splitFor).split(nowNs));
+            return;
+        }
+        if (batch.asksSinceSend > 0 && batch.link != null && batch.state == State.SENT) {
+            batch.link.onUndelivered(id(), batch, nowNs);
+        }
+        if (isOwnAnswer || batch.asksSinceSend > 0) {
+            window.requeue(index);
+        }
+    }
+
+    private void onRefused(int index, Link link, Splitter.Refusal refusal, long nowNs) {
+        Batch batch = window.get(index);
+        if (batch.doubtfulRefusals > 0) {
+            batch.doubtfulRefusals--;
+            window.requeue(index);
+        } else if (batch.givenUpFor == null && new Splitter(home, options.compression(), batch, refusal).helps()) {
+            batch.splitFor = refusal;
+            link.question(Submissions.ASK, this, batch);
+        } else {
+            window.giveUp(index, Causes.refusal(refusal.code(), refusal.value(), batch), nowNs);
+        }
+    }
+
+    private void replace(int index, List<Batch> parts) {
+        Batch whole = window.get(index);
+        long sequence = whole.sequence;
+        for (Batch part : parts) {
+            stamp(part, sequence);
+            sequence += part.messages;
+            outbox.charge(part.bufferedBytes);
+        }
+        whole.moveTo(State.QUEUED);
+        window.replace(index, parts);
+        whole.bytes.release();
+        outbox.delivered(0, whole.bufferedBytes);
     }
 
     /** A refused batch waits until those before it have been answered, or for a moment if it is the oldest. */
@@ -357,11 +397,13 @@ public final class Pipeline {
 
     private void deliver(long nowNs) {
         int batches = 0;
+        long messages = 0;
         long bytes = 0;
         boolean stopped = false;
         while (window.size() > 0 && window.get(0).isSettled() && !stopped) {
             Batch batch = window.removeOldest();
             batches++;
+            messages += batch.messages;
             if (kept.length > 0) {
                 System.arraycopy(kept, 1, kept, 0, kept.length - 1);
                 kept[kept.length - 1] = batch.sequence;
@@ -377,7 +419,7 @@ public final class Pipeline {
         if (batches > 0) {
             deadlines.onProgress(nowNs);
             reach = Math.min(Outcomes.WINDOW_BATCHES, reach + batches);
-            outbox.delivered(batches, bytes);
+            outbox.delivered(messages, bytes);
         }
         if (stopped) {
             end(Causes.STOPPED);
@@ -394,7 +436,7 @@ public final class Pipeline {
             boolean lost = cause.equals(Causes.STOPPED) || batch.sends == 0 || batch.state == State.LOST;
             batch.moveTo(State.LOST);
             tell(batch, cause, lost);
-            outbox.delivered(1, batch.bufferedBytes);
+            outbox.delivered(batch.messages, batch.bufferedBytes);
         }
         failUnsent(cause, loop.nowNs());
     }
@@ -402,7 +444,7 @@ public final class Pipeline {
     private void failUnsent(Failure cause, long nowNs) {
         for (Batch batch = outbox.take(nowNs, nowNs); batch != null; batch = outbox.take(nowNs, nowNs)) {
             tell(batch, cause, true);
-            outbox.delivered(1, batch.bufferedBytes);
+            outbox.delivered(batch.messages, batch.bufferedBytes);
         }
         resume.ringBy(outbox.openDueNs());
     }

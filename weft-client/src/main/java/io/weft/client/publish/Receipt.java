@@ -8,4 +8,9 @@ public interface Receipt {
 
     /** Unless the messages are {@code lost}, their outcome is unknown. */
     void onFailed(Failure cause, boolean lost, int messages);
+
+    /** Whether the batch may be split. Each part's outcome is then told by itself, in order. */
+    default boolean isDivisible() {
+        return false;
+    }
 }

@@ -1,7 +1,9 @@
 package io.weft.client.publish;
 
 import io.weft.protocol.wire.Failure;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A publisher's numbered batches whose outcomes are not delivered yet, oldest first. It shrinks when it empties. */
@@ -43,6 +45,17 @@ final class Window {
         }
         batches[(head + size++) & (batches.length - 1)] = batch;
         bytes += batch.bufferedBytes;
+    }
+
+    /** Puts queued batches in the place of one. */
+    void replace(int index, List<Batch> parts) {
+        List<Batch> later = IntStream.range(index + 1, size).mapToObj(this::get).toList();
+        while (size > index) {
+            bytes -= get(--size).bufferedBytes;
+        }
+        parts.forEach(this::add);
+        later.forEach(this::add);
+        firstQueued = Math.min(firstQueued, index);
     }
 
     Batch removeOldest() {

@@ -183,7 +183,8 @@ class PublisherTest {
 
         cluster.world()
                 .network()
-                .intercept(frame -> Sender.payloadsIn(frame).isEmpty() ? Verdict.DELIVER : Verdict.delay(ofMillis(160)));
+                .intercept(
+                        frame -> Sender.payloadsIn(frame).isEmpty() ? Verdict.DELIVER : Verdict.delay(ofMillis(160)));
         sender.send();
 
         Sender.assertAllOrdered(cluster, List.of(sender));

@@ -1,0 +1,98 @@
+package io.weft.client.publish;
+
+import io.weft.protocol.batch.BatchBuilder;
+import io.weft.protocol.batch.BatchReader;
+import io.weft.protocol.batch.Body;
+import io.weft.protocol.batch.Compression;
+import io.weft.protocol.publish.Reports;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Cuts a batch that a broker has refused because of some of its messages into parts, so that the others can go in. The
+ * parts keep their messages' sequence numbers, and so their place before the batches that are already on their way.
+ *
+ * <p>This is safe even if another broker has taken the whole. The shard orders one batch at each sequence number, and
+ * answers one with other boundaries as invalid, which makes the outcome unknown. To keep that rare, a batch is cut only
+ * once its shard has said that it has no copy.
+ */
+final class Splitter {
+    /** A broker's lasting refusal, as in {@link Reports}. */
+    record Refusal(byte code, long value) {}
+
+    private final PublishLoop home;
+    private final Compression compression;
+    private final Batch whole;
+    private final Refusal refusal;
+    private final BatchReader reader;
+
+    Splitter(PublishLoop home, Compression compression, Batch whole, Refusal refusal) {
+        this.home = home;
+        this.compression = compression;
+        this.whole = whole;
+        this.refusal = refusal;
+        this.reader = new BatchReader().wrap(whole.bytes, 0, whole.bytes.readableBytes());
+    }
+
+    /** Whether the batch may be cut, and has messages that the refusal may not be about. */
+    boolean helps() {
+        return whole.receipt.isDivisible()
+                && switch (refusal.code) {
+                    case Reports.DENIED, Reports.TOO_MANY_TOPICS -> reader.topicCount() > 1;
+                    case Reports.TOO_LARGE -> whole.messages > 1;
+                    default -> false;
+                };
+    }
+
+    /** The parts in order, yet to be numbered. Those of a refused topic have been given up. */
+    List<Batch> split(long nowNs) {
+        List<Batch> parts = new ArrayList<>();
+        for (int next = 0; next < whole.messages; ) {
+            boolean refused = hasRefusedTopic(next);
+            BatchBuilder builder = new BatchBuilder(home.loop().allocator(), 0);
+            do {
+                copy(next++, builder);
+            } while (next < whole.messages && hasRefusedTopic(next) == refused && fits(next, builder));
+            Batch part = new Batch(builder, compression, whole.createdNs, whole.receipt);
+            // Its messages have left this process, so only the shard can say that they are lost.
+            part.sends = 1;
+            if (refused) {
+                part.givenUpFor = Causes.refusal(refusal.code, refusal.value, whole);
+                part.givenUpNs = nowNs;
+            }
+            parts.add(part);
+        }
+        parts.get(0).doubtfulRefusals = whole.sends - 1;
+        return parts;
+    }
+
+    private boolean hasRefusedTopic(int message) {
+        return refusal.code != Reports.TOO_LARGE
+                && reader.topicNumber(message) == Math.floorMod(refusal.value, reader.topicCount());
+    }
+
+    private boolean fits(int message, BatchBuilder builder) {
+        if (refusal.code != Reports.TOO_LARGE) {
+            return true;
+        }
+        Body body = reader.body(message);
+        long mostBytes = BatchBuilder.headerBytes(body.headers())
+                + BatchBuilder.overheadBytes(reader.topic(message))
+                + Math.max(0, body.keyLength())
+                + Math.max(0, body.valueLength());
+        return builder.bytes() + mostBytes <= refusal.value;
+    }
+
+    private void copy(int message, BatchBuilder builder) {
+        Body body = reader.body(message);
+        builder.add(
+                reader.topic(message),
+                reader.routing(message),
+                body.timestampMs(),
+                body.key(),
+                body.headers(),
+                body.value(),
+                0,
+                Math.max(0, body.valueLength()));
+    }
+}
