@@ -55,6 +55,17 @@ public final class FileDisk implements Disk {
         }
     }
 
+    @Override
+    public Reader openUncached(String name) throws IOException {
+        Path file = path.resolve(name);
+        try {
+            return new DirectReader(file, (int) store.getBlockSize());
+        } catch (FileSystemException | UnsupportedOperationException e) {
+            // Without direct I/O, Java has no way past the cache.
+            return new OpenFile(FileChannel.open(file, READ));
+        }
+    }
+
     /** The open would succeed in both cases. On tmpfs it only adds a copy, and the JDK refuses a write of part of a block. */
     private boolean suitsDirectIo() throws IOException {
         return !store.type().equals("tmpfs") && store.getBlockSize() <= Appender.BLOCK_BYTES;

@@ -2,6 +2,7 @@ package io.weft.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -45,6 +46,40 @@ class AppenderTest {
                 assertThat(second.readableBytes()).isEqualTo(length - length / 3);
             }
         }
+    }
+
+    @Test
+    void anUncachedReadGivesAnyRangeAndStopsAtTheEnd() throws IOException {
+        byte[] bytes = new byte[1_000_003];
+        new Random(2).nextBytes(bytes);
+        Files.write(folder.resolve("file"), bytes);
+        try (Disk.Reader reader = new FileDisk(folder).openUncached("file")) {
+            for (int offset : new int[] {0, 32, 4096, 999_999, bytes.length}) {
+                for (int length : LENGTHS) {
+                    ByteBuf read = Unpooled.buffer(length);
+                    int expected = Math.min(length, bytes.length - offset);
+                    assertThat(reader.read(offset, read, length)).isEqualTo(expected);
+                    assertThat(read).isEqualTo(Unpooled.wrappedBuffer(bytes, offset, expected));
+                }
+            }
+        }
+    }
+
+    @Test
+    void anUncachedReadOfCachedBytesReachesTheDevice() throws IOException {
+        Path counters = Path.of("/proc/thread-self/io");
+        assumeTrue(Files.isReadable(counters)
+                && List.of("ext4", "xfs").contains(Files.getFileStore(folder).type()));
+        Files.write(folder.resolve("file"), new byte[1 << 20]);
+        long before = deviceReadBytes(counters);
+        try (Disk.Reader reader = new FileDisk(folder).openUncached("file")) {
+            reader.read(0, Unpooled.buffer(1 << 20), 1 << 20);
+        }
+        assertThat(deviceReadBytes(counters) - before).isGreaterThanOrEqualTo(1 << 20);
+    }
+
+    private static long deviceReadBytes(Path counters) throws IOException {
+        return Long.parseLong(Files.readString(counters).replaceAll("(?s).*read_bytes: (\\d+).*", "$1"));
     }
 
     @Test

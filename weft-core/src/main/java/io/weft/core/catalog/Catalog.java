@@ -59,7 +59,7 @@ public final class Catalog implements RootPart {
         this.settings = settings;
         this.unclosed = new UnclosedSegments(root, this::onClosed);
         this.retention = new Retention(root, closed);
-        this.copies = new Copies(root, closed, retention);
+        this.copies = new Copies(root, closed, unclosed, retention);
     }
 
     /** Whether {@link #reference} would take a record of this segment. */
@@ -170,7 +170,8 @@ public final class Catalog implements RootPart {
     public long underReplicatedSegments() {
         long closing = root.view().unclosedSegments().values().stream()
                 .filter(SegmentInfo::closing)
-                .filter(segment -> !segment.replicas().stream().allMatch(this::isUp))
+                .filter(segment ->
+                        segment.replicas().stream().filter(this::isUp).count() <= root.faults())
                 .count();
         return closing + copies.segmentsWhere(nodes -> !copies.isFullyReplicated(nodes));
     }

@@ -57,7 +57,7 @@ public final class CatalogMessages {
     /** The node has every copy that is listed for it, but for those that it has reported missing. */
     public record Inventoried(Turn turn, long retentionBytes) implements Request<Done> {}
 
-    /** The node lacks these segments, or has found them damaged. */
+    /** The node lacks these segments, or has found them damaged. One that is open closes. */
     public record CopiesMissing(Turn turn, long[] segments) implements Request<Done> {}
 
     /** The node has a whole, checked and synced copy. */

@@ -37,15 +37,17 @@ final class Copies {
 
     private final RootState root;
     private final ClosedSegments closed;
+    private final UnclosedSegments unclosed;
     private final Retention retention;
     private final Map<Integer, Standing> standings = new TreeMap<>();
 
     /** The latest turn that was taken from a node, and whether that incarnation has taken its inventory. */
     private record Standing(long incarnation, long turn, boolean inventoried) {}
 
-    Copies(RootState root, ClosedSegments closed, Retention retention) {
+    Copies(RootState root, ClosedSegments closed, UnclosedSegments unclosed, Retention retention) {
         this.root = root;
         this.closed = closed;
+        this.unclosed = unclosed;
         this.retention = retention;
     }
 
@@ -116,6 +118,10 @@ final class Copies {
         int node = take(command.turn(), false);
         for (long segment : command.segments()) {
             strike(segment, node);
+            // A root of format 1 passes over an open segment. The node reports it again once it has closed.
+            if (root.view().upgraded()) {
+                unclosed.strike(segment, node);
+            }
         }
         return new Done();
     }

@@ -15,6 +15,7 @@ import io.weft.protocol.wire.Failure;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 
@@ -97,6 +98,23 @@ final class UnclosedSegments {
             closing.add(new Closing(segment, root.change(new ViewChange.SegmentSet(marked))));
         } else {
             close(segment);
+        }
+    }
+
+    /** A copy is damaged, so the segment closes without that holder. It lacks a copy from now on, however long that takes. */
+    void strike(long segment, int node) {
+        SegmentInfo info = root.view().unclosedSegments().get(segment);
+        if (info != null && info.replicas().stream().anyMatch(replica -> replica.node() == node)) {
+            List<Replica> others = info.replicas().stream()
+                    .filter(replica -> replica.node() != node)
+                    .toList();
+            long version = root.change(
+                    new ViewChange.SegmentSet(new SegmentInfo(segment, info.kind(), info.writer(), others, true)));
+            if (info.kind() != Kind.BATCHES) {
+                close(segment);
+            } else if (!info.closing()) {
+                closing.add(new Closing(segment, version));
+            }
         }
     }
 

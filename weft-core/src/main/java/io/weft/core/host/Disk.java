@@ -9,7 +9,8 @@ import java.util.List;
  * A folder of files. Every call blocks, and any thread may make it.
  *
  * <p>A power cut may drop or tear whatever has not been synced: a file's bytes until {@link File#sync}, and its
- * creation, renaming or deletion until {@link #syncFolder}.
+ * creation, renaming or deletion until {@link #syncFolder}. A torn write leaves each byte old or new. Blocks are written
+ * whole, so Weft relies on that for the synced bytes that share a block with new ones.
  */
 public interface Disk {
     /** A folder inside this one, created durably if it is missing. */
@@ -24,6 +25,9 @@ public interface Disk {
      * @param cached whether the bytes will be read soon. If not, they need not pass through the page cache
      */
     Appender overwrite(String name, boolean cached) throws IOException;
+
+    /** Opens a file that exists, to read what the medium holds and not what the page cache remembers of it. */
+    Reader openUncached(String name) throws IOException;
 
     /** The names of the files in this folder, sorted. */
     List<String> list() throws IOException;
@@ -49,8 +53,20 @@ public interface Disk {
         void close() throws IOException;
     }
 
+    /** A file that is open for reading. */
+    interface Reader extends AutoCloseable {
+        /** Adds to the buffer, which must have room, and returns how many bytes. They are fewer at the end of the file. */
+        int read(long offset, ByteBuf into, int length) throws IOException;
+
+        @Override
+        void close() throws IOException;
+    }
+
     /** An open file. */
-    interface File extends FileRange.Source, AutoCloseable {
+    interface File extends FileRange.Source, Reader {
+        @Override
+        int read(long offset, ByteBuf into, int length) throws IOException;
+
         /** Writes all readable bytes, and leaves the buffer's indexes alone. */
         void write(long offset, ByteBuf bytes) throws IOException;
 

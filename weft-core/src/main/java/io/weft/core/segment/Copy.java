@@ -16,8 +16,8 @@ final class Copy {
     /** No byte beyond this is served. For a file from before this process, bytes below it may still be wrong. */
     volatile int readableBytes;
 
-    /** Whether this process itself synced all the readable bytes. */
-    boolean writtenHere;
+    /** Whether this process itself synced all the readable bytes, and has found no damage in them since. */
+    volatile boolean writtenHere;
 
     /** Whether this process wrote it through the page cache. */
     boolean cached;

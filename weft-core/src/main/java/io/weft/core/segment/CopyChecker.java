@@ -6,8 +6,12 @@ import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.host.Disk;
 import io.weft.protocol.segment.Records;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 
-/** Checks copies against what the catalog says of their segments. Its calls block, so they belong on a disk loop. */
+/**
+ * Checks copies as the medium has them, since the page cache can hide damage until the power is cut. Its calls block, so
+ * they belong on a disk loop.
+ */
 final class CopyChecker {
     /** What {@link #check} returns for a copy that is missing, short, unreadable or damaged. */
     static final int BAD = -1;
@@ -23,36 +27,45 @@ final class CopyChecker {
     }
 
     /**
-     * Checks the next run of records, and returns the offset after it.
+     * Checks the next run of records below a length, and the header with the first. Returns the offset after the run.
      *
      * @throws IOException if the file cannot be opened, which says nothing about the copy
      */
-    int check(Closed segment, int offset) throws IOException {
+    int check(long segment, int length, int offset) throws IOException {
         if (offset == 0) {
-            shelf.closeIfIdle(segment.id());
+            shelf.closeIfIdle(segment);
         }
-        Copy copy = shelf.pin(segment.id());
+        Copy copy = shelf.pin(segment);
         if (copy == null) {
             return BAD;
         }
         try {
-            return check(shelf.open(copy), segment, offset);
+            // Readers use this handle, so it must be the file that is checked. A file that is gone comes back empty.
+            shelf.open(copy);
+            try (Disk.Reader file = shelf.openUncached(copy)) {
+                return check(file, segment, length, offset);
+            }
+        } catch (NoSuchFileException e) {
+            return BAD;
         } finally {
             shelf.unpin(copy);
         }
     }
 
-    private int check(Disk.File file, Closed segment, int offset) {
-        int left = segment.length() - offset;
+    private int check(Disk.Reader file, long segment, int length, int offset) {
+        int left = length - offset;
         ByteBuf bytes = allocator.directBuffer(Math.min(left, STEP_BYTES));
         try {
+            if (offset == 0 && SegmentFiles.readHeader(file) != segment) {
+                return BAD;
+            }
             long at = (long) SegmentFiles.HEADER_BYTES + offset;
             int read = file.read(at, bytes, Math.min(left, STEP_BYTES));
             int first = read < Records.HEADER_BYTES ? 0 : Records.claimedLength(bytes, 0);
             if (first > read && first <= Math.min(left, Records.MAX_BYTES)) {
                 file.read(at + read, bytes.ensureWritable(first - read), first - read);
             }
-            int intact = new Records().intactPrefix(bytes, segment.id(), offset);
+            int intact = new Records().intactPrefix(bytes, segment, offset);
             return intact == 0 ? BAD : offset + intact;
         } catch (IOException e) {
             return BAD;
@@ -64,7 +77,7 @@ final class CopyChecker {
     boolean isIntact(Closed segment) throws IOException {
         int offset = 0;
         while (offset != BAD && offset < segment.length()) {
-            offset = check(segment, offset);
+            offset = check(segment.id(), segment.length(), offset);
         }
         return offset != BAD;
     }

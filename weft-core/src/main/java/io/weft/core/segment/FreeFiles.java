@@ -37,6 +37,8 @@ final class FreeFiles {
     private long reusedNs;
     /** How much files may grow before the disk is asked again. It lapses at each tending, as others fill it too. */
     private long unmeasuredBytes;
+    /** By use: 0, or the room that must be there again before anything more is let in. */
+    private final long[] awaitedBytes = new long[Use.values().length];
 
     /** An open file that no segment uses. */
     record Free(String name, Disk.File file, long bytes, boolean cached, long sinceNs) {}
@@ -120,32 +122,36 @@ final class FreeFiles {
         }
     }
 
-    /** Makes sure that a file may grow, or throws {@link FullException}. */
+    /**
+     * Makes sure that a file may be written and grow by so much, or throws {@link FullException}. After one refusal the
+     * disk is full for all of that use until it has a margin, so no writer is let back for a single append.
+     */
     void claim(long bytes, Use use) throws IOException {
+        long wantedBytes;
         synchronized (this) {
             unmeasuredBytes -= bytes;
-            if (unmeasuredBytes > 0) {
+            if (unmeasuredBytes > 0 && awaitedBytes[use.ordinal()] == 0) {
                 return;
             }
+            wantedBytes = Math.max(bytes, awaitedBytes[use.ordinal()]);
         }
         long keptBytes = use == Use.BATCHES ? reservedBytes : use == Use.REPAIR ? reservedBytes / 2 : 0;
-        long freeBytes = disk.freeBytes() - bytes;
-        while (freeBytes < keptBytes) {
+        long freeBytes = disk.freeBytes();
+        while (freeBytes - wantedBytes < keptBytes) {
             Free spare = pollUsed();
             if (spare == null) {
+                synchronized (this) {
+                    awaitedBytes[use.ordinal()] = Math.max(wantedBytes, marginBytes);
+                }
                 throw new FullException();
             }
             delete(spare);
-            freeBytes = disk.freeBytes() - bytes;
+            freeBytes = disk.freeBytes();
         }
         synchronized (this) {
-            unmeasuredBytes = Math.min(MAX_UNMEASURED_BYTES, (freeBytes - reservedBytes) / 16);
+            awaitedBytes[use.ordinal()] = 0;
+            unmeasuredBytes = Math.min(MAX_UNMEASURED_BYTES, (freeBytes - bytes - reservedBytes) / 16);
         }
-    }
-
-    /** As {@link #claim}, with a margin, so that a writer that was refused is not let back for a single append. */
-    void requireRoom(Use use) throws IOException {
-        claim(marginBytes, use);
     }
 
     void delete(Free free) throws IOException {

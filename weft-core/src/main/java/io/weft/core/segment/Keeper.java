@@ -103,6 +103,7 @@ final class Keeper {
 
     /** The copy stays until others have replaced it, since its other records may be the last good ones. */
     void onDamaged(long segment) {
+        shelf.distrust(segment);
         listed.remove(segment);
         missing.add(segment);
     }

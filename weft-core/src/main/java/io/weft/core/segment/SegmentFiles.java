@@ -57,7 +57,7 @@ final class SegmentFiles {
     }
 
     /** The segment that a header names. A missing or torn header names none. */
-    static long readHeader(Disk.File file) throws IOException {
+    static long readHeader(Disk.Reader file) throws IOException {
         ByteBuf header = Unpooled.buffer(HEADER_BYTES);
         file.read(0, header, HEADER_BYTES);
         if (!new Records().isIntact(header, 0, HEADER_BYTES, NO_SEGMENT, 0)) {

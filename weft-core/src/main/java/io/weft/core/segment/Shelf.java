@@ -30,6 +30,7 @@ final class Shelf {
     private final FreeFiles freeFiles;
     private final Long2ObjectLinkedOpenHashMap<Copy> copies = new Long2ObjectLinkedOpenHashMap<>();
     private final Set<Copy> opened = new LinkedHashSet<>();
+    private final Set<Copy> unsealed = new LinkedHashSet<>();
     private final List<Copy> discarded = new ArrayList<>();
     private List<Copy> created = new ArrayList<>();
     private volatile long writtenBytes;
@@ -78,6 +79,7 @@ final class Shelf {
             return false;
         }
         opened.add(copy);
+        unsealed.add(copy);
         created.add(copy);
         return true;
     }
@@ -90,10 +92,8 @@ final class Shelf {
     /** Makes sure that there is room for a pinned copy's segment to reach a length. */
     void claim(Copy copy, int length, Use use) throws IOException {
         long end = (long) SegmentFiles.HEADER_BYTES + length;
-        if (end > copy.fileBytes) {
-            freeFiles.claim(end - copy.fileBytes, use);
-            copy.fileBytes = end;
-        }
+        freeFiles.claim(Math.max(0, end - copy.fileBytes), use);
+        copy.fileBytes = Math.max(copy.fileBytes, end);
     }
 
     /** What writes a new, pinned copy's file, header first. */
@@ -161,6 +161,35 @@ final class Shelf {
         }
     }
 
+    /** A pinned copy's file as the medium has it. The caller closes it. */
+    Disk.Reader openUncached(Copy copy) throws IOException {
+        synchronized (copy) {
+            return disk.openUncached(copy.name);
+        }
+    }
+
+    /** How much this process has written of a copy that is not sealed yet and not known to be damaged, or else 0. */
+    synchronized int openBytes(long segment) {
+        Copy copy = copies.get(segment);
+        return copy != null && copy.writtenHere && !copy.sealed ? copy.readableBytes : 0;
+    }
+
+    /** The segments that have {@link #openBytes}. */
+    synchronized long[] openSegments() {
+        return unsealed.stream()
+                .mapToLong(copy -> copy.segment)
+                .filter(segment -> openBytes(segment) > 0)
+                .toArray();
+    }
+
+    /** Has a copy read through before it is sealed. */
+    synchronized void distrust(long segment) {
+        Copy copy = copies.get(segment);
+        if (copy != null) {
+            copy.writtenHere = false;
+        }
+    }
+
     /** Gives a pinned copy its final name, and the disk what is left over in its file. */
     void seal(Copy copy, int length) throws IOException {
         Disk.File file = open(copy);
@@ -170,6 +199,7 @@ final class Shelf {
             // Bytes that another loop is sending must stay, even beyond the segment's end.
             keptBytes = SegmentFiles.HEADER_BYTES + (copy.pins > 1 ? Math.max(length, copy.readableBytes) : length);
             copy.sealed = true;
+            unsealed.remove(copy);
             copy.readableBytes = length;
         }
         if (file.size() > keptBytes + keptBytes / 8) {
@@ -188,6 +218,7 @@ final class Shelf {
                 synchronized (this) {
                     copies.remove(segment);
                     opened.remove(copy);
+                    unsealed.remove(copy);
                     discarded.add(copy);
                 }
             } finally {
@@ -222,8 +253,9 @@ final class Shelf {
         disk.syncFolder();
     }
 
+    /** Fails exactly when an append would, so what writers and status are told is what happens. */
     void requireRoom(Use use) throws IOException {
-        freeFiles.requireRoom(use);
+        freeFiles.claim(0, use);
     }
 
     /** The segments of the copies that have been added since the last call. */
@@ -269,6 +301,7 @@ final class Shelf {
             if (!disk.list().contains(copy.name)) {
                 synchronized (this) {
                     copies.remove(copy.segment);
+                    unsealed.remove(copy);
                 }
             }
         } catch (IOException e) {

@@ -38,6 +38,7 @@ final class RandomFaults {
         EMPTY_DISK,
         OLD_DISK,
         BIT_FLIP,
+        BIT_FLIP_UNDER_CACHE,
         CLOCK_STEP,
         CLIENT_CRASH,
         RESHARD,
@@ -99,7 +100,10 @@ final class RandomFaults {
     }
 
     private void stage(Kind kind) {
-        boolean destroys = kind == Kind.EMPTY_DISK || kind == Kind.OLD_DISK || kind == Kind.BIT_FLIP;
+        boolean destroys = kind == Kind.EMPTY_DISK
+                || kind == Kind.OLD_DISK
+                || kind == Kind.BIT_FLIP
+                || kind == Kind.BIT_FLIP_UNDER_CACHE;
         int id = pick(destroys ? fragile : cluster.ids());
         SimMachine machine = cluster.machine(id);
         LOG.debug("{} ms: {} at node {}", world.nowNs() / 1_000_000, kind, id);
@@ -121,6 +125,7 @@ final class RandomFaults {
             case EMPTY_DISK -> replaceDisk(machine, machine.disk()::wipe);
             case OLD_DISK -> restoreOldCopy(id);
             case BIT_FLIP -> machine.disk().flipBit(path -> true);
+            case BIT_FLIP_UNDER_CACHE -> machine.disk().flipBitUnderCache(path -> true);
             case CLOCK_STEP -> machine.stepClock(Duration.ofHours(random.nextInt(-12, 13)));
             case CLIENT_CRASH -> load.crashClient(random.nextInt(load.machines().size()));
             case RESHARD -> operator.admin().reshard(1 + random.nextInt(8));

@@ -19,6 +19,7 @@ public final class SimDisk {
     private long changesUntilPowerCut = -1;
     private int syncsToFail;
     private boolean failed;
+    private boolean garbles;
 
     SimDisk(SimWorld world, Runnable cutPower) {
         this.world = world;
@@ -42,6 +43,11 @@ public final class SimDisk {
         changesUntilPowerCut = changes;
     }
 
+    /** Makes it a disk that Weft's guarantees exclude: a power cut destroys the synced bytes of blocks being rewritten. */
+    public void garbleTornBlocks() {
+        garbles = true;
+    }
+
     public void failNextSyncs(int count) {
         syncsToFail = count;
     }
@@ -60,6 +66,15 @@ public final class SimDisk {
 
     /** Flips a random bit in the written part of a random file whose path matches, and says whether there was one. */
     public boolean flipBit(Predicate<String> path) {
+        return flipBit(path, false);
+    }
+
+    /** The same on the medium alone. Ordinary reads see the good byte until the power is cut. */
+    public boolean flipBitUnderCache(Predicate<String> path) {
+        return flipBit(path, true);
+    }
+
+    private boolean flipBit(Predicate<String> path, boolean underCache) {
         List<SimFile> candidates = files().entrySet().stream()
                 .filter(entry -> path.test(entry.getKey()) && entry.getValue().usedBytes() > 0)
                 .map(entry -> entry.getValue())
@@ -67,13 +82,17 @@ public final class SimDisk {
         if (!candidates.isEmpty()) {
             SimFile file = candidates.get(world.random().nextInt(candidates.size()));
             file.flipBit(
-                    world.random().nextLong(file.usedBytes()), world.random().nextInt(8));
+                    world.random().nextLong(file.usedBytes()), world.random().nextInt(8), underCache);
         }
         return !candidates.isEmpty();
     }
 
     public void flipBit(String path, long offset) {
-        Objects.requireNonNull(files().get(path), path).flipBit(offset, 0);
+        Objects.requireNonNull(files().get(path), path).flipBit(offset, 0, false);
+    }
+
+    public void flipBitUnderCache(String path, long offset) {
+        Objects.requireNonNull(files().get(path), path).flipBit(offset, 0, true);
     }
 
     /** Empties the disk. The process must have ended. */
@@ -106,7 +125,7 @@ public final class SimDisk {
 
     void losePower() {
         changesUntilPowerCut = -1;
-        folders.values().forEach(folder -> folder.losePower(world.random()));
+        folders.values().forEach(folder -> folder.losePower(world.random(), garbles));
     }
 
     void beforeChange() {

@@ -6,8 +6,8 @@ import java.util.BitSet;
 import java.util.random.RandomGenerator;
 
 /**
- * The bytes of one file, as programs see them and as a power cut would leave them. A page is shared between the two
- * until it is written, and a page of zeros takes no memory.
+ * The bytes of one file, in the page cache and on the medium. A page is shared between the two until it is written or
+ * damaged, and a page of zeros takes no memory.
  */
 final class SimFile {
     private static final int PAGE_BYTES = 4096;
@@ -39,12 +39,14 @@ final class SimFile {
         size = Math.max(size, offset + bytes.readableBytes());
     }
 
-    int read(long offset, ByteBuf into, int length) {
+    /** As direct I/O does, an uncached read sees unsynced writes, and everything else as the medium has it. */
+    int read(long offset, ByteBuf into, int length, boolean cached) {
         int total = (int) Math.max(0, Math.min(length, size - offset));
         for (int done = 0; done < total; ) {
             int start = (int) ((offset + done) % PAGE_BYTES);
             int piece = Math.min(PAGE_BYTES - start, total - done);
-            into.writeBytes(page(pages, (int) ((offset + done) / PAGE_BYTES)), start, piece);
+            int index = (int) ((offset + done) / PAGE_BYTES);
+            into.writeBytes(page(cached || dirty.get(index) ? pages : synced, index), start, piece);
             done += piece;
         }
         return total;
@@ -64,18 +66,25 @@ final class SimFile {
         syncedSize = size;
     }
 
-    /** Unsynced sectors are all lost, or each survives with a chance, and then the length may be old, new or between. */
-    void losePower(RandomGenerator random) {
+    /**
+     * The cache is gone. Unsynced sectors are all lost, or each survives with a chance, and then the length may be old,
+     * new or between. Of the others, one in four is torn: each of its bytes is old or new.
+     *
+     * @param garbles whether the disk is worse than Weft requires, and fills what it was rewriting with noise
+     */
+    void losePower(RandomGenerator random, boolean garbles) {
         double survival = random.nextBoolean() ? 0 : random.nextDouble();
-        dirty.stream().forEach(index -> {
-            byte[] torn = page(synced, index).clone();
-            for (int sector = 0; sector < PAGE_BYTES; sector += SECTOR_BYTES) {
-                if (random.nextDouble() < survival) {
-                    System.arraycopy(pages[index], sector, torn, sector, SECTOR_BYTES);
-                }
+        for (int index = 0; index < pages.length; index++) {
+            byte[] old = page(synced, index);
+            if (!dirty.get(index)) {
+                pages[index] = old;
+            } else if (garbles) {
+                pages[index] = new byte[PAGE_BYTES];
+                random.nextBytes(pages[index]);
+            } else if (pages[index] != old) {
+                pages[index] = tear(old, pages[index], survival, random);
             }
-            pages[index] = torn;
-        });
+        }
         long written = size;
         long grown = Math.max(0, written - syncedSize);
         size = Math.max(written, syncedSize);
@@ -83,10 +92,24 @@ final class SimFile {
         sync();
     }
 
-    /** Damages the medium, in the cache and on the platter alike. */
-    void flipBit(long offset, int bit) {
+    private static byte[] tear(byte[] old, byte[] written, double survival, RandomGenerator random) {
+        byte[] torn = old.clone();
+        for (int sector = 0; survival > 0 && sector < PAGE_BYTES; sector += SECTOR_BYTES) {
+            if (random.nextDouble() < survival) {
+                System.arraycopy(written, sector, torn, sector, SECTOR_BYTES);
+            } else if (random.nextInt(4) == 0) {
+                for (int at = sector; at < sector + SECTOR_BYTES; at++) {
+                    torn[at] = random.nextBoolean() ? written[at] : old[at];
+                }
+            }
+        }
+        return torn;
+    }
+
+    /** Damages the medium, and the cache too unless that is to go on hiding it until the next power cut. */
+    void flipBit(long offset, int bit, boolean underCache) {
         int index = (int) (offset / PAGE_BYTES);
-        for (byte[][] version : new byte[][][] {pages, synced}) {
+        for (byte[][] version : underCache ? new byte[][][] {synced} : new byte[][][] {pages, synced}) {
             if (index < version.length) {
                 version[index] = version[index].clone();
                 version[index][(int) (offset % PAGE_BYTES)] ^= (byte) (1 << bit);

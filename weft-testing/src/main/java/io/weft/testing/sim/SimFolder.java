@@ -40,11 +40,11 @@ final class SimFolder implements Disk {
         syncedFiles.put(name, file);
     }
 
-    void losePower(RandomGenerator random) {
+    void losePower(RandomGenerator random, boolean garbles) {
         keep(random.nextInt(unsynced.size() + 1));
         files.clear();
         files.putAll(syncedFiles);
-        files.values().forEach(file -> file.losePower(random));
+        files.values().forEach(file -> file.losePower(random, garbles));
     }
 
     @Override
@@ -59,16 +59,17 @@ final class SimFolder implements Disk {
         if (existing == null) {
             change(names -> names.put(name, file));
         }
-        return new Handle(file);
+        return new Handle(file, true);
     }
 
     @Override
     public Appender overwrite(String name, boolean cached) throws IOException {
-        SimFile file = files.get(name);
-        if (file == null) {
-            throw new NoSuchFileException(path + "/" + name);
-        }
-        return new Handle(file);
+        return new Handle(existing(name), true);
+    }
+
+    @Override
+    public Reader openUncached(String name) throws IOException {
+        return new Handle(existing(name), false);
     }
 
     @Override
@@ -78,9 +79,7 @@ final class SimFolder implements Disk {
 
     @Override
     public void rename(String from, String to) throws IOException {
-        if (!files.containsKey(from)) {
-            throw new NoSuchFileException(path + "/" + from);
-        }
+        existing(from);
         change(names -> names.put(to, names.remove(from)));
     }
 
@@ -100,6 +99,14 @@ final class SimFolder implements Disk {
         return disk.freeBytes();
     }
 
+    private SimFile existing(String name) throws IOException {
+        SimFile file = files.get(name);
+        if (file == null) {
+            throw new NoSuchFileException(path + "/" + name);
+        }
+        return file;
+    }
+
     private void change(Consumer<SortedMap<String, SimFile>> change) {
         disk.beforeChange();
         change.accept(files);
@@ -113,10 +120,12 @@ final class SimFolder implements Disk {
 
     private final class Handle implements File, Appender {
         private final SimFile file;
+        private final boolean cached;
         private long appendedBytes;
         private boolean closed;
 
-        Handle(SimFile file) {
+        Handle(SimFile file, boolean cached) {
+            this.cached = cached;
             this.file = file;
         }
 
@@ -145,7 +154,7 @@ final class SimFolder implements Disk {
 
         @Override
         public int read(long offset, ByteBuf into, int length) throws IOException {
-            return file().read(offset, into, length);
+            return file().read(offset, into, length, cached);
         }
 
         @Override

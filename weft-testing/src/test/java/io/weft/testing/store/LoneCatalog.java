@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Member;
+import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.host.NodeSettings.Role;
@@ -34,6 +35,7 @@ final class LoneCatalog implements RootState, Requests {
         this.faults = faults;
         this.catalog = new Catalog(this, settings);
         catalog.register(this);
+        change(ViewChange.FactSet.of(new Upgrade.Finished(2)));
     }
 
     Catalog catalog() {

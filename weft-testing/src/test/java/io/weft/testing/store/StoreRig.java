@@ -49,6 +49,9 @@ final class StoreRig {
     /** While false, requests to the root fail. */
     boolean rootAnswers = true;
 
+    /** While false, no segment of batches gets from closing to closed. */
+    boolean shardsConfirm = true;
+
     private final Settings settings;
     private final Loop rootLoop;
     private final int brokers;
@@ -69,7 +72,11 @@ final class StoreRig {
         this.brokers = brokers;
         this.rootLoop = world.machine("root:1").newLoop();
         rootLoop.execute(() -> root.catalog().lead(new Lead()));
-        rootLoop.every(20 * ROOT_DELAY_NS, () -> root.confirm(root.view().version()));
+        rootLoop.every(20 * ROOT_DELAY_NS, () -> {
+            if (shardsConfirm) {
+                root.confirm(root.view().version());
+            }
+        });
         ids().forEach(this::start);
         run(100);
     }

@@ -1,0 +1,121 @@
+package io.weft.testing.store;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.cluster.SimLoad;
+import io.weft.testing.sim.SimDisk;
+import io.weft.testing.sim.SimMachine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage that no reader meets: under the page cache, in open segments, and in blocks that were being rewritten. */
+class HiddenDamageTest {
+    private static final String CASES = "io.weft.testing.store.StorageFaultsTest#cases";
+    private static final int IN_HEADER = 20;
+    private static final int IN_FIRST_RECORD = 44;
+
+    @Test
+    void theScrubReadsTheMediumAndNotTheCache() {
+        StoreRig rig = new StoreRig(1, 1, 2);
+        StoreRig.Load load = rig.new Load(1);
+        rig.run(2000);
+        load.finish();
+        rig.awaitWhole();
+        SimDisk disk = rig.machine(1).disk();
+        List<String> files = files(disk, ".segment");
+        files.forEach(path -> disk.flipBitUnderCache(path, IN_FIRST_RECORD));
+        rig.awaitWhole();
+        assertThat(rig.counter("weft.store.damaged")).isPositive().isEqualTo(files.size());
+
+        rig.destroy(2);
+        rig.machine(1).cutPower();
+        rig.start(1);
+        rig.verify();
+    }
+
+    /** A file whose header is damaged names no segment, so a start would delete it. */
+    @ParameterizedTest
+    @ValueSource(ints = {IN_HEADER, IN_FIRST_RECORD})
+    void twoDamagedCopiesOfAnOpenSegmentAreCountedAndRepaired(int offset) {
+        StoreRig rig = new StoreRig(2, 2, 3, "segment.bytes", "128MiB");
+        StoreRig.Load load = rig.new Load(1);
+        rig.run(1000);
+        rig.shardsConfirm = false;
+        for (int node : List.of(1, 2)) {
+            SimDisk disk = rig.machine(node).disk();
+            files(disk, ".open").forEach(path -> disk.flipBitUnderCache(path, offset));
+        }
+        rig.run(11_000);
+        assertThat(rig.counter("weft.store.damaged")).isEqualTo(2);
+        assertThat(rig.root.catalog().underReplicatedSegments())
+                .as("although the segment cannot close yet")
+                .isEqualTo(1);
+
+        rig.shardsConfirm = true;
+        load.finish();
+        rig.awaitWhole();
+        rig.destroy(3);
+        rig.destroy(2);
+        rig.machine(1).cutPower();
+        rig.start(1);
+        rig.verify();
+    }
+
+    /** With segments of the usual size, all the batches, checkpoints and epochs are in open ones. */
+    @ParameterizedTest
+    @MethodSource(CASES)
+    void row27DamageUnderTheCacheInOpenSegmentsIsRepairedBeforeTheOtherCopiesGo(long seed, int faults) {
+        SimCluster cluster =
+                new SimCluster(seed, faults).set("segment.bytes", "128MiB").start();
+        SimLoad load = new SimLoad(cluster);
+        cluster.world().run(ofSeconds(2));
+        for (SimMachine machine : cluster.machines().subList(0, faults)) {
+            files(machine.disk(), ".open").forEach(path -> machine.disk().flipBitUnderCache(path, IN_FIRST_RECORD));
+        }
+        cluster.awaitStatus("status shows the damage", report -> report.underReplicatedSegments() > 0);
+        cluster.world().run(ofSeconds(11));
+        cluster.awaitHealthy();
+
+        cluster.machines().forEach(SimMachine::cutPower);
+        cluster.machines()
+                .subList(faults, 2 * faults)
+                .forEach(machine -> machine.disk().wipe());
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        load.crashClient(0);
+        load.finish();
+    }
+
+    @ParameterizedTest
+    @MethodSource(CASES)
+    void aDiskThatGarblesWhatItWasRewritingCountsAsOneOfTheFaults(long seed, int faults) {
+        SimCluster cluster = new SimCluster(seed, faults).start();
+        List<SimMachine> poor = cluster.machines().subList(0, faults);
+        poor.forEach(machine -> machine.disk().garbleTornBlocks());
+        SimLoad load = new SimLoad(cluster);
+        double repairedBytes = 0;
+        for (int round = 0; round < 8; round++) {
+            cluster.world().run(ofMillis(500));
+            cluster.machines()
+                    .forEach(machine -> machine.disk()
+                            .cutPowerAfter(cluster.world().random().nextInt(8)));
+            cluster.world().run(ofMillis(20));
+            cluster.machines().forEach(SimMachine::cutPower);
+            cluster.ids().forEach(cluster::start);
+            cluster.awaitHealthy();
+            repairedBytes += cluster.metric("weft.store.repaired.bytes");
+        }
+        load.finish();
+        assertThat(repairedBytes).as("copies that lost synced bytes").isPositive();
+    }
+
+    private static List<String> files(SimDisk disk, String suffix) {
+        return disk.paths().stream().filter(path -> path.endsWith(suffix)).toList();
+    }
+}
