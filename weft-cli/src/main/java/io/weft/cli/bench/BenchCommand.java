@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,13 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--history", paramLabel = "FILE", description = "Keep the history, for weft check.")
     private @Nullable Path history;
 
+    @Option(
+            names = "--rates",
+            paramLabel = "RATE[:SECONDS]",
+            split = ",",
+            description = "Run at each in turn, in one warm process. They come before a search.")
+    private List<String> rates = new ArrayList<>();
+
     @Option(names = "--search", description = "Find the highest rate within --p99, starting from --rate if given.")
     private boolean search;
 
@@ -60,6 +68,9 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--search-runs", paramLabel = "N", description = "The most runs in a search. Default: 8.")
     private int searchRuns = 8;
+
+    @Option(names = "--trials", description = "Print the result of every run of the search, and then the best.")
+    private boolean trials;
 
     @Option(names = "--start-at", paramLabel = "UNIX_SECONDS", description = "When to start, in step with others.")
     private @Nullable Long startAt;
@@ -94,7 +105,8 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Workload workload = workload();
-        UsageException.require(!search || startAt == null, "--search runs alone, so it takes no --start-at");
+        UsageException.require(
+                !search && rates.size() < 2 || startAt == null, "--search and --rates run alone, so they take no --start-at");
         UsageException.require(searchRuns > 0 && p99BoundMs > 0, "--search-runs and --p99 must be above zero");
         if (!kafka.servers.isEmpty()) {
             UsageException.require(kafka.producers > 0, "--kafka-producers must be above zero");
@@ -138,30 +150,49 @@ public final class BenchCommand implements Callable<Integer> {
         bench.history(history)
                 .serverPids(serverPids())
                 .startAt(startAt == null ? null : Instant.ofEpochSecond(startAt));
-        if (search) {
-            return search(bench, workload);
+        int status = 0;
+        bench.progress(this::showProgress);
+        for (Workload step : steps(workload)) {
+            status |= status(print(bench.run(step)));
         }
-        Result result = bench.progress(this::showProgress).run(workload);
+        return search ? status | search(bench.progress(second -> {}), workload) : status;
+    }
+
+    /** The runs that are no part of a search. */
+    private List<Workload> steps(Workload workload) {
+        if (rates.isEmpty() && !search) {
+            return List.of(workload);
+        }
+        try {
+            return rates.stream()
+                    .map(text -> text.split(":", 2))
+                    .map(parts -> workload.with("rate", parts[0])
+                            .with("seconds", parts.length > 1 ? parts[1] : workload.get(Workload.SECONDS)))
+                    .toList();
+        } catch (IllegalArgumentException e) {
+            throw new UsageException("--rates: " + e.getMessage());
+        }
+    }
+
+    private Result print(Result result) {
         if (json) {
-            Output.json(result);
+            System.out.println(Results.JSON.<ObjectNode>valueToTree(result));
         } else {
             System.out.println(result.summary());
         }
-        return status(result);
+        return result;
     }
 
     private int search(Bench bench, Workload workload) throws IOException {
         Search found = Search.run(
-                rate -> bench.run(workload.with("rate", rate)),
+                rate -> {
+                    Result result = bench.run(workload.with("rate", rate));
+                    return trials ? print(result) : result;
+                },
                 workload.get(Workload.RATE),
                 p99BoundMs,
                 searchRuns,
-                trial -> System.err.printf(
-                        "%,11d/s offered  %,11.0f/s acked   %s   %s%n",
-                        trial.rate(),
-                        trial.ackedPerS(),
-                        trial.ackMs(),
-                        trial.rate() == 0 ? "(no limit)" : trial.passed() ? "passed" : "failed"));
+                this::showTrial);
         Result best = found.best();
         if (best == null) {
             throw new IOException("no rate that was tried met a p99 of " + p99BoundMs
@@ -192,6 +223,17 @@ public final class BenchCommand implements Callable<Integer> {
             System.err.println("weft: " + problem);
         }
         return problem == null ? 0 : 1;
+    }
+
+    private void showTrial(Search.Trial trial) {
+        if (!trials) {
+            System.err.printf(
+                    "%,11d/s offered  %,11.0f/s acked   %s   %s%n",
+                    trial.rate(),
+                    trial.ackedPerS(),
+                    trial.ackMs(),
+                    trial.rate() == 0 ? "(no limit)" : trial.passed() ? "passed" : "failed");
+        }
     }
 
     private void showProgress(Result.Second second) {

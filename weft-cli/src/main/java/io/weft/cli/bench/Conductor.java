@@ -6,7 +6,6 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalDouble;
@@ -20,7 +19,6 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one run through its phases: open, warm up, measure, drain the publishers, drain the readers. */
@@ -90,24 +88,12 @@ final class Conductor {
         return Objects.requireNonNull(overview);
     }
 
-    /** Deals the publishers out, heaviest first, each to the thread with the least load so far. */
     private List<Generator> generators() {
-        double[] weights = Weighted.zipf(workload.get(Workload.PUBLISHERS), workload.get(Workload.SKEW));
+        int publishers = workload.get(Workload.PUBLISHERS);
         int wanted = workload.get(Workload.THREADS);
         int cores = Runtime.getRuntime().availableProcessors();
-        int coresForOne = weights.length < MANY_PUBLISHERS ? 8 : 6;
-        int count = Math.min(weights.length, wanted > 0 ? wanted : (cores + coresForOne - 1) / coresForOne);
-        double[] loads = new double[count];
-        DoubleStream.Builder[] dealt = new DoubleStream.Builder[count];
-        Arrays.setAll(dealt, unused -> DoubleStream.builder());
-        for (double weight : weights) {
-            int lightest = 0;
-            for (int i = 1; i < count; i++) {
-                lightest = loads[i] < loads[lightest] ? i : lightest;
-            }
-            loads[lightest] += weight;
-            dealt[lightest].add(weight);
-        }
+        int coresForOne = publishers < MANY_PUBLISHERS ? 8 : 6;
+        int count = Math.min(publishers, wanted > 0 ? wanted : (cores + coresForOne - 1) / coresForOne);
         long inFlightBytes = workload.get(Workload.IN_FLIGHT);
         if (inFlightBytes == 0) {
             inFlightBytes = Math.min(
@@ -117,18 +103,17 @@ final class Conductor {
         Mix mix = new Mix(workload);
         SplittableRandom random = new SplittableRandom(workload.get(Workload.SEED));
         List<Generator> generators = new ArrayList<>();
-        for (int i = 0; i < count; i++) {
-            double share = loads[i] / Arrays.stream(loads).sum();
-            long limitBytes = Math.max(1, (long) (share * inFlightBytes));
-            generators.add(new Generator(run, mix, dealt[i].build().toArray(), share, limitBytes, random.split()));
+        for (Crowd crowd : Crowd.deal(workload, count)) {
+            long limitBytes = Math.max(1, (long) (crowd.share() * inFlightBytes));
+            generators.add(new Generator(run, mix, crowd, limitBytes, random.split()));
         }
         return generators;
     }
 
     private List<CompletableFuture<Follower>> openFollowers() {
         List<CompletableFuture<Follower>> followers = new ArrayList<>();
-        int members = workload.get(Workload.MEMBERS);
         for (int reader = 0; reader < workload.get(Workload.READERS); reader++) {
+            int members = workload.membersOf(reader);
             long tags = Mix.tagsOf(workload, reader);
             var subscription = new Driver.Subscription(
                     reader, "bench-" + Long.toHexString(run.newIdentity()), workload.get(Workload.READ), members, tags);

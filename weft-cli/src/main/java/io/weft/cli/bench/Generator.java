@@ -36,6 +36,7 @@ final class Generator {
     private final SplittableRandom random;
     private final Weighted publishers;
     private final double share;
+    private final double meanBatch;
     private final long inFlightLimitBytes;
     private final List<Slot> slots = new ArrayList<>();
     private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
@@ -60,19 +61,19 @@ final class Generator {
     @SuppressWarnings("UnusedVariable")
     private long sink;
 
-    /** @param share the part of the whole rate that these publishers send */
-    Generator(Run run, Mix mix, double[] weights, double share, long inFlightLimitBytes, SplittableRandom random) {
+    Generator(Run run, Mix mix, Crowd crowd, long inFlightLimitBytes, SplittableRandom random) {
         this.run = run;
         this.mix = mix;
         this.random = random;
-        this.share = share;
+        share = crowd.share();
+        meanBatch = crowd.meanBatch();
         this.inFlightLimitBytes = inFlightLimitBytes;
-        publishers = new Weighted(weights);
+        publishers = new Weighted(crowd.frequencies());
         newlyAcknowledged = new long[run.workload.get(Workload.TOPICS)];
         history = run.history.stream();
         ticker = new Tally.Ticker(run.timeline, window);
-        while (slots.size() < weights.length) {
-            slots.add(new Slot());
+        for (int batch : crowd.batches()) {
+            slots.add(new Slot(batch));
         }
     }
 
@@ -95,7 +96,7 @@ final class Generator {
         ticker = new Tally.Ticker(run.timeline, window);
         run.sleepUntil(window.startNs());
         int rate = run.workload.get(Workload.RATE);
-        Schedule schedule = new Schedule(run.workload, share * rate / mix.batch(), random.split());
+        Schedule schedule = new Schedule(run.workload, share * rate / meanBatch, random.split());
         double churnPerNs =
                 run.workload.get(Workload.CHURN) / 1e9 * slots.size() / run.workload.get(Workload.PUBLISHERS);
         long churned = 0;
@@ -131,8 +132,9 @@ final class Generator {
             }
         }
         for (; rate > 0 && dueNs < window.toNs() && !run.isAborted(); dueNs = window.startNs() + schedule.nextNs()) {
-            tally.offered += window.contains(dueNs) ? mix.batch() : 0;
-            onUnsent(dueNs, mix.batch(), deadlineNs); // This thread could not keep up.
+            int batch = drawSlot().batch;
+            tally.offered += window.contains(dueNs) ? batch : 0;
+            onUnsent(dueNs, batch, deadlineNs); // This thread could not keep up.
         }
         giveUp();
         run.sleepUntil(window.toNs());
@@ -205,7 +207,7 @@ final class Generator {
 
     private boolean readersAreFarBehind() {
         long lag = run.readerLag.after(newlyAcknowledged);
-        return lag > mix.messagesIn(inFlightLimitBytes / share);
+        return lag > mix.messagesIn(inFlightLimitBytes / share, meanBatch);
     }
 
     private boolean hasRoom() {
@@ -213,8 +215,8 @@ final class Generator {
     }
 
     private void onDue(Slot slot, long dueNs) {
-        tally.offered += window.contains(dueNs) ? mix.batch() : 0;
-        for (int left = mix.batch(); left > 0; left -= mix.mostInBatch()) {
+        tally.offered += window.contains(dueNs) ? slot.batch : 0;
+        for (int left = slot.batch; left > 0; left -= mix.mostInBatch()) {
             int messages = Math.min(left, mix.mostInBatch());
             Identity identity = slot.identity;
             if (slot.waiting || identity == null || !hasRoom() || !waiting.isEmpty() && mustQueue()) {
@@ -397,6 +399,7 @@ final class Generator {
     /** A place in the workload, which a succession of publishers fills. */
     private static final class Slot {
         final Backlog backlog = new Backlog();
+        final int batch;
 
         @Nullable
         Identity identity;
@@ -406,6 +409,10 @@ final class Generator {
         long reopenNs = Long.MIN_VALUE;
         long lastAckNs = Long.MIN_VALUE;
         long failingSinceNs = Long.MAX_VALUE;
+
+        Slot(int batch) {
+            this.batch = batch;
+        }
     }
 
     private static final class Identity {

@@ -22,7 +22,6 @@ final class Mix {
     private final Weighted sizes;
     private final @Nullable Weighted keys;
     private final int topics;
-    private final int batch;
     private final int mostInBatch;
     private final double meanBytes;
 
@@ -33,7 +32,6 @@ final class Mix {
         int keyCount = workload.get(Workload.KEYS);
         keys = keyCount == 0 ? null : new Weighted(Weighted.zipf(keyCount, workload.get(Workload.KEY_SKEW)));
         topics = workload.get(Workload.TOPICS);
-        batch = workload.get(Workload.BATCH);
         meanBytes =
                 mix.stream().mapToDouble(size -> size.bytes() * size.weight()).sum()
                         / mix.stream().mapToDouble(Workload.Size::weight).sum();
@@ -58,17 +56,13 @@ final class Mix {
                 .toList();
     }
 
-    int batch() {
-        return batch;
-    }
-
     int mostInBatch() {
         return mostInBatch;
     }
 
     /** About how many messages count for this many bytes in flight. */
-    long messagesIn(double inFlightBytes) {
-        return (long) (inFlightBytes / (meanBytes + (double) BATCH_OVERHEAD_BYTES / batch));
+    long messagesIn(double inFlightBytes, double meanBatch) {
+        return (long) (inFlightBytes / (meanBytes + BATCH_OVERHEAD_BYTES / meanBatch));
     }
 
     int drawBytes(SplittableRandom random) {

@@ -35,6 +35,8 @@ public final class Workload {
     static final Setting<List<Size>> SIZE = new Setting<>(
             "size", "1024", "Bytes in a value, or a mix with weights: 100:70,1KiB:25,64KiB:5.", Workload::sizes);
     static final Setting<Integer> BATCH = Setting.number("batch", 64, 1, 100_000, "Messages that fall due together.");
+    static final Setting<Integer> BATCHING = Setting.number(
+            "batching", 0, 0, 4_000_000, "Only this many, the heaviest, send batches, and the rest single messages. 0 is all.");
     static final Setting<Integer> READERS =
             Setting.number("readers", 1, 0, 10_000, "Readers or groups, each of which reads everything.");
     static final Setting<Integer> SECONDS = Setting.number("seconds", 10, 1, 604_800, "Seconds that are measured.");
@@ -68,8 +70,11 @@ public final class Workload {
             Read.PLAIN,
             "What a reader is: plain, group (exclusive), shared (a group that splits the keys), or shares (plain"
                     + " readers that split the keys).");
-    static final Setting<Integer> MEMBERS =
-            Setting.number("members", 1, 1, 256, "Members of each reader, with a thread each.");
+    static final Setting<List<Integer>> MEMBERS = new Setting<>(
+            "members",
+            "1",
+            "Members of each reader, with a thread each, or a list that readers take in turn: 1,4,16.",
+            Workload::memberCounts);
     static final Setting<Integer> READ_TOPICS =
             Setting.number("read-topics", 0, 0, Long.SIZE, "Topics that each reader asks for. 0 is no filter.");
     static final Setting<Boolean> REPLAY =
@@ -90,6 +95,7 @@ public final class Workload {
             RATE,
             SIZE,
             BATCH,
+            BATCHING,
             READERS,
             SECONDS,
             WARMUP,
@@ -148,8 +154,18 @@ public final class Workload {
         require(get(PUBLISHERS) + get(READERS) > 0, "there is nothing to do with no publishers and no readers");
         require(get(READ_TOPICS) <= get(TOPICS), "read-topics is more than topics");
         require(get(BURST_LENGTH) <= get(BURST_EVERY), "burst-length is longer than burst-every");
-        require(get(MEMBERS) == 1 || get(READ) != Read.PLAIN, "members needs read to be group, shared or shares");
+        require(get(MEMBERS).equals(List.of(1)) || get(READ) != Read.PLAIN, "members needs read to be group, shared or shares");
         require(get(KEYS) == 0 || smallestBytes() >= Payloads.LABEL_BYTES, "keys need values of 32 bytes or more");
+    }
+
+    /** How many messages fall due together for a publisher. The heaviest has rank 0. */
+    int batchOf(int rank) {
+        return get(BATCHING) == 0 || rank < get(BATCHING) ? get(BATCH) : 1;
+    }
+
+    int membersOf(int reader) {
+        List<Integer> counts = get(MEMBERS);
+        return counts.get(reader % counts.size());
     }
 
     int smallestBytes() {
@@ -177,6 +193,13 @@ public final class Workload {
             sizes.add(new Size(bytes.parser().apply(fields[0].strip()).intValue(), weight));
         }
         return sizes;
+    }
+
+    private static List<Integer> memberCounts(String text) {
+        Setting<Integer> count = Setting.number("members", 1, 1, 256, "");
+        return Arrays.stream(text.split(",", -1))
+                .map(part -> count.parser().apply(part.strip()))
+                .toList();
     }
 
     private static Setting<Double> exponent(String key, String defaultText, String description) {

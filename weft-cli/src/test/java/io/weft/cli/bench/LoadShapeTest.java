@@ -70,6 +70,27 @@ class LoadShapeTest {
     }
 
     @Test
+    void onlyTheHeaviestSendBatchesAndTheirShareOfMessagesStays() {
+        List<Crowd> crowds = Crowd.deal(Workload.defaults().with("publishers", 40_000).with("batching", 100), 6);
+        assertThat(crowds.stream().flatMapToInt(crowd -> Arrays.stream(crowd.batches())).filter(batch -> batch == 64))
+                .hasSize(100);
+        SplittableRandom random = new SplittableRandom(1);
+        long batched = 0;
+        long single = 0;
+        for (Crowd crowd : crowds) {
+            Weighted publishers = new Weighted(crowd.frequencies());
+            for (int i = 0; i < 2_000_000 * crowd.share() / crowd.meanBatch(); i++) {
+                int batch = crowd.batches()[publishers.draw(random)];
+                batched += batch == 1 ? 0 : batch;
+                single += batch == 1 ? 1 : 0;
+            }
+        }
+        // The first 100 terms of the harmonic series add up to 5.187, and the first 40,000 to 11.174.
+        assertThat((double) batched).isCloseTo(2_000_000 * 5.187 / 11.174, withinPercentage(3));
+        assertThat((double) batched + single).isCloseTo(2_000_000, withinPercentage(2));
+    }
+
+    @Test
     void burstsKeepTheMeanRate() {
         Workload workload = Workload.defaults().with("burst-factor", 9);
         Schedule schedule = new Schedule(workload, 1000, new SplittableRandom(1));
