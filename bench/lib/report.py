@@ -15,6 +15,10 @@ def rate(row):
     return min(result["acked_per_s"], result["delivered_per_s"] / readers if readers else math.inf)
 
 
+def left_over(result):
+    return sum(result["messages"][kind] for kind in ("lost", "unknown", "unsent", "undelivered"))
+
+
 def spread(values, digits):
     values = [value for value in values if value is not None]
     if not values:
@@ -36,7 +40,7 @@ def table(header, lines):
 
 def line(case, point, runs):
     results = [run["result"] for run in runs]
-    left = sum(result["messages"][kind] for result in results for kind in ("lost", "unknown", "unsent", "undelivered"))
+    left = sum(map(left_over, results))
     return [case, point, len(runs), spread(map(rate, runs), 0),
             *(spread([result["ack_ms"][share] for result in results], 1) for share in ("p50", "p99")),
             spread([result["server_cpu_seconds_per_gb"] for result in results], 1),

@@ -7,15 +7,13 @@ import shutil
 import socket
 import subprocess
 import sys
-import tempfile
 import time
 import uuid
-from pathlib import Path
 
-HOME = Path(__file__).resolve().parents[2]
-WEFT = HOME / "bin/weft"
+from . import cluster
+from .cluster import HOME, scratch
+
 KAFKA_JARS = HOME / "bench/kafka/target/dependency"
-JAVA = Path(os.environ["JAVA_HOME"], "bin/java") if os.environ.get("JAVA_HOME") else "java"
 
 CASES = ["weft", "weft-kafka", "kafka-1-synced", "kafka-48-synced", "kafka-1", "kafka-48"]
 
@@ -29,43 +27,32 @@ TUNINGS = {
 
 @contextlib.contextmanager
 def start(case, medium, options):
-    with scratch(getattr(options, medium)) as folder:
-        system = {"weft": Weft, "weft-kafka": WeftForKafka}.get(case, Kafka)(case, medium, folder, options)
-        try:
-            system.start()
-            yield system
-        finally:
-            system.stop()
-
-
-@contextlib.contextmanager
-def scratch(parent):
-    parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(prefix="compare.", dir=parent) as folder:
-        yield Path(folder).resolve()
+    """A running system, which is gone afterwards with its data."""
+    with contextlib.ExitStack() as cleanup:
+        system = {"weft": Weft, "weft-kafka": WeftForKafka}.get(case, Kafka)(case, medium, options, cleanup)
+        system.start()
+        yield system
 
 
 class System:
-    def __init__(self, case, medium, folder, options):
-        self.case, self.medium, self.folder, self.options = case, medium, folder, options
+    def __init__(self, case, medium, options, cleanup):
+        self.case, self.medium, self.options, self.cleanup = case, medium, options, cleanup
+        self.parent = getattr(options, medium)
 
     def bench_environment(self):
         return os.environ
 
 
 class Weft(System):
-    """Five nodes with f = 2, so three synced copies."""
+    """By default five nodes with f = 2, so three synced copies."""
 
     def start(self, *more):
-        settings = [f"retention.bytes={self.options.retention}MiB", *more, *self.options.set]
-        subprocess.run([WEFT, "cluster", "up", "--dir", self.folder / "cluster", "--port", str(self.options.port),
-                        *[f"--set={setting}" for setting in settings]], check=True, stdout=subprocess.DEVNULL)
-
-    def stop(self):
-        subprocess.run([WEFT, "cluster", "down", "--dir", self.folder / "cluster"], capture_output=True)
+        options = self.options
+        self.cluster = self.cleanup.enter_context(
+            cluster.start(options, data=self.parent, retention=f"{options.retention_mib}MiB", set=[*more, *options.set]))
 
     def bench_flags(self, tuning):
-        return ["--server", f"127.0.0.1:{self.options.port}", "--dir", self.folder / "cluster"]
+        return ["--server", self.cluster.server, "--dir", self.cluster.home]
 
 
 class KafkaClients(System):
@@ -87,16 +74,15 @@ class KafkaClients(System):
 
 
 class WeftForKafka(KafkaClients, Weft):
-    """The same five nodes, each with a Kafka listener, and 48 partitions."""
+    """The same nodes, each with a Kafka listener, and 48 partitions."""
     partitions = 48
 
     def start(self):
-        self.ports = [self.options.port + 92 + i for i in range(5)]
+        self.ports = [self.options.port + 92 + i for i in range(self.options.nodes)]
         super().start(f"kafka.port={self.ports[0]}")
 
     def pids(self):
-        nodes = subprocess.check_output([WEFT, "cluster", "nodes", "--dir", self.folder / "cluster", "--json"])
-        return [node["pid"] for node in json.loads(nodes) if node["pid"]]
+        return self.cluster.pids()
 
 
 class Kafka(KafkaClients):
@@ -106,11 +92,13 @@ class Kafka(KafkaClients):
         super().__init__(*arguments)
         self.partitions = int(self.case.split("-")[1])
         self.ports = [self.options.port + i for i in range(3)]
+        self.folder = self.cleanup.enter_context(scratch(self.parent))
         self.processes = []
+        self.cleanup.callback(self.stop)
 
     def settings(self, node):
         port = self.ports[node]
-        kept = (self.options.retention << 20) // self.partitions
+        kept = (self.options.retention_mib << 20) // self.partitions
         settings = {
             "process.roles": "broker,controller",
             "node.id": node,
@@ -147,17 +135,17 @@ class Kafka(KafkaClients):
             print("fetching Apache Kafka from Maven Central", file=sys.stderr)
             subprocess.run(["mvn", "-B", "-q", "-f", HOME / "bench/kafka/pom.xml", "dependency:copy-dependencies"],
                            check=True, stdout=sys.stderr)
-        java = [JAVA, "-cp", KAFKA_JARS / "*", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"]
+        java = [cluster.java(), "-cp", KAFKA_JARS / "*", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"]
         heap = self.options.kafka_heap
         # The collector's settings are those of Kafka's own start script.
         tuned = [f"-Xms{heap}", f"-Xmx{heap}", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20",
                  "-XX:InitiatingHeapOccupancyPercent=35", "-XX:+ExplicitGCInvokesConcurrent"]
-        cluster = base64.urlsafe_b64encode(uuid.uuid4().bytes).decode().rstrip("=")
+        name = base64.urlsafe_b64encode(uuid.uuid4().bytes).decode().rstrip("=")
         for node in range(3):
             file = self.folder / f"kafka-{node}.properties"
             file.write_text(self.settings(node))
             with self.log(node).open("w") as log:
-                subprocess.run([*java, "kafka.tools.StorageTool", "format", f"--cluster-id={cluster}", "-c", file],
+                subprocess.run([*java, "kafka.tools.StorageTool", "format", f"--cluster-id={name}", "-c", file],
                                check=True, stdout=log, stderr=log)
                 self.processes.append(subprocess.Popen([*java, *tuned, "kafka.Kafka", file], stdout=log, stderr=log))
         for node in range(3):
@@ -199,7 +187,7 @@ def synced_write_rates(options):
                                 ("overwriting", ["--time_based", "--invalidate=0"])):
                 output = subprocess.run(
                     ["fio", "--name=synced", f"--directory={folder}", "--rw=write", "--bs=1M", "--fdatasync=1",
-                     "--numjobs=6", f"--size={max(1, options.retention // 2)}M", f"--direct={direct}",
+                     "--numjobs=6", f"--size={max(1, options.retention_mib // 2)}M", f"--direct={direct}",
                      f"--runtime={min(options.seconds, 10) if kind == 'overwriting' else 60}", "--refill_buffers",
                      "--group_reporting", "--output-format=json", *extra],
                     check=True, stdout=subprocess.PIPE, text=True).stdout

@@ -106,7 +106,8 @@ public final class BenchCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Workload workload = workload();
         UsageException.require(
-                !search && rates.size() < 2 || startAt == null, "--search and --rates run alone, so they take no --start-at");
+                !search && rates.size() < 2 || startAt == null,
+                "--search and --rates run alone, so they take no --start-at");
         UsageException.require(searchRuns > 0 && p99BoundMs > 0, "--search-runs and --p99 must be above zero");
         if (!kafka.servers.isEmpty()) {
             UsageException.require(kafka.producers > 0, "--kafka-producers must be above zero");

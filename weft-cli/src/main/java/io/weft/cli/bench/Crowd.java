@@ -29,7 +29,9 @@ record Crowd(double[] shares, int[] batches) {
         return Arrays.stream(dealt)
                 .map(ranks -> ranks.build().toArray())
                 .map(ranks -> new Crowd(
-                        Arrays.stream(ranks).mapToDouble(rank -> weights[rank] / total).toArray(),
+                        Arrays.stream(ranks)
+                                .mapToDouble(rank -> weights[rank] / total)
+                                .toArray(),
                         Arrays.stream(ranks).map(workload::batchOf).toArray()))
                 .toList();
     }
@@ -40,7 +42,9 @@ record Crowd(double[] shares, int[] batches) {
 
     /** How often each has something due, relative to the others. */
     double[] frequencies() {
-        return IntStream.range(0, shares.length).mapToDouble(i -> shares[i] / batches[i]).toArray();
+        return IntStream.range(0, shares.length)
+                .mapToDouble(i -> shares[i] / batches[i])
+                .toArray();
     }
 
     double meanBatch() {

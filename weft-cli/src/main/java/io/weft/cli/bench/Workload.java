@@ -36,7 +36,11 @@ public final class Workload {
             "size", "1024", "Bytes in a value, or a mix with weights: 100:70,1KiB:25,64KiB:5.", Workload::sizes);
     static final Setting<Integer> BATCH = Setting.number("batch", 64, 1, 100_000, "Messages that fall due together.");
     static final Setting<Integer> BATCHING = Setting.number(
-            "batching", 0, 0, 4_000_000, "Only this many, the heaviest, send batches, and the rest single messages. 0 is all.");
+            "batching",
+            0,
+            0,
+            4_000_000,
+            "Only this many, the heaviest, send batches, and the rest single messages. 0 is all.");
     static final Setting<Integer> READERS =
             Setting.number("readers", 1, 0, 10_000, "Readers or groups, each of which reads everything.");
     static final Setting<Integer> SECONDS = Setting.number("seconds", 10, 1, 604_800, "Seconds that are measured.");
@@ -154,7 +158,9 @@ public final class Workload {
         require(get(PUBLISHERS) + get(READERS) > 0, "there is nothing to do with no publishers and no readers");
         require(get(READ_TOPICS) <= get(TOPICS), "read-topics is more than topics");
         require(get(BURST_LENGTH) <= get(BURST_EVERY), "burst-length is longer than burst-every");
-        require(get(MEMBERS).equals(List.of(1)) || get(READ) != Read.PLAIN, "members needs read to be group, shared or shares");
+        require(
+                get(MEMBERS).equals(List.of(1)) || get(READ) != Read.PLAIN,
+                "members needs read to be group, shared or shares");
         require(get(KEYS) == 0 || smallestBytes() >= Payloads.LABEL_BYTES, "keys need values of 32 bytes or more");
     }
 

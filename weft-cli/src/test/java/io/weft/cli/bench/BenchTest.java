@@ -59,11 +59,18 @@ class BenchTest {
     void batchesAndSingleMessagesReachGroupsOfSeveralSizes() {
         Result result = run(
                 Flaw.NONE,
-                SMALL.with("batching", 1).with("keys", 100).with("readers", 3).with("read", "shares").with("members", "1, 4"));
+                SMALL.with("batching", 1)
+                        .with("keys", 100)
+                        .with("readers", 3)
+                        .with("read", "shares")
+                        .with("members", "1, 4"));
         assertThat(result.violationExamples()).isEmpty();
         assertThat(result.isComplete()).isTrue();
-        assertThat(result.messages().acknowledged()).isEqualTo((long) result.offeredPerS()).isBetween(3700L, 4300L);
-        assertThat(result.messages().delivered()).isEqualTo(3 * result.messages().acknowledged());
+        assertThat(result.messages().acknowledged())
+                .isEqualTo((long) result.offeredPerS())
+                .isBetween(3700L, 4300L);
+        assertThat(result.messages().delivered())
+                .isEqualTo(3 * result.messages().acknowledged());
     }
 
     @Test

@@ -71,8 +71,11 @@ class LoadShapeTest {
 
     @Test
     void onlyTheHeaviestSendBatchesAndTheirShareOfMessagesStays() {
-        List<Crowd> crowds = Crowd.deal(Workload.defaults().with("publishers", 40_000).with("batching", 100), 6);
-        assertThat(crowds.stream().flatMapToInt(crowd -> Arrays.stream(crowd.batches())).filter(batch -> batch == 64))
+        List<Crowd> crowds =
+                Crowd.deal(Workload.defaults().with("publishers", 40_000).with("batching", 100), 6);
+        assertThat(crowds.stream()
+                        .flatMapToInt(crowd -> Arrays.stream(crowd.batches()))
+                        .filter(batch -> batch == 64))
                 .hasSize(100);
         SplittableRandom random = new SplittableRandom(1);
         long batched = 0;

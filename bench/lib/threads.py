@@ -1,0 +1,45 @@
+"""Samples what the threads of some processes do, from Linux's /proc."""
+import contextlib
+import re
+import threading
+import time
+from collections import Counter
+from pathlib import Path
+
+
+class Sampler:
+    """Keeps a sample a second of each thread's wake-ups and CPU time."""
+
+    def __init__(self, pids):
+        self.pids = pids
+        self.samples = []
+        threading.Thread(target=self.run, daemon=True).start()
+
+    def run(self):
+        while True:
+            began, threads = time.time(), {}
+            for pid in self.pids:
+                with contextlib.suppress(OSError):
+                    for task in Path(f"/proc/{pid}/task").iterdir():
+                        with contextlib.suppress(OSError):
+                            threads[task.name] = sample(task)
+            self.samples.append(((began + time.time()) / 2, threads))
+            time.sleep(max(0.1, began + 1 - time.time()))
+
+    def between(self, first, last):
+        """Wake-ups a second, and cores for each kind of thread, from the samples that lie between two Unix times."""
+        inside = [each for each in self.samples if first <= each[0] <= last]
+        if len(inside) < 2:
+            return None, Counter()
+        (began, before), (ended, after) = inside[0], inside[-1]
+        wakeups, cores = 0, Counter()
+        for task, (kind, sleeps, cpu_ns) in after.items():
+            _, earlier_sleeps, earlier_ns = before.get(task, (kind, 0, 0))
+            wakeups += (sleeps - earlier_sleeps) / (ended - began)
+            cores[kind] += (cpu_ns - earlier_ns) / 1e9 / (ended - began)
+        return wakeups, cores
+
+
+def sample(task):
+    name, sleeps = re.match(r"Name:\t(.*?)\n.*\nvoluntary_ctxt_switches:\t(\d+)", (task / "status").read_text(), re.S).groups()
+    return re.sub(r"[-#\d]+$|-\d+", "", name), int(sleeps), int((task / "schedstat").read_text().split()[0])
