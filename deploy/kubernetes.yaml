@@ -52,19 +52,10 @@ spec:
       containers:
         - name: weft
           image: weft:0.1.0
-          command:
-            - bash
-            - -ec
-            - |
-              config=/etc/weft/node-${HOSTNAME##*-}.conf
-              if [ -n "${NEW_CLUSTER:-}" ]; then weft init --config "$config"; fi
-              exec weft node --config "$config"
+          # A pod only ever runs its node. With an empty volume it gets its state from the others, or waits.
+          command: [bash, -ec, 'exec weft node --config "/etc/weft/node-${HOSTNAME##*-}.conf"']
           env:
             - {name: WEFT_LISTEN, value: "0.0.0.0:7400"}
-            # This declares that the log is new, so the config map must exist for the first start only.
-            - name: NEW_CLUSTER
-              valueFrom:
-                configMapKeyRef: {name: weft-new, key: new, optional: true}
           ports:
             - {name: weft, containerPort: 7400}
           livenessProbe:

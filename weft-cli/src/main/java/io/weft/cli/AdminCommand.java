@@ -2,8 +2,13 @@ package io.weft.cli;
 
 import io.weft.client.Admin;
 import io.weft.client.Weft;
+import io.weft.protocol.admin.AccessMessages.KeyId;
+import io.weft.protocol.admin.AccessMessages.RevokeKey;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.netty.Addresses;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -106,7 +111,19 @@ final class AdminCommand {
         return node.up() && !node.voter() && !node.draining() && node.roles().contains("root");
     }
 
-    @Command(description = "Forgets a node that has been drained and stopped.")
+    @Command(
+            description =
+                    "Ends the access of a certificate's key, for good. Removed and replaced nodes' keys end by themselves.")
+    void revoke(@Mixin ServerOptions server, @Parameters(paramLabel = "CERTIFICATE") Path certificate)
+            throws IOException {
+        KeyId key = KeyId.of(certificate);
+        try (Caller caller = new Caller(server.credentials())) {
+            caller.askAny(server.servers(), new RevokeKey(key), Duration.ofSeconds(10));
+        }
+        System.err.println("Revoked the key " + key.hex());
+    }
+
+    @Command(description = "Forgets a node that has been drained and stopped, and revokes its key.")
     void remove(@Mixin ServerOptions server, @Parameters(paramLabel = "NODE") int node) {
         try (Weft weft = server.connect()) {
             if (weft.admin().status().join().nodes().stream().noneMatch(listed -> listed.id() == node)) {

@@ -1,6 +1,8 @@
 package io.weft.core;
 
 import io.weft.core.access.Doorman;
+import io.weft.core.access.KeyReporter;
+import io.weft.core.access.NodeKeys;
 import io.weft.core.access.UserTable;
 import io.weft.core.broker.Broker;
 import io.weft.core.broker.BrokerSettings;
@@ -30,9 +32,11 @@ import io.weft.core.segment.StoreSettings;
 import io.weft.core.shard.Checkpoints;
 import io.weft.core.shard.Sequencer;
 import io.weft.core.shard.ShardSettings;
+import io.weft.protocol.admin.AccessMessages.KeyId;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Wires a node's roles onto a host. A process and the simulator both start a node here. */
@@ -63,7 +67,7 @@ public final class Node {
         this.doorman = new Doorman(agent, front);
     }
 
-    /** Prepares one of a new cluster's first voters, and says whether it did. Nothing else ever starts a new log. */
+    /** Prepares one of a new cluster's first voters, and says whether it did. No start of a node does this. */
     public static boolean init(Host host) throws IOException {
         return RaftConsensus.init(host.rootDisk(), host.settings());
     }
@@ -84,6 +88,7 @@ public final class Node {
         }
         Broker.addFrontRoutes(front);
         GroupRoutes.addTo(front);
+        KeyReporter.addFrontRoutes(front);
         Feed.start(host, agent, front);
         front.start();
         agent.start();
@@ -92,6 +97,11 @@ public final class Node {
     /** Knows the users, for a host whose transport checks credentials. */
     public Doorman doorman() {
         return doorman;
+    }
+
+    /** For a host with TLS. Tells the root this node's key, and {@code onRevoked} the keys that have been revoked. */
+    public void useKey(KeyId own, Consumer<List<KeyId>> onRevoked) {
+        KeyReporter.start(host, agent, front, own, onRevoked);
     }
 
     /** For the host's own requests, which it adds before {@link #start}. */
@@ -116,6 +126,7 @@ public final class Node {
         root.add(new EpochLog(host, agent, root, catalog, checkpoints::lowestReplayEpoch));
         root.add(new TopicRegistry());
         root.add(new UserTable(host.settings()));
+        root.add(new NodeKeys(root.state()));
         root.start(machine -> RaftConsensus.start(host, root.loop(), machine));
     }
 }

@@ -10,6 +10,7 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
 import io.weft.protocol.net.netty.Addresses;
+import io.weft.protocol.net.netty.Credentials;
 import io.weft.protocol.net.netty.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -108,6 +109,11 @@ public record Configuration(Settings settings, Path folder) {
     /** How this node connects to others, or null without security. */
     public @Nullable SslContext clientTls() throws IOException {
         return isSecure() ? Tls.client(path(TLS_CA), path(TLS_CERT), path(TLS_KEY)) : null;
+    }
+
+    /** What this node shows to the others. */
+    Credentials credentials() throws IOException {
+        return new Credentials(settings.get(NodeSettings.CLUSTER_ID), "", clientTls());
     }
 
     @Nullable

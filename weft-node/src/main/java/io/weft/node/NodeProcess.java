@@ -2,11 +2,17 @@ package io.weft.node;
 
 import io.netty.util.internal.PlatformDependent;
 import io.weft.core.Node;
+import io.weft.core.consensus.NewLog;
 import io.weft.core.host.NodeSettings;
+import io.weft.core.host.Settings;
 import io.weft.node.watch.Site;
 import io.weft.node.watch.WebDoor;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.netty.Gate;
+import io.weft.protocol.net.netty.Transport;
+import io.weft.protocol.wire.Failure;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -16,6 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
     private static final long HAND_OVER_SECONDS = 10;
+    private static final long INIT_NS = 120_000_000_000L;
 
     private NodeProcess() {}
 
@@ -26,13 +33,29 @@ public final class NodeProcess {
         }
     }
 
+    /** Tells a new cluster's first voters, which run with empty folders, to start their log. It waits for them to start. */
+    public static void initRunning(Configuration configuration) throws IOException {
+        Settings settings = configuration.settings();
+        CompletableFuture<Failure> refusal = new CompletableFuture<>();
+        try (Transport transport = new Transport(configuration.credentials(), refusal::completeExceptionally)) {
+            Loop loop = transport.newLoop("init");
+            loop.execute(() -> NewLog.declare(
+                    loop, settings.get(NodeSettings.SEEDS), INIT_NS, () -> refusal.complete(null), refusal::complete));
+            if (refusal.join() != null) {
+                throw new IOException(refusal.join().message());
+            }
+        }
+    }
+
     /** Starts the node on daemon threads. On SIGTERM it hands its work over, and the process ends with status 0. */
     public static void start(Configuration given) throws IOException {
         Configuration configuration =
                 new Configuration(Caches.fit(given.settings(), PlatformDependent.maxDirectMemory()), given.folder());
         ProcessHost host = new ProcessHost(configuration);
         Node node = new Node(host);
-        Gate gate = configuration.isSecure() ? new SecureGate(node.doorman()) : Gate.OPEN;
+        Gate gate = configuration.isSecure()
+                ? new SecureGate(node.doorman(), RevokedKeys.start(host, configuration, node))
+                : Gate.OPEN;
         host.listen(gate);
         KafkaRole.startIfSet(host, configuration, gate);
         Site site = new Site(host, host.metrics(), node);

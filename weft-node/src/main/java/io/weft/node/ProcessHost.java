@@ -12,7 +12,6 @@ import io.weft.node.watch.Metrics;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
-import io.weft.protocol.net.netty.Credentials;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.Listener;
 import io.weft.protocol.net.netty.NettyLoop;
@@ -43,8 +42,7 @@ public final class ProcessHost implements Host, AutoCloseable {
     public ProcessHost(Configuration configuration) throws IOException {
         this.configuration = configuration;
         Settings settings = configuration.settings();
-        transport = new Transport(
-                new Credentials(settings.get(NodeSettings.CLUSTER_ID), "", configuration.clientTls()), this::onEscape);
+        transport = new Transport(configuration.credentials(), this::onEscape);
         disk = take(configuration.path(ProcessSettings.DATA_DIR));
         rootDisk = (settings.get(ProcessSettings.ROOT_DIR).isEmpty()
                         ? disk
@@ -120,6 +118,10 @@ public final class ProcessHost implements Host, AutoCloseable {
     @Override
     public HistoryGate historyGate() {
         return transport.historyGate();
+    }
+
+    Transport transport() {
+        return transport;
     }
 
     /** Has the port serve HTTP too. */

@@ -11,19 +11,28 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
-/** The gate of a node with security. A node's certificate gives every right. Anyone else must be a user. */
+/** The gate of a node with security. A node's certificate gives every right, until its key is revoked. Anyone else must be a user. */
 public final class SecureGate implements Gate {
     /** The organizational unit that marks a certificate as a node's. */
     public static final String NODE_UNIT = "weft-node";
 
-    private final Doorman doorman;
+    private static final Failure REVOKED =
+            denied("this certificate's key was revoked, as when its node is removed or gets"
+                    + " another key. Get a new one with `weft certificate`");
 
-    SecureGate(Doorman doorman) {
+    private final Doorman doorman;
+    private final RevokedKeys revokedKeys;
+
+    SecureGate(Doorman doorman, RevokedKeys revokedKeys) {
+        this.revokedKeys = revokedKeys;
         this.doorman = doorman;
     }
 
     @Override
     public void check(Hello hello, @Nullable SSLSession tls, Visitor visitor) {
+        if (!revokedKeys.watch(tls, () -> visitor.refuse(REVOKED), visitor::whenGone)) {
+            return;
+        }
         String name = subject(tls, "CN");
         if (subject(tls, "OU").equals(NODE_UNIT)) {
             visitor.admit(Principal.TRUSTED);

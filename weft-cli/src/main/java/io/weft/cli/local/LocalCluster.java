@@ -140,9 +140,10 @@ public final class LocalCluster implements AutoCloseable {
         return nodes.stream().map(LocalNode::address).collect(Collectors.joining(","));
     }
 
-    /** Credentials with every right. */
+    /** Credentials with every right: a running node's, since a removed node's have none. */
     public Credentials credentials() throws IOException {
-        return new Credentials("", "", node(1).configuration().clientTls());
+        LocalNode node = nodes.stream().filter(LocalNode::isRunning).findFirst().orElse(node(1));
+        return new Credentials("", "", node.configuration().clientTls());
     }
 
     /** A new client with every right. */

@@ -55,9 +55,9 @@ public final class Authority {
         this.key = key;
     }
 
-    public static Authority create(Path folder, String clusterId) throws IOException {
+    public static Authority create(Path folder, String name) throws IOException {
         KeyPair keys = newKeys();
-        Authority authority = new Authority(folder, subject("weft-ca", clusterId), keys.getPrivate());
+        Authority authority = new Authority(folder, subject("weft-ca", name), keys.getPrivate());
         authority.sign(
                 "ca",
                 keys,

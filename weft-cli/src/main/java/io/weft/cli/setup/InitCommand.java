@@ -47,9 +47,21 @@ public final class InitCommand implements Callable<Integer> {
     @Option(names = "--config", paramLabel = "FILE", description = "The settings of the node to prepare.")
     private @Nullable Path config;
 
+    @Option(
+            names = "--running",
+            description =
+                    "With --config: starts the log of all first voters, which run with empty folders. Run it once.")
+    private boolean running;
+
     @Override
     public Integer call() throws IOException {
         UsageException.require(nodes.isEmpty() != (config == null), "give either --nodes or --config");
+        UsageException.require(config != null || !running, "--running goes with --config");
+        if (config != null && running) {
+            NodeProcess.initRunning(Configuration.load(config, System.getenv(), settings));
+            System.out.println("The cluster's log is ready");
+            return 0;
+        }
         if (config != null) {
             boolean prepared = NodeProcess.init(Configuration.load(config, System.getenv(), settings));
             System.out.println(

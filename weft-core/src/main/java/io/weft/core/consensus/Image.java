@@ -14,13 +14,29 @@ record Image(int term, Base base, List<Piece> snapshot, List<Entry> entries) {
 
     /** How far a log goes, and whom it names. */
     record Summary(int term, int lastTerm, long lastIndex, Members members) {
+        /** Whether it is as `weft init` wrote it. A voter raises the term before it takes its seat. */
+        boolean isUnused() {
+            return term == 1;
+        }
+
+        /** Whether a leader has written to it. A majority of the voters had then taken their seats. */
+        boolean isFormed() {
+            return lastIndex > FIRST_INDEX;
+        }
+
         /** Raft's order of logs. A better log holds every entry of a worse one that is, or ever will be, committed. */
         boolean isBetterThan(Summary other) {
             return lastTerm != other.lastTerm ? lastTerm > other.lastTerm : lastIndex > other.lastIndex;
         }
     }
 
-    static Image first(Members members) {
+    /** A new cluster's log, in which node N has its seat at the Nth seed. */
+    static Image first(List<String> seeds) {
+        List<Identity> seats = new ArrayList<>();
+        for (int node = 1; node <= seeds.size(); node++) {
+            seats.add(new Identity(node, 1, seeds.get(node - 1), node));
+        }
+        Members members = new Members(seats, List.of());
         return new Image(1, new Base(FIRST_INDEX, 1, FIRST_INDEX, members), List.of(), List.of());
     }
 

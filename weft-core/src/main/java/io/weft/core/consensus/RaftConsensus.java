@@ -17,6 +17,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -89,7 +90,7 @@ public final class RaftConsensus implements Consensus {
     }
 
     /**
-     * Gives one of a new cluster's first voters its first log. Nothing else ever starts a log. Returns false, and
+     * Gives one of a new cluster's first voters its first log. Only this and {@link NewLog} start one. Returns false, and
      * changes nothing, if the node is not one of the seeds or already has a log.
      */
     public static boolean init(Disk rootDisk, Settings settings) throws IOException {
@@ -105,12 +106,7 @@ public final class RaftConsensus implements Consensus {
         if (LogFile.exists(folder)) {
             return false;
         }
-        List<Identity> seats = new ArrayList<>();
-        for (int node = 1; node <= seeds.size(); node++) {
-            seats.add(new Identity(node, 1, seeds.get(node - 1), node));
-        }
-        Image image = Image.first(new Members(seats, List.of()));
-        LogFile file = new LogFile(folder, settings.get(NodeSettings.CLUSTER_ID), 1, image, 0);
+        LogFile file = new LogFile(folder, settings.get(NodeSettings.CLUSTER_ID), 1, Image.first(seeds), 0);
         file.publish(List.of());
         file.close();
         return true;
@@ -126,6 +122,7 @@ public final class RaftConsensus implements Consensus {
         Routes routes = new Routes()
                 .onRequest(Survey.class, this::onSurvey)
                 .onRequest(JoinVoters.class, this::onJoin)
+                .onRequest(NewLog.Declare.class, this::onDeclare)
                 .onRequest(FetchImage.class, (request, reply) -> ImageCopy.serve(request, reply, this::image));
         parts.links().accept(routes, node -> {
             if (replica != null) {
@@ -138,6 +135,7 @@ public final class RaftConsensus implements Consensus {
 
     private void await(@Nullable Image own) {
         restart = new Restart(parts, self, seeds, consent, own, lost, (image, identity) -> {
+            lost = Objects.requireNonNull(restart).standing().lost();
             restart = null;
             lost &= !image.summary().members().seats().contains(identity);
             run(image, identity, null);
@@ -199,6 +197,15 @@ public final class RaftConsensus implements Consensus {
                     null,
                     false,
                     consent.leftNs()));
+        }
+    }
+
+    private void onDeclare(NewLog.Declare declare, Reply<Done> reply) {
+        Failure refusal = restart == null ? NewLog.EXISTS : restart.declareNew();
+        if (refusal == null) {
+            reply.send(new Done());
+        } else {
+            reply.fail(refusal);
         }
     }
 

@@ -12,6 +12,7 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.net.Sessions;
+import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,8 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +59,6 @@ final class Restart {
     private final List<String> seeds;
     private final Consent consent;
     private final long boot;
-    private final boolean lost;
     private final BiConsumer<Image, Identity> onDone;
     private final Sessions sessions;
     private final SortedMap<Integer, String> contacts = new TreeMap<>();
@@ -66,6 +68,7 @@ final class Restart {
     private String waitingFor = "the other root voters to answer";
 
     private int leaderlessRounds;
+    private boolean lost;
 
     Restart(
             Parts parts,
@@ -114,6 +117,32 @@ final class Restart {
             asleep = null;
             pause();
         }
+    }
+
+    /** Takes a new cluster's log if every first voter has just shown that it has none. Returns why not, or null. */
+    @Nullable
+    Failure declareNew() {
+        if (Stream.concat(previous.values().stream(), Stream.of(standing()))
+                .anyMatch(standing -> standing.log() != null && standing.log().isFormed())) {
+            return NewLog.EXISTS;
+        }
+        List<Integer> missing = IntStream.rangeClosed(1, seeds.size())
+                .filter(node -> !previous.containsKey(node))
+                .boxed()
+                .toList();
+        if (!missing.isEmpty()) {
+            return new Failure(Failure.Code.UNAVAILABLE, "root voters " + missing + " have not answered. Start them");
+        }
+        if (image == null) {
+            image = Image.first(seeds);
+            lost = false;
+        }
+        return null;
+    }
+
+    /** An unused log beside one that has formed stands for a lost disk, on which `weft init` was run again. */
+    private static boolean replacesLostLog(@Nullable Summary log, Summary other) {
+        return log != null && log.isUnused() && other.isFormed();
     }
 
     private void learnContacts(Summary log) {
@@ -209,7 +238,7 @@ final class Restart {
                 .filter(s -> s.running() != null && members.seats().contains(s.running()))
                 .count();
         leaderlessRounds = running >= members.majority() ? leaderlessRounds + 1 : 0;
-        String obstacle = obstacle(nodes, seated, members.majority());
+        String obstacle = obstacle(nodes, seated, best);
         if (seat == null) {
             sleep();
         } else if (seat.isVacant() || (leaderlessRounds > 0 && leaderlessRounds < ELECTION_ROUNDS)) {
@@ -235,12 +264,15 @@ final class Restart {
     }
 
     /** Says why these answers do not allow a cold start, or is empty. */
-    private static String obstacle(List<Integer> nodes, List<Standing> seated, int majority) {
+    private static String obstacle(List<Integer> nodes, List<Standing> seated, Summary best) {
+        int majority = best.members().majority();
         List<Integer> answered = seated.stream().map(Standing::node).toList();
         List<Integer> missing =
                 nodes.stream().filter(node -> !answered.contains(node)).toList();
-        List<Integer> empty =
-                seated.stream().filter(Standing::lost).map(Standing::node).toList();
+        List<Integer> empty = seated.stream()
+                .filter(standing -> standing.lost() || replacesLostLog(standing.log(), best))
+                .map(Standing::node)
+                .toList();
         if (answered.size() < majority) {
             return "root voters " + missing + ". Start them, if need be with empty folders";
         }
@@ -293,6 +325,7 @@ final class Restart {
                 parts.links().seen(node, address);
                 if (standing.log() != null) {
                     learnContacts(standing.log());
+                    lost |= replacesLostLog(standing().log(), standing.log());
                 }
                 if (standing.leads()) {
                     ended = true;

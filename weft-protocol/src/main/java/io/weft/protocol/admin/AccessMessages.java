@@ -4,8 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -62,10 +69,41 @@ public final class AccessMessages {
     /** The users, by name. The version starts at 0. */
     public record Users(long version, long revocations, List<User> users) {}
 
+    /** Names a certificate's key, by the first half of the SHA-256 of the public key. */
+    public record KeyId(long high, long low) {
+        public static KeyId of(Certificate certificate) {
+            return parse(sha256(certificate.getPublicKey().getEncoded()));
+        }
+
+        /** Of the first certificate in a PEM file. */
+        public static KeyId of(Path file) throws IOException {
+            try (InputStream pem = Files.newInputStream(file)) {
+                return of(CertificateFactory.getInstance("X.509").generateCertificate(pem));
+            } catch (CertificateException e) {
+                throw new IOException(file + " is not a certificate in PEM format", e);
+            }
+        }
+
+        public static KeyId parse(String hex) {
+            return new KeyId(HexFormat.fromHexDigitsToLong(hex, 0, 16), HexFormat.fromHexDigitsToLong(hex, 16, 32));
+        }
+
+        public String hex() {
+            return HexFormat.of().toHexDigits(high) + HexFormat.of().toHexDigits(low);
+        }
+    }
+
+    /** Ends the access of a certificate's key, for good. It is refused while a running node uses the key. */
+    public record RevokeKey(KeyId key) implements Request<Done> {}
+
     /** SHA-256, in hex. Tokens are 256 random bits, so they need no salt and no slow hash. */
     public static String hash(String token) {
+        return sha256(token.getBytes(UTF_8));
+    }
+
+    private static String sha256(byte[] bytes) {
         try {
-            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8)));
+            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }

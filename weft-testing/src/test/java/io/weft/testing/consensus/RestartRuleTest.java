@@ -42,6 +42,31 @@ class RestartRuleTest {
         group.awaitHealth();
     }
 
+    /** As when pods that run `weft init` at every start lose their volumes. */
+    @RepeatedTest(10)
+    void initOnLostDisksDoesNotHideTheirLoss(RepetitionInfo info) {
+        Group group = Group.running(info.getCurrentRepetition(), 3, 0);
+        Node survivor = group.followers().get(0);
+        List<Node> wiped = group.nodes.stream().filter(node -> node != survivor).toList();
+        group.partition(List.of(survivor));
+        group.awaitProgress();
+        for (Node node : wiped) {
+            node.machine.kill();
+            node.machine.disk().wipe();
+            node.init();
+        }
+        if (info.getCurrentRepetition() % 2 == 0) {
+            survivor.machine.kill();
+            survivor.start();
+        }
+        group.world.network().heal();
+        wiped.forEach(Node::start);
+        group.world.run(A_WHILE);
+
+        assertThat(group.leaders()).isEmpty();
+        assertThat(wiped).allMatch(node -> node.consensus().waitingFor().contains("have lost their logs"));
+    }
+
     @RepeatedTest(10)
     void aSingleVoterKeepsItsLogThroughPowerCuts(RepetitionInfo info) {
         Group group = Group.running(info.getCurrentRepetition(), 1, 0);

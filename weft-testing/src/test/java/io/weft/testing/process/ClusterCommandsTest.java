@@ -10,6 +10,7 @@ import io.weft.cli.local.LocalNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,6 +132,46 @@ class ClusterCommandsTest {
                         .expect(1)
                         .err())
                 .contains("the port is in use");
+    }
+
+    /** The steps of docs/deployment.md for Kubernetes, with the pods' own command. */
+    @Test
+    void podsThatLostTheirVolumesDeclareNoNewLog() throws IOException {
+        Path files = folder.resolve("files");
+        String nodes = "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 1, port + 2);
+        weft.run("init --faults 1 --nodes", nodes, "--dir", files).expect(0);
+        assertThat(Files.readString(Path.of("../deploy/kubernetes.yaml")))
+                .contains("exec weft node --config")
+                .doesNotContain("weft init");
+        startPods(files, "first");
+        Path config = files.resolve("node-1.conf");
+        weft.run("init --running --config", config).expect(0);
+        awaitEveryLog("joined the cluster");
+        Cli admin = weft.with("WEFT_CA_FILE", files.resolve("ca.pem"))
+                .with("WEFT_TOKEN_FILE", files.resolve("admin.token"));
+        assertThat(admin.feed("a\n", "publish --acks").expect(0).lines()).containsExactly("0");
+        assertThat(weft.run("init --running --config", config).expect(1).err()).contains("has formed already");
+
+        startPods(files, "second", "second", "first");
+        awaitEveryLog("have lost their logs");
+        assertThat(weft.run("init --running --config", config).expect(1).err()).contains("has formed already");
+
+        startPods(files, "third");
+        awaitEveryLog("[1, 2, 3] have none");
+    }
+
+    /** Kills the nodes, and starts them on the given volumes. The last one named serves for the rest. */
+    private void startPods(Path files, String... volumes) throws IOException {
+        started.forEach(node -> node.destroyForcibly().onExit().join());
+        started.clear();
+        for (int id = 1; id <= 3; id++) {
+            Cli pod = new Cli(Map.of()).with("WEFT_DATA_DIR", volumes[Math.min(id, volumes.length) - 1] + id);
+            started.add(pod.start("node --config", files.resolve("node-" + id + ".conf")));
+        }
+    }
+
+    private void awaitEveryLog(String words) {
+        assertThat(started).allMatch(node -> node.errorReader().lines().anyMatch(line -> line.contains(words)));
     }
 
     private JsonNode json(Object... arguments) throws IOException {

@@ -3,6 +3,7 @@ package io.weft.protocol.net.netty;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
@@ -32,7 +33,13 @@ final class Dialer {
         Credentials credentials = loop.transport().credentials();
         SslContext tls = credentials.tls();
         if (tls != null) {
-            channel.pipeline().addLast(Tls.connecting(tls, address));
+            SslHandler handler = Tls.connecting(tls, address);
+            channel.pipeline().addLast(handler);
+            handler.handshakeFuture().addListener(done -> {
+                if (done.isSuccess()) {
+                    loop.transport().secured(channel);
+                }
+            });
         }
         SocketConnection connection = new SocketConnection(loop, channel, endpoint.address(), Principal.TRUSTED);
         connection.setReceiver(receiver);

@@ -2,6 +2,7 @@ package io.weft.protocol.net.netty;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class Transport implements AutoCloseable {
                 return thread;
             });
     private volatile @Nullable Listener listener;
+    private volatile Consumer<Channel> onSecured = channel -> {};
     private volatile long nextWarningNs = System.nanoTime();
 
     /** {@code onEscape} gets whatever a task or a receiver throws, on that loop. If it returns, the loop carries on. */
@@ -40,6 +42,15 @@ public final class Transport implements AutoCloseable {
         this.credentials = credentials;
         this.onEscape = onEscape;
         resolver.allowCoreThreadTimeOut(true);
+    }
+
+    /** Shows each socket that is dialed from now on to a watcher, on its loop, when its TLS handshake has ended. */
+    public void onSecured(Consumer<Channel> watcher) {
+        onSecured = watcher;
+    }
+
+    void secured(Channel channel) {
+        onSecured.accept(channel);
     }
 
     /** Starts a thread. */

@@ -1,0 +1,68 @@
+package io.weft.core.access;
+
+import io.weft.core.cluster.Agent;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.FrontRoutes;
+import io.weft.core.cluster.Member;
+import io.weft.core.host.Host;
+import io.weft.protocol.admin.AccessMessages.KeyId;
+import io.weft.protocol.admin.AccessMessages.RevokeKey;
+import io.weft.protocol.wire.Failure;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A node's side of {@link NodeKeys}: it tells the root its key, and passes on which keys are revoked. */
+public final class KeyReporter {
+    private static final long RETRY_NS = 200_000_000;
+
+    private final Host host;
+    private final Cluster cluster;
+    private final KeyId own;
+    private final Consumer<List<KeyId>> onRevoked;
+    private Map<?, ?> facts = Map.of();
+    private boolean reported;
+
+    private KeyReporter(Host host, Cluster cluster, KeyId own, Consumer<List<KeyId>> onRevoked) {
+        this.host = host;
+        this.cluster = cluster;
+        this.own = own;
+        this.onRevoked = onRevoked;
+    }
+
+    public static void addFrontRoutes(FrontRoutes front) {
+        front.forwardAdmin(RevokeKey.class, request -> new NodeKeys.Revoke(request.key()));
+    }
+
+    /** {@code onRevoked} gets all the revoked keys, on the front's loop, whenever there may be more. */
+    public static void start(Host host, Agent agent, FrontRoutes front, KeyId own, Consumer<List<KeyId>> onRevoked) {
+        agent.onJoined(front.loop(), cluster -> {
+            KeyReporter reporter = new KeyReporter(host, cluster, own, onRevoked);
+            cluster.onChange(reporter::update);
+            reporter.update();
+        });
+    }
+
+    private void update() {
+        if (cluster.view().facts() != facts) {
+            facts = cluster.view().facts();
+            onRevoked.accept(NodeKeys.revoked(cluster.view()));
+        }
+        Member self = cluster.self();
+        if (!reported && self.up() && cluster.view().upgraded()) {
+            reported = true;
+            cluster.askRoot(new NodeKeys.UseKey(self.id(), self.incarnation(), own), done -> {}, this::onFailure);
+        }
+    }
+
+    private void onFailure(Failure failure) {
+        if (failure.code() == Failure.Code.DENIED) {
+            host.halt(failure.message());
+            return;
+        }
+        cluster.loop().schedule(RETRY_NS, () -> {
+            reported = false;
+            update();
+        });
+    }
+}

@@ -1,0 +1,125 @@
+package io.weft.core.access;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.Member;
+import io.weft.core.cluster.Upgrade;
+import io.weft.core.cluster.ViewChange;
+import io.weft.core.root.Refusal;
+import io.weft.core.root.Requests;
+import io.weft.core.root.RootPart;
+import io.weft.core.root.RootState;
+import io.weft.protocol.admin.AccessMessages.KeyId;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Wire;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The root's record of the TLS key that each node runs with. A key is revoked, for good, once the last node that used it has
+ * been removed or has joined with another. The revoked keys are a fact of the view, so every node hears of them.
+ */
+public final class NodeKeys implements RootPart {
+    /** An operator's revocations are refused beyond this. Those of removed and replaced keys never are. */
+    private static final int MAX_REVOKED = 10_000;
+
+    private final RootState state;
+    private final SortedMap<Integer, KeyId> keys = new TreeMap<>();
+
+    /** The fact. */
+    record Revoked(List<KeyId> keys) {}
+
+    /** Counts only while that incarnation is up, so a late copy cannot bring a replaced key back. */
+    record UseKey(int node, long incarnation, KeyId key) implements Request<Done>, Upgrade.Required {}
+
+    record Revoke(KeyId key) implements Request<Done>, Upgrade.Required {}
+
+    private record Use(int node, KeyId key) {}
+
+    private record Saved(List<Use> uses) {}
+
+    public NodeKeys(RootState state) {
+        this.state = state;
+    }
+
+    static List<KeyId> revoked(ClusterView view) {
+        Revoked revoked = view.fact(Revoked.class);
+        return revoked == null ? List.of() : revoked.keys;
+    }
+
+    @Override
+    public String name() {
+        return "keys";
+    }
+
+    @Override
+    public void register(Requests requests) {
+        requests.command(UseKey.class, this::use);
+        requests.command(Revoke.class, this::revoke);
+    }
+
+    @Override
+    public void onMemberRemoved(int node) {
+        retire(keys.remove(node));
+    }
+
+    Done use(UseKey command) {
+        if (!state.view().isUp(command.node, command.incarnation)) {
+            throw new Refusal(Failure.Code.FENCED, "that run of node " + command.node + " has ended");
+        }
+        if (revoked(state.view()).contains(command.key)) {
+            throw new Refusal(
+                    Failure.Code.DENIED, "this node's key was revoked. Get a new one with `weft certificate`");
+        }
+        retire(keys.put(command.node, command.key));
+        return new Done();
+    }
+
+    Done revoke(Revoke command) {
+        keys.forEach((node, key) -> {
+            Member member = state.view().members().get(node);
+            if (key.equals(command.key) && member != null && member.up()) {
+                throw new Refusal(
+                        Failure.Code.INVALID,
+                        "node " + node + " runs with this key. Stop it first, or restart it with a new one");
+            }
+        });
+        if (revoked(state.view()).size() >= MAX_REVOKED) {
+            throw new Refusal(Failure.Code.FULL, MAX_REVOKED + " keys are revoked, the limit. Change the CA instead");
+        }
+        addRevoked(command.key);
+        return new Done();
+    }
+
+    private void retire(@Nullable KeyId key) {
+        if (key != null && !keys.containsValue(key)) {
+            addRevoked(key);
+        }
+    }
+
+    private void addRevoked(KeyId key) {
+        List<KeyId> revoked = new ArrayList<>(revoked(state.view()));
+        if (!revoked.contains(key)) {
+            revoked.add(key);
+            state.change(ViewChange.FactSet.of(new Revoked(revoked)));
+        }
+    }
+
+    @Override
+    public void save(ByteBuf out) {
+        List<Use> uses = new ArrayList<>();
+        keys.forEach((node, key) -> uses.add(new Use(node, key)));
+        Wire.write(out, Saved.class, new Saved(uses));
+    }
+
+    @Override
+    public void load(ByteBuf in) {
+        keys.clear();
+        Wire.read(in, Saved.class).uses.forEach(use -> keys.put(use.node, use.key));
+    }
+}

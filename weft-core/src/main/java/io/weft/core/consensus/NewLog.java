@@ -1,0 +1,87 @@
+package io.weft.core.consensus;
+
+import io.weft.core.cluster.OneCall;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The operator's word, to first voters that run with empty folders, that their log is new. It is not stored, so no start of
+ * a node can repeat it. A voter takes it only after all first voters have shown that they have no log.
+ */
+public final class NewLog {
+    static final Failure EXISTS =
+            new Failure(Failure.Code.INVALID, "this cluster has formed already, so it gets no new log");
+
+    private static final long ANSWER_NS = 5_000_000_000L;
+    private static final long PAUSE_NS = 200_000_000L;
+
+    private final Loop loop;
+    private final List<String> seeds;
+    private final long deadlineNs;
+    private final Runnable onDeclared;
+    private final Consumer<Failure> onFailure;
+    private final List<String> left;
+    private final List<Failure> refusals = new ArrayList<>();
+    private int open;
+
+    record Declare() implements Request<Done> {}
+
+    private NewLog(Loop loop, List<String> seeds, long patienceNs, Runnable onDeclared, Consumer<Failure> onFailure) {
+        this.loop = loop;
+        this.seeds = seeds;
+        this.deadlineNs = loop.nowNs() + patienceNs;
+        this.onDeclared = onDeclared;
+        this.onFailure = onFailure;
+        this.left = new ArrayList<>(seeds);
+    }
+
+    /** Tells the voters until a majority has taken it. The others then copy their log. */
+    public static void declare(
+            Loop loop, List<String> seeds, long patienceNs, Runnable onDeclared, Consumer<Failure> onFailure) {
+        new NewLog(loop, seeds, patienceNs, onDeclared, onFailure).tell();
+    }
+
+    private void tell() {
+        refusals.clear();
+        open = left.size();
+        for (String address : List.copyOf(left)) {
+            OneCall.send(
+                    loop,
+                    new Endpoint(address, Service.RAFT),
+                    new Declare(),
+                    ANSWER_NS,
+                    done -> {
+                        left.remove(address);
+                        settle();
+                    },
+                    failure -> {
+                        refusals.add(failure);
+                        settle();
+                    });
+        }
+    }
+
+    private void settle() {
+        if (--open > 0) {
+            return;
+        }
+        if (left.size() <= seeds.size() / 2) {
+            onDeclared.run();
+            return;
+        }
+        refusals.sort(Comparator.comparing(Failure::isPassing));
+        if (refusals.get(0).isPassing() && loop.nowNs() - deadlineNs < 0) {
+            loop.schedule(PAUSE_NS, this::tell);
+        } else {
+            onFailure.accept(refusals.get(0));
+        }
+    }
+}
