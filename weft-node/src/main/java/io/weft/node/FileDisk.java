@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Disk;
 import io.weft.protocol.net.netty.FileSource;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -14,6 +15,7 @@ import java.nio.channels.WritableByteChannel;
 import java.nio.file.FileStore;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -60,6 +62,8 @@ public final class FileDisk implements Disk {
         Path file = path.resolve(name);
         try {
             return new DirectReader(file, (int) store.getBlockSize());
+        } catch (NoSuchFileException e) {
+            throw new FileNotFoundException(e.getMessage());
         } catch (FileSystemException | UnsupportedOperationException e) {
             // Without direct I/O, Java has no way past the cache.
             return new OpenFile(FileChannel.open(file, READ));

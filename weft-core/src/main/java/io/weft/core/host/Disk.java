@@ -26,7 +26,11 @@ public interface Disk {
      */
     Appender overwrite(String name, boolean cached) throws IOException;
 
-    /** Opens a file that exists, to read what the medium holds and not what the page cache remembers of it. */
+    /**
+     * Opens a file to read what the medium holds, and not what the page cache remembers of it.
+     *
+     * @throws java.io.FileNotFoundException if it is missing, and for no other cause
+     */
     Reader openUncached(String name) throws IOException;
 
     /** The names of the files in this folder, sorted. */

@@ -5,8 +5,8 @@ import io.netty.buffer.ByteBufAllocator;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.host.Disk;
 import io.weft.protocol.segment.Records;
+import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 
 /**
  * Checks copies as the medium has them, since the page cache can hide damage until the power is cut. Its calls block, so
@@ -45,7 +45,7 @@ final class CopyChecker {
             try (Disk.Reader file = shelf.openUncached(copy)) {
                 return check(file, segment, length, offset);
             }
-        } catch (NoSuchFileException e) {
+        } catch (FileNotFoundException e) {
             return BAD;
         } finally {
             shelf.unpin(copy);

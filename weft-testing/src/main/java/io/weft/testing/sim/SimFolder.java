@@ -3,10 +3,10 @@ package io.weft.testing.sim;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.WritableByteChannel;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -102,7 +102,7 @@ final class SimFolder implements Disk {
     private SimFile existing(String name) throws IOException {
         SimFile file = files.get(name);
         if (file == null) {
-            throw new NoSuchFileException(path + "/" + name);
+            throw new FileNotFoundException(path + "/" + name);
         }
         return file;
     }
