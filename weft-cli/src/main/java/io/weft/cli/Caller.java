@@ -1,6 +1,7 @@
 package io.weft.cli;
 
 import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
@@ -12,13 +13,21 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 
 /** Asks named nodes one question, once. Unlike the client, it needs no working cluster and does not wait for one. */
 public final class Caller implements AutoCloseable {
     private final Transport transport;
     private final Loop loop;
+    private final History expected;
+    private volatile History met = History.NONE;
 
     public Caller(Credentials credentials) {
+        this(credentials, History.NONE);
+    }
+
+    Caller(Credentials credentials, History expected) {
+        this.expected = expected;
         transport = new Transport(credentials, Throwable::printStackTrace);
         loop = transport.newLoop("weft-caller");
     }
@@ -36,6 +45,11 @@ public final class Caller implements AutoCloseable {
         throw first == null ? new IOException("no server was given. Check --server") : first;
     }
 
+    /** The history of the node that answered last. */
+    History history() {
+        return met;
+    }
+
     @Override
     public void close() {
         transport.close();
@@ -44,9 +58,13 @@ public final class Caller implements AutoCloseable {
     private <R> R ask(String address, Request<R> request, Duration timeout) throws IOException {
         CompletableFuture<R> answer = new CompletableFuture<>();
         loop.execute(() -> {
-            Session session = Session.connect(loop, new Endpoint(address, Service.FRONT), new Routes());
+            Session session = Session.connect(loop, new Endpoint(address, Service.FRONT, 0, expected), new Routes());
             answer.whenComplete((reply, failure) -> loop.execute(session::close));
-            session.call(request, timeout.toNanos(), answer::complete, failure -> {
+            Consumer<R> onReply = reply -> {
+                met = session.peerHistory();
+                answer.complete(reply);
+            };
+            session.call(request, timeout.toNanos(), onReply, failure -> {
                 String advice = failure.isPassing() ? ". Check --server, and that the cluster is up" : "";
                 String message =
                         failure.message().contains(address) ? failure.message() : address + ": " + failure.message();

@@ -2,6 +2,7 @@ package io.weft.cli;
 
 import io.weft.client.Weft;
 import io.weft.client.WeftBuilder;
+import io.weft.protocol.net.History;
 import io.weft.protocol.net.netty.Addresses;
 import io.weft.protocol.net.netty.Credentials;
 import io.weft.protocol.net.netty.Tls;
@@ -49,6 +50,12 @@ public final class ServerOptions {
             description = "That certificate's key. Default: WEFT_KEY_FILE.")
     private @Nullable Path key;
 
+    @Option(
+            names = "--history",
+            paramLabel = "ID",
+            description = "Fails unless the cluster has this history, as `weft status` once showed it.")
+    private @Nullable String history;
+
     /** The addresses, with commas between them. */
     public String servers() {
         for (String address : servers.split(",")) {
@@ -73,7 +80,17 @@ public final class ServerOptions {
 
     /** A builder with the servers and the credentials. */
     public WeftBuilder builder() {
-        return Weft.builder(servers()).credentials(credentials());
+        WeftBuilder builder = Weft.builder(servers()).credentials(credentials());
+        return history == null ? builder : builder.history(history().toString());
+    }
+
+    public Caller caller() {
+        return new Caller(credentials(), history());
+    }
+
+    private History history() {
+        String id = history;
+        return id == null ? History.NONE : UsageException.checked(() -> History.parse(id));
     }
 
     public Weft connect() {

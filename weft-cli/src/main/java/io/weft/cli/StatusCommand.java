@@ -1,6 +1,8 @@
 package io.weft.cli;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.net.History;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -19,16 +21,22 @@ final class StatusCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Prints JSON.")
     private boolean json;
 
+    /** {@code history} is empty at a node that has not joined. */
+    private record Shown(@JsonUnwrapped Status.Report report, String history) {}
+
     @Override
     public Integer call() throws IOException {
         Status.Report report;
-        try (Caller caller = new Caller(server.credentials())) {
+        String history;
+        try (Caller caller = server.caller()) {
             report = caller.askAny(server.servers(), new Status(), TIMEOUT);
+            history =
+                    caller.history().isKnown() ? named(caller.history(), report).toString() : "";
         }
         if (json) {
-            Output.json(report);
+            Output.json(new Shown(report, history));
         } else {
-            print(report);
+            print(report, history);
         }
         if (report.rootLeader() == 0) {
             throw new IOException("the root has no leader, so this is only what node " + report.answeredBy()
@@ -37,13 +45,20 @@ final class StatusCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static void print(Status.Report report) {
+    private static History named(History history, Status.Report report) {
+        return history.equals(History.UNNAMED) ? History.inherited(report.clusterId()) : history;
+    }
+
+    private static void print(Status.Report report, String history) {
         System.out.println("Cluster " + report.clusterId() + ", f = " + report.faults() + ": "
                 + (report.ready() ? "ready" : "not ready: " + report.waitingFor()));
         if (report.rootLeader() != 0) {
             System.out.printf(
                     "Log from %d to %d (%,d messages). Segments short of copies: %d%n",
                     report.start(), report.end(), report.end() - report.start(), report.underReplicatedSegments());
+        }
+        if (!history.isEmpty()) {
+            System.out.println("History " + history);
         }
         System.out.println();
         Output.table(

@@ -1,11 +1,13 @@
 package io.weft.client;
 
+import io.weft.client.context.Binding;
 import io.weft.client.context.Call;
 import io.weft.client.context.ClientContext;
 import io.weft.client.publish.Counts;
 import io.weft.client.publish.PublishLoop;
 import io.weft.client.read.ReadLoop;
 import io.weft.protocol.front.Describe.Topology;
+import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.ListTopics;
@@ -23,7 +25,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * A client of one cluster, with a few threads and connections that any number of publishers and readers share. Any
- * thread may use it.
+ * thread may use it. It keeps to the {@linkplain #history history} that it first meets.
  *
  * <pre>{@code
  * try (Weft weft = Weft.connect("broker1:7400");
@@ -36,6 +38,7 @@ public final class Weft implements AutoCloseable {
     private static final long REQUEST_TIMEOUT_NS = 10_000_000_000L;
 
     private final GroupChanges groupChanges = new GroupChanges();
+    private final Binding binding;
     private final List<ClientContext> contexts;
     private final List<PublishLoop> publishLoops = new ArrayList<>();
     private final List<ReadLoop> readLoops;
@@ -47,9 +50,11 @@ public final class Weft implements AutoCloseable {
     private final AtomicBoolean closing = new AtomicBoolean();
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
-    Weft(List<? extends Loop> loops, List<String> seeds, long bufferBytes, Runnable stopThreads) {
-        this.contexts =
-                loops.stream().map(loop -> new ClientContext(loop, seeds)).toList();
+    Weft(List<? extends Loop> loops, List<String> seeds, History expected, long bufferBytes, Runnable stopThreads) {
+        this.binding = new Binding(expected);
+        this.contexts = loops.stream()
+                .map(loop -> new ClientContext(loop, seeds, binding))
+                .toList();
         this.readLoops = ReadLoop.of(contexts);
         this.stopThreads = stopThreads;
         for (ClientContext context : contexts) {
@@ -72,9 +77,39 @@ public final class Weft implements AutoCloseable {
         return new WeftBuilder(servers);
     }
 
-    /** A client on loops that the caller runs and stops, as inside a node or a simulator. It connects when first used. */
+    /** A client on loops that the caller runs and stops, as in a simulator. It connects when first used. */
     public static Weft on(List<? extends Loop> loops, List<String> seeds) {
-        return new Weft(loops, seeds, WeftBuilder.defaultBufferBytes(), () -> {});
+        return new Weft(loops, seeds, History.FIRST_MET, WeftBuilder.defaultBufferBytes(), () -> {});
+    }
+
+    /** A client on a node's loops. It has that node's history, and gets no answer until the node has joined. */
+    public static Weft inNode(List<? extends Loop> loops, String address) {
+        return new Weft(loops, List.of(address), History.NONE, WeftBuilder.defaultBufferBytes(), () -> {});
+    }
+
+    /**
+     * The id of the history to which this client's positions belong. A new cluster has a new one, and so has a recovered
+     * one, after which every call fails as {@code OTHER_HISTORY}. Keep it beside a position that you store, and give it
+     * to {@link WeftBuilder#history} when you come back.
+     */
+    public String history() {
+        return await(historyAsync());
+    }
+
+    public CompletableFuture<String> historyAsync() {
+        History known = binding.history();
+        if (known.equals(History.UNNAMED)) {
+            return admin().status().thenApply(report -> {
+                binding.meet(History.inherited(report.clusterId()));
+                return binding.history().toString();
+            });
+        }
+        if (known.equals(History.NONE)) {
+            throw new IllegalStateException("a client within a node has no history of its own");
+        }
+        return known.isKnown()
+                ? CompletableFuture.completedFuture(known.toString())
+                : describeAsync().thenCompose(described -> historyAsync());
     }
 
     public PublisherBuilder publisher() {

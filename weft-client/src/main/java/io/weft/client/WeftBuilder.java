@@ -1,5 +1,6 @@
 package io.weft.client;
 
+import io.weft.protocol.net.History;
 import io.weft.protocol.net.netty.Addresses;
 import io.weft.protocol.net.netty.Credentials;
 import io.weft.protocol.net.netty.NettyLoop;
@@ -22,6 +23,7 @@ public final class WeftBuilder {
 
     private final List<String> seeds;
     private Credentials credentials = Credentials.NONE;
+    private History history = History.FIRST_MET;
     private int threads = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
     private long bufferBytes = defaultBufferBytes();
     private Duration connectTimeout = Duration.ofSeconds(5);
@@ -52,6 +54,12 @@ public final class WeftBuilder {
 
     public WeftBuilder credentials(Credentials credentials) {
         this.credentials = credentials;
+        return this;
+    }
+
+    /** Requires the history that {@link Weft#history} once gave. With any other, the client fails as {@code OTHER_HISTORY}. */
+    public WeftBuilder history(String id) {
+        this.history = History.parse(id);
         return this;
     }
 
@@ -104,7 +112,7 @@ public final class WeftBuilder {
         List<NettyLoop> loops = IntStream.range(0, threads)
                 .mapToObj(i -> transport.newLoop("weft-client-" + i))
                 .toList();
-        return new Weft(loops, seeds, bufferBytes, transport::close);
+        return new Weft(loops, seeds, history, bufferBytes, transport::close);
     }
 
     private WeftBuilder secure(Path ca, String token, @Nullable Path certificate, @Nullable Path key) {

@@ -44,7 +44,7 @@ final class Control {
     private final GroupAdmin groupAdmin;
 
     Control(Loop loop, KafkaListener.Options options) {
-        Weft weft = Weft.on(List.of(loop), options.seeds());
+        Weft weft = Weft.inNode(List.of(loop), options.nodeAddress());
         Listeners listeners = new Listeners(loop, weft, options.nodeId());
         this.loop = loop;
         topics = new TopicTable(loop, weft, options.nodeId(), options.shared());

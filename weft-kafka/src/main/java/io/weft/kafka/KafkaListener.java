@@ -45,7 +45,7 @@ public final class KafkaListener {
     private int nextLane;
 
     /**
-     * @param seeds addresses of some of the cluster's nodes
+     * @param nodeAddress that of this node's own port, through which the others are found
      * @param tls the server side of TLS, or null for plain TCP
      * @param gate decides who a client is
      * @param cacheBytes how much of the log is kept for fetches
@@ -54,7 +54,7 @@ public final class KafkaListener {
     public record Options(
             String clusterId,
             int nodeId,
-            List<String> seeds,
+            String nodeAddress,
             InetSocketAddress bind,
             @Nullable SslContext tls,
             Gate gate,
@@ -71,7 +71,7 @@ public final class KafkaListener {
         List<NettyLoop> readLoops = IntStream.range(0, options.threads())
                 .mapToObj(i -> newLoop.apply("kafka-read-" + i))
                 .toList();
-        BlockCache cache = new BlockCache(Weft.on(readLoops, options.seeds()), options.cacheBytes());
+        BlockCache cache = new BlockCache(Weft.inNode(readLoops, options.nodeAddress()), options.cacheBytes());
         for (int i = 0; i < options.threads(); i++) {
             lanes.add(Lane.of(newLoop.apply("kafka-" + i), options, control, cache));
         }

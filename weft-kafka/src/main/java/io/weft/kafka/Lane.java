@@ -21,7 +21,7 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
             Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
 
     static Lane of(NettyLoop loop, KafkaListener.Options options, Control control, BlockCache cache) {
-        Weft weft = Weft.on(List.of(loop), options.seeds());
+        Weft weft = Weft.inNode(List.of(loop), options.nodeAddress());
         Log log = weft.log();
         return new Lane(
                 loop,

@@ -14,7 +14,6 @@ import io.weft.protocol.net.netty.NettyLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Starts the Kafka listener beside a node's own port: on the same interface, and behind the same TLS and gate. */
 final class KafkaRole {
@@ -64,9 +63,7 @@ final class KafkaRole {
         KafkaListener.Options options = new KafkaListener.Options(
                 settings.get(NodeSettings.CLUSTER_ID),
                 settings.get(NodeSettings.NODE_ID),
-                Stream.concat(Stream.of(NodeSettings.address(settings)), settings.get(NodeSettings.SEEDS).stream())
-                        .distinct()
-                        .toList(),
+                NodeSettings.address(settings),
                 new InetSocketAddress(configuration.bindAddress().getAddress(), port),
                 configuration.serverTls(),
                 gate,

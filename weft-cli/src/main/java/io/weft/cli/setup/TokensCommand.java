@@ -36,7 +36,7 @@ public final class TokensCommand {
         private ServerOptions server = new ServerOptions();
 
         <R> R ask(Request<R> request) throws IOException {
-            try (Caller caller = new Caller(server.credentials())) {
+            try (Caller caller = server.caller()) {
                 return caller.askAny(server.servers(), request, TIMEOUT);
             }
         }

@@ -17,18 +17,23 @@ public final class ClientContext {
     private static final long FIRST_ATTEMPT_NS = 500_000_000L;
     private static final long REFRESH_PAUSE_NS = 200_000_000L;
     private static final long REFRESH_TIMEOUT_NS = 5_000_000_000L;
+    private static final long SEARCH_NS = 1_500_000_000L;
 
     private final Loop loop;
+    private final Binding binding;
     private final FrontCalls calls;
     private final List<Runnable> listeners = new ArrayList<>();
     private Topology topology = new Topology(-1, List.of());
     private boolean refreshing;
     private boolean disputed;
+    private boolean searching;
     private long nextRefreshNs = Long.MIN_VALUE;
 
-    public ClientContext(Loop loop, List<String> seeds) {
-        this.loop = loop;
+    public ClientContext(Loop unbound, List<String> seeds, Binding binding) {
+        this.loop = new BoundLoop(unbound, binding, this::onStranger);
+        this.binding = binding;
         this.calls = new FrontCalls(loop, seeds);
+        onHistoryEnded(calls::close);
     }
 
     public Loop loop() {
@@ -38,6 +43,11 @@ public final class ClientContext {
     /** The servers as last described. There are none before the first {@link #refresh} has ended. */
     public Topology topology() {
         return topology;
+    }
+
+    /** Runs a task on the loop once the cluster is found to have been replaced or recovered. Any thread may call it. */
+    public void onHistoryEnded(Consumer<Failure> task) {
+        binding.ended().thenAcceptAsync(task, loop);
     }
 
     /** Runs a task after each change of servers, until the returned one is run. */
@@ -84,7 +94,23 @@ public final class ClientContext {
 
     /** Fails the open requests, and all later ones. */
     public void close() {
-        calls.close();
+        calls.close(FrontCalls.CLOSED);
+    }
+
+    /** One address may have gone to another cluster, or one node may lag. So the history ends only if no node has it. */
+    private void onStranger(String finding) {
+        if (searching) {
+            return;
+        }
+        searching = true;
+        Failure ending = new Failure(
+                Failure.Code.OTHER_HISTORY,
+                "the cluster has been replaced or recovered (" + finding
+                        + "), so its positions may mean other messages: see `weft status`, and connect again");
+        loop.execute(() -> describe(
+                SEARCH_NS,
+                found -> searching = false,
+                failure -> binding.ended().complete(ending)));
     }
 
     private void refreshed() {

@@ -28,7 +28,7 @@ final class FrontCalls {
     /** A node that has only refused for this long may be cut off from the rest. */
     private static final long REFUSING_NS = 300_000_000L;
 
-    private static final Failure CLOSED = new Failure(Failure.Code.INVALID, "this Weft has been closed");
+    static final Failure CLOSED = new Failure(Failure.Code.INVALID, "this Weft has been closed");
     private static final Failure LATE = new Failure(
             Failure.Code.UNAVAILABLE, "the time ran out before the cluster could be asked: check `weft status`");
 
@@ -42,7 +42,7 @@ final class FrontCalls {
     private long lastHeardNs;
     private long lastSuccessNs;
     private Loop.@Nullable Timer idleTimer;
-    private boolean closed;
+    private @Nullable Failure closedBy;
 
     FrontCalls(Loop loop, List<String> seeds) {
         this.loop = loop;
@@ -67,12 +67,12 @@ final class FrontCalls {
         disconnect();
     }
 
-    void close() {
-        closed = true;
+    void close(Failure cause) {
+        closedBy = cause;
         disconnect();
         running.addAll(waiting);
         waiting.clear();
-        List.copyOf(running).forEach(call -> call.fail(CLOSED));
+        List.copyOf(running).forEach(call -> call.fail(cause));
     }
 
     private void disconnect() {
@@ -92,7 +92,7 @@ final class FrontCalls {
             running.add(call);
             call.attempt();
         }
-        if (running.isEmpty() && !closed) {
+        if (running.isEmpty() && closedBy == null) {
             idleTimer = loop.schedule(IDLE_NS, this::disconnect);
         }
     }
@@ -127,8 +127,9 @@ final class FrontCalls {
         }
 
         void attempt() {
-            if (closed) {
-                loop.execute(() -> fail(CLOSED));
+            Failure closed = closedBy;
+            if (closed != null) {
+                loop.execute(() -> fail(closed));
                 return;
             }
             long sentNs = loop.nowNs();

@@ -186,6 +186,12 @@ public final class Pipeline {
         wake();
     }
 
+    /** Ends the publisher for a cause outside it. What it had sent has an unknown outcome. */
+    void abort(Failure cause) {
+        deliver(loop.nowNs());
+        end(cause);
+    }
+
     /** A batch that was held is stored, so it is asked about later. Any other is sent again. */
     void onLinkDown(Batch batch) {
         if (batch.state == State.HELD) {
@@ -261,6 +267,9 @@ public final class Pipeline {
     }
 
     private void onReopened(Identity fresh) {
+        if (endedBy != null) {
+            return;
+        }
         home.rename(this, fresh.opened().publisher());
         identity = fresh;
         reopening = false;
@@ -272,6 +281,9 @@ public final class Pipeline {
 
     /** The batch that needed the new identity never left, so it is lost. The next one tries again. */
     private void onNotReopened(Failure cause) {
+        if (endedBy != null) {
+            return;
+        }
         reopening = false;
         window.get(0).givenUpFor = cause;
         window.get(0).moveTo(State.LOST);

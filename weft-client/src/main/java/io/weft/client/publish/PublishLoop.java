@@ -264,6 +264,7 @@ public final class PublishLoop {
         if (shared == null) {
             shared = new Links(this, number);
             context.onTopology(this::onTopology);
+            context.onHistoryEnded(cause -> List.copyOf(pipelines.values()).forEach(pipeline -> pipeline.abort(cause)));
             onTopology();
             if (brokers.isEmpty()) {
                 context.refresh();

@@ -94,11 +94,25 @@ public final class Front implements FrontRoutes {
         return new Describe.Topology(view.version(), servers);
     }
 
-    /** Every voter that can be reached is told, and one that waits is enough. */
+    /** A node that joined the earlier history stops at the new one. If a voter did, the root would be left waiting again. */
     private void recover(Recover request, Reply<Done> reply) {
         if (!FrontRoutes.isAdmin(reply)) {
             return;
         }
+        OneCall.sendToAll(loop(), status.voters(), Service.FRONT, new Describe(), RECOVER_NS, joined -> {
+            if (joined.isEmpty()) {
+                tellVoters(request, reply);
+            } else {
+                reply.fail(
+                        Failure.Code.INVALID,
+                        "the voters at " + joined.keySet() + " have run since the root last had a leader."
+                                + " If `weft status` shows that it waits, restart them, so that they forget what a recovery gives up");
+            }
+        });
+    }
+
+    /** Every voter that can be reached is told, and one that waits is enough. */
+    private void tellVoters(Recover request, Reply<Done> reply) {
         OneCall.sendToAll(loop(), status.voters(), Service.ROOT, request, RECOVER_NS, recovering -> {
             if (recovering.isEmpty()) {
                 reply.fail(Failure.Code.INVALID, "no voter that this node can reach is waiting: see `weft status`");

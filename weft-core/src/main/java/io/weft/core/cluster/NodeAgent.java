@@ -8,6 +8,7 @@ import io.weft.core.cluster.PeerMessages.Pong;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
+import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Routes;
@@ -49,7 +50,8 @@ public final class NodeAgent implements Agent {
         this.publish = new OncePerTurn(loop, this::publish);
         this.views = new ViewLog(publish::request);
         this.finder = new LeaderFinder(loop, settings.get(NodeSettings.SEEDS), timeoutNs, publish::request);
-        this.follower = new ViewFollower(loop, settings.get(NodeSettings.NODE_ID), views, finder);
+        this.follower = new ViewFollower(
+                loop, settings.get(NodeSettings.NODE_ID), views, finder, host.historyGate(), this::haltForRecovery);
         this.server = new ViewServer(views, finder, routes);
         this.joiner = new Joiner(host, loop, timeoutNs, joined -> {
             follower.onJoined(joined.ancestors());
@@ -167,10 +169,14 @@ public final class NodeAgent implements Agent {
                 && view.version() >= finder.leader().viewVersion();
     }
 
+    private void haltForRecovery() {
+        host.halt("the root has lost changes that this node has seen, or may have, as after `weft admin recover`."
+                + " Start this node again to go on without them");
+    }
+
     private void publish() {
         if (knowsWhatTheRootHasLost()) {
-            host.halt("the root has lost changes that this node has seen, as after `weft admin recover`."
-                    + " Start this node again to go on without them");
+            haltForRecovery();
             return;
         }
         // The leader can be found while the roles are still wired. A node that joined then would answer no ping.
@@ -178,6 +184,17 @@ public final class NodeAgent implements Agent {
             joiner.check(views.view(), own);
         }
         ClusterHandle.Knowledge before = knowledge;
+        if (joiner.self().incarnation() != 0
+                && (before.self().incarnation() == 0
+                        || before.view().facts() != views.view().facts())) {
+            History history = Lineage.of(views.view(), host.settings().get(NodeSettings.CLUSTER_ID))
+                    .history();
+            if (host.historyGate().history().anyBranch().excludes(history)) {
+                haltForRecovery();
+                return;
+            }
+            host.historyGate().enter(history);
+        }
         if (before.self() != joiner.self() || before.view() != views.view() || before.leader() != finder.leader()) {
             knowledge = new ClusterHandle.Knowledge(joiner.self(), views.view(), finder.leader());
             server.send(false);

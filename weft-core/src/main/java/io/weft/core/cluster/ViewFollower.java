@@ -3,6 +3,7 @@ package io.weft.core.cluster;
 import io.weft.core.cluster.PeerMessages.FollowView;
 import io.weft.core.cluster.PeerMessages.News;
 import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Patience;
 import io.weft.protocol.net.Routes;
@@ -33,6 +34,8 @@ final class ViewFollower {
     private final int node;
     private final ViewLog views;
     private final LeaderFinder finder;
+    private final HistoryGate gate;
+    private final Runnable onReplaced;
     private final Routes routes =
             new Routes().onNotice(News.class, this::onNews).onClose(this::onClose);
     private final Map<String, Long> shunnedUntilTick = new TreeMap<>();
@@ -45,7 +48,10 @@ final class ViewFollower {
     private long ticks;
     private int ticksWithoutNews = OUT_OF_TOUCH_TICKS;
 
-    ViewFollower(Loop loop, int node, ViewLog views, LeaderFinder finder) {
+    /** {@code onReplaced} runs if the leader's node has another log than this one. */
+    ViewFollower(Loop loop, int node, ViewLog views, LeaderFinder finder, HistoryGate gate, Runnable onReplaced) {
+        this.gate = gate;
+        this.onReplaced = onReplaced;
         this.loop = loop;
         this.node = node;
         this.views = views;
@@ -127,6 +133,13 @@ final class ViewFollower {
     }
 
     private void onNews(Session from, News news) {
+        if (gate.history().anyBranch().excludes(from.peerHistory())) {
+            if (source.equals(finder.leader().address())) {
+                onReplaced.run();
+            }
+            leaveSource();
+            return;
+        }
         patience.onHeard();
         ticksWithoutNews = 0;
         if (news.whole() != null) {

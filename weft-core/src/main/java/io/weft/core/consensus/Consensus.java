@@ -38,6 +38,9 @@ public interface Consensus {
     /** Lets a waiting cold start go on without the voters that are missing, at the operator's risk. */
     void recover();
 
+    /** On the leader: a number that rises with each recovery that may have dropped committed entries. */
+    int era();
+
     /** A node that votes. */
     record Voter(int node, String address) {}
 

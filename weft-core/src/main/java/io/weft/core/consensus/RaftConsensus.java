@@ -308,6 +308,11 @@ public final class RaftConsensus implements Consensus {
         }
     }
 
+    @Override
+    public int era() {
+        return replica == null ? 0 : replica.library().term() / Restart.ERA_TERMS;
+    }
+
     private final class Lifecycle implements Replica.Owner {
         @Override
         public void onSettled() {

@@ -48,7 +48,7 @@ final class Restart {
      * A recovery may give up committed entries, so its terms start a new era: the next multiple of this. They then differ
      * from any term of a voter that was missing, which drops its log when it is back.
      */
-    private static final int ERA_TERMS = 1 << 20;
+    static final int ERA_TERMS = 1 << 20;
 
     /** For how many rounds a majority that is running gets to elect a leader undisturbed. */
     private static final int ELECTION_ROUNDS = 20;

@@ -177,6 +177,11 @@ final class Members implements RootPart {
         return new Done();
     }
 
+    /** Ends every incarnation, so that nothing of the nodes' present shards and segments counts. */
+    void endAll() {
+        machine.view().members().values().forEach(this::end);
+    }
+
     private void end(Member member) {
         if (member.up()) {
             Member lost = member.with(member.incarnation(), false, isDrained(member.id()));

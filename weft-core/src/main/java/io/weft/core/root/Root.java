@@ -54,6 +54,7 @@ public final class Root implements Requests {
     private final RootMachine machine = new RootMachine();
     private final Members members = new Members(machine);
     private final Shards shards = new Shards(machine);
+    private final Histories histories = new Histories(machine, members);
     private final ViewFeed feed;
     private @Nullable Spell spell;
     private @Nullable Coroner coroner;
@@ -67,6 +68,7 @@ public final class Root implements Requests {
         machine.observe(this::onApplied);
         add(members);
         add(shards);
+        add(histories);
     }
 
     public Loop loop() {
@@ -135,7 +137,7 @@ public final class Root implements Requests {
 
     private <R, Q extends Request<R>> void onLeader(Class<Q> type, LeaderHandler<Q, R> handler) {
         routes.onRequest(type, (Q request, Reply<R> reply) -> {
-            if (spell == null) {
+            if (spell == null || histories.isPending()) {
                 reply.fail(Spell.NOT_LEADER);
             } else {
                 handler.handle(spell, request, reply);
@@ -145,7 +147,7 @@ public final class Root implements Requests {
 
     private void route(Consensus consensus) {
         routes.onEncodedRequest(Propose.class, (ByteBuf proposal, Reply<Propose.Grant> reply) -> {
-            if (spell == null) {
+            if (spell == null || histories.isPending()) {
                 reply.fail(Spell.NOT_LEADER);
             } else {
                 spell.propose(proposal, reply);
@@ -244,6 +246,7 @@ public final class Root implements Requests {
         Settings settings = host.settings();
         Spell leading = new Spell(loop, consensus, machine, host.metrics().timer("weft.root.commit"));
         spell = leading;
+        histories.onElected(consensus.era());
         announce(leading, consensus);
         long timeoutNs = settings.get(ClusterSettings.FAILURE_TIMEOUT);
         coroner = new Coroner(

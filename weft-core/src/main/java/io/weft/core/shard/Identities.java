@@ -26,6 +26,7 @@ final class Identities {
     private final Publishers table;
     private final Slices slices;
     private final long startNs;
+    private final long firstId;
     private int publishers;
     private int names;
 
@@ -36,6 +37,7 @@ final class Identities {
         this.table = buckets.publishers;
         this.slices = slices;
         this.startNs = startNs;
+        this.firstId = context.firstIdentity();
         for (int bucket = buckets.first(); bucket < buckets.end(); bucket++) {
             count(buckets.get(bucket), 1);
         }
@@ -67,7 +69,7 @@ final class Identities {
         } else if (name == null && named && (names >= settings.maxNames() || bucket.names() == MAX_NAMES_IN_BUCKET)) {
             refuse(reply, Failure.Code.FULL, "too many publisher names: delete some, add shards or raise shard.names");
         } else {
-            long id = table.newId(request.bucket(), name == null ? -1 : bucket.row(name));
+            long id = table.newId(request.bucket(), name == null ? -1 : bucket.row(name), firstId);
             change(new Change.PublisherOpened(
                     id, principal, request.stopAtLoss(), request.name(), nonce, request.term()));
             table.setActiveNs(table.require(id), loop.nowNs() - startNs);
@@ -104,7 +106,7 @@ final class Identities {
         if (name != null && meant) {
             if (name.stamp() != Stamps.NONE && !isPast(name.stamp(), 0)) {
                 // Drops the stamp, or any user could have the opens of others refused for years.
-                long id = table.newId(bucket.number, bucket.row(name));
+                long id = table.newId(bucket.number, bucket.row(name), firstId);
                 change(new Change.PublisherOpened(id, request.principal(), true, name.text(), 0, name.term()));
             }
             change(new Change.NameDeleted(name.text()));

@@ -38,6 +38,7 @@ final class Orderer {
     private final Prefetcher prefetcher;
     private final LongPredicate keepHolding = this::keepHolding;
     private final long startNs;
+    private final long firstId;
 
     private long ageNs;
     private Loop.@Nullable Timer sweepTimer;
@@ -58,6 +59,7 @@ final class Orderer {
         this.hints = new AnswerFrames(context.brokers());
         this.prefetcher = new Prefetcher(buckets);
         this.startNs = startNs;
+        this.firstId = context.firstIdentity();
     }
 
     int holds() {
@@ -132,7 +134,7 @@ final class Orderer {
 
     /** Answers or holds the descriptor at hand. */
     private void decide(int row) {
-        if (row < 0 || table.has(row, Publishers.CLOSED)) {
+        if (row < 0 || table.has(row, Publishers.CLOSED) || descriptor.publisher < firstId) {
             boolean fenced = buckets.ofPublisher(descriptor.publisher).wasFenced(descriptor.publisher);
             slices.answer(descriptor, fenced ? Outcomes.FENCED : Outcomes.UNKNOWN, 0);
             return;

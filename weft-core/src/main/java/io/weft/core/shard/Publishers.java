@@ -106,10 +106,11 @@ final class Publishers {
         }
     }
 
-    /** An identity that has never been used, in the given row, or in a free one for -1. */
-    long newId(int bucket, int row) {
+    /** An identity that has never been used, in the given row, or in a free one for -1. It is not below {@code firstId}. */
+    long newId(int bucket, int row, long firstId) {
+        long serial = Math.max(lastSerials[bucket - firstBucket] + 1, firstId >>> (Buckets.BITS + Buckets.SLOT_BITS));
         int slot = row < 0 ? usedSlots[bucket - firstBucket].nextClearBit(0) : Buckets.slot(id(row));
-        return Buckets.publisher(bucket, (lastSerials[bucket - firstBucket] + 1) << Buckets.SLOT_BITS | slot);
+        return Buckets.publisher(bucket, serial << Buckets.SLOT_BITS | slot);
     }
 
     /** Starts an identity. If its row is in use, the outcomes there stay, renumbered to end at sequence 0. */

@@ -33,7 +33,7 @@ class PublishersTest {
             int draw = random.nextInt(100);
             if (models.isEmpty() || draw < 3) {
                 Model opened = new Model();
-                opened.id = table.newId(5, -1);
+                opened.id = table.newId(5, -1, 0);
                 assertThat(used.add(opened.id)).isTrue();
                 table.open(opened.id, 0, 0);
                 models.add(opened);

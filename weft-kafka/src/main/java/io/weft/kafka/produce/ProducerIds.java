@@ -16,7 +16,8 @@ final class ProducerIds {
 
     static long of(long publisher, long wallMs) {
         int hour = (int) (wallMs / HOUR_MS) & Stamps.MAX;
-        return Buckets.withSlot(publisher, hour) | (long) (hour >>> Buckets.SLOT_BITS) << HIGH_SHIFT;
+        return (Buckets.withSlot(publisher, hour) & ((1L << HIGH_SHIFT) - 1))
+                | (long) (hour >>> Buckets.SLOT_BITS) << HIGH_SHIFT;
     }
 
     /**

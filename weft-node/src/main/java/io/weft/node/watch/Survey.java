@@ -37,7 +37,7 @@ final class Survey {
     Survey(Loop loop, String ownAddress) {
         this.loop = loop;
         sessions = new Sessions(loop, new Routes());
-        weft = Weft.on(List.of(loop), List.of(ownAddress));
+        weft = Weft.inNode(List.of(loop), ownAddress);
         status = new Recent<>(() -> ask(ownAddress, new Status(), STATUS_NS), Optional.empty());
         groups = new Recent<>(
                 () -> weft.groups().listAsync().thenCompose(names -> describe(names, 0, new ArrayList<>())), List.of());

@@ -28,6 +28,7 @@ public final class Session implements Receiver {
     private int nextId;
     private @Nullable Failure closedBy;
     private @Nullable Object attachment;
+    private History peerHistory = History.NONE;
     private Runnable whenClosed = () -> {};
 
     /** {@code open} gives the connection whose frames this session will receive. */
@@ -43,6 +44,11 @@ public final class Session implements Receiver {
 
     public Connection connection() {
         return connection;
+    }
+
+    /** On an outgoing session that has had a frame: the history that its node had when it was let in. */
+    public History peerHistory() {
+        return peerHistory;
     }
 
     public boolean isOpen() {
@@ -113,6 +119,11 @@ public final class Session implements Receiver {
             call.timer.cancel();
             outcome.run();
         }
+    }
+
+    @Override
+    public void onWelcome(History history) {
+        peerHistory = history;
     }
 
     @Override

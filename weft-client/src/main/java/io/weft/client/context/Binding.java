@@ -1,0 +1,39 @@
+package io.weft.client.context;
+
+import io.weft.protocol.net.History;
+import io.weft.protocol.wire.Failure;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * The one history that all of a client's connections keep to: the one that it was told to expect, or else the first
+ * that it met. Any thread may use it.
+ */
+public final class Binding {
+    private final AtomicReference<History> history;
+    private final CompletableFuture<Failure> ended = new CompletableFuture<>();
+
+    /** {@link History#NONE} leaves it to the process, as within a node, which stops if its log is replaced. */
+    public Binding(History expected) {
+        this.history = new AtomicReference<>(expected);
+    }
+
+    public History history() {
+        return Objects.requireNonNull(history.get());
+    }
+
+    /** Returns whether a node's history may be this client's, and learns from it what was left open. */
+    public boolean meet(History met) {
+        History own = history.updateAndGet(known -> {
+            boolean open = known.equals(History.FIRST_MET) || known.equals(History.UNNAMED);
+            return open && met.isKnown() && !known.excludes(met) ? met : known;
+        });
+        return !own.excludes(met);
+    }
+
+    /** Completes once the client has given its history up for gone. */
+    CompletableFuture<Failure> ended() {
+        return ended;
+    }
+}

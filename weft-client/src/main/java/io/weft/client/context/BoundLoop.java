@@ -1,0 +1,115 @@
+package io.weft.client.context;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.weft.protocol.net.Connection;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.History;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Receiver;
+import io.weft.protocol.wire.Failure;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A loop whose connections expect a {@link Binding}'s history, and close before anything of another one arrives. */
+final class BoundLoop implements Loop {
+    private final Loop loop;
+    private final Binding binding;
+    private final Consumer<String> onStranger;
+
+    /** {@code onStranger} is told of each node that has another history, in a sentence. */
+    BoundLoop(Loop loop, Binding binding, Consumer<String> onStranger) {
+        this.loop = loop;
+        this.binding = binding;
+        this.onStranger = onStranger;
+    }
+
+    @Override
+    public Connection connect(Endpoint to, Receiver receiver) {
+        Guard guard = new Guard(to.address(), receiver);
+        Connection connection =
+                loop.connect(new Endpoint(to.address(), to.service(), to.lane(), binding.history()), guard);
+        guard.connection = connection;
+        return connection;
+    }
+
+    @Override
+    public long nowNs() {
+        return loop.nowNs();
+    }
+
+    @Override
+    public long wallMs() {
+        return loop.wallMs();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return loop.random();
+    }
+
+    @Override
+    public ByteBufAllocator allocator() {
+        return loop.allocator();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        loop.execute(task);
+    }
+
+    @Override
+    public void afterTurn(Runnable task) {
+        loop.afterTurn(task);
+    }
+
+    @Override
+    public Timer schedule(long delayNs, Runnable task) {
+        return loop.schedule(delayNs, task);
+    }
+
+    private final class Guard implements Receiver {
+        private final String address;
+        private final Receiver receiver;
+        private @Nullable Connection connection;
+
+        Guard(String address, Receiver receiver) {
+            this.address = address;
+            this.receiver = receiver;
+        }
+
+        @Override
+        public void onWelcome(History met) {
+            if (binding.meet(met) && !binding.ended().isDone()) {
+                receiver.onWelcome(met);
+                return;
+            }
+            String message = address + " has " + describe(met) + ", and this client has " + describe(binding.history());
+            Objects.requireNonNull(connection).close();
+            onStranger.accept(message);
+            onClose(new Failure(Failure.Code.UNAVAILABLE, message));
+        }
+
+        @Override
+        public void onFrame(FrameType type, ByteBuf body) {
+            receiver.onFrame(type, body);
+        }
+
+        @Override
+        public void onWritable() {
+            receiver.onWritable();
+        }
+
+        @Override
+        public void onClose(Failure cause) {
+            receiver.onClose(binding.ended().getNow(cause));
+        }
+    }
+
+    private static String describe(History history) {
+        return history.equals(History.UNNAMED) ? "a history of release 0.1" : "the history " + history;
+    }
+}
