@@ -12,6 +12,7 @@ import io.weft.protocol.group.GroupMessages.ListGroups;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
+import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.Arrays;
 import java.util.Collections;
@@ -108,6 +109,22 @@ public final class Groups {
     /** A fence that {@link #commitOffsets} accepts and no earlier commit has passed, also if there is no such group. */
     public CompletableFuture<Long> fenceAsync(String group) {
         return ask(new ReadFence(checkName(group))).thenApply(GroupMessages.Fence::fence);
+    }
+
+    /** False if there is no such group, or it has only named offsets. */
+    CompletableFuture<Boolean> hasPositionAsync(String group) {
+        return Weft.start(
+                home.loop(),
+                (onReply, onFailure) -> home.askFront(
+                        new DescribeGroup(group),
+                        state -> onReply.accept(lowest(state, Slots.ALL).isPresent()),
+                        failure -> {
+                            if (failure.code() == Failure.Code.NOT_FOUND) {
+                                onReply.accept(false);
+                            } else {
+                                onFailure.accept(failure);
+                            }
+                        }));
     }
 
     static String checkName(String group) {

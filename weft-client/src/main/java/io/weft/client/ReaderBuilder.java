@@ -10,7 +10,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 
 /** The settings of a {@link Reader}. One builder can open any number of them. */
@@ -27,7 +26,7 @@ public final class ReaderBuilder {
     private boolean useRelays = true;
     private int bufferBytes = 64 << 20;
     private long stallTimeoutNs = Long.MAX_VALUE;
-    private BiFunction<Log, Bounds, CompletableFuture<Long>> from = at(Bounds::start);
+    private Start from = at(Bounds::start);
     private ToLongFunction<Bounds> until = bounds -> Long.MAX_VALUE;
 
     ReaderBuilder(Weft weft) {
@@ -84,15 +83,16 @@ public final class ReaderBuilder {
         return this;
     }
 
+    /** The open fails if the position lies outside the log, unless the reader's group has a position of its own. */
     public ReaderBuilder from(long position) {
         check(position >= 0, "a position cannot be negative");
-        this.from = at(bounds -> bounds.check(position));
+        this.from = (log, bounds, groupName) -> checkStart(groupName, bounds, position);
         return this;
     }
 
     /** Starts at the first message that was ordered at or after a time. */
     public ReaderBuilder from(Instant time) {
-        this.from = (log, bounds) -> log.positionAtAsync(time);
+        this.from = (log, bounds, groupName) -> log.positionAtAsync(time);
         return this;
     }
 
@@ -139,22 +139,36 @@ public final class ReaderBuilder {
         check(group.isEmpty() || slots.equals(Slots.ALL), "a group divides the keys itself: use sharedByKey");
         ReadOptions options =
                 new ReadOptions(topics, slots, group, shared, sessionTimeoutMs, useRelays, bufferBytes, stallTimeoutNs);
-        BiFunction<Log, Bounds, CompletableFuture<Long>> first = from;
+        Start first = from;
         ToLongFunction<Bounds> end = until;
         ReadLoop home = weft.nextReadLoop();
         Log log = new Log(weft, home);
         return log.boundsAsync()
-                .thenCompose(bounds -> first.apply(log, bounds)
+                .thenCompose(bounds -> first.find(log, bounds, options.group())
                         .thenCompose(position -> Reader.open(weft, home, options, position, end.applyAsLong(bounds))));
     }
 
-    private static BiFunction<Log, Bounds, CompletableFuture<Long>> at(ToLongFunction<Bounds> position) {
-        return (log, bounds) -> CompletableFuture.completedFuture(position.applyAsLong(bounds));
+    private CompletableFuture<Long> checkStart(String groupName, Bounds bounds, long position) {
+        if (groupName.isEmpty() || (position >= bounds.start() && position <= bounds.end())) {
+            return CompletableFuture.completedFuture(bounds.check(position));
+        }
+        // Should the group be deleted just now, a start that has been trimmed still fails, at the first poll.
+        return weft.groups()
+                .hasPositionAsync(groupName)
+                .thenApply(has -> has ? Math.min(position, bounds.end()) : bounds.check(position));
+    }
+
+    private static Start at(ToLongFunction<Bounds> position) {
+        return (log, bounds, groupName) -> CompletableFuture.completedFuture(position.applyAsLong(bounds));
     }
 
     private static void check(boolean valid, String message) {
         if (!valid) {
             throw new IllegalArgumentException(message);
         }
+    }
+
+    private interface Start {
+        CompletableFuture<Long> find(Log log, Bounds bounds, String groupName);
     }
 }
