@@ -11,6 +11,7 @@ import io.weft.client.read.Subscription;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.Progress;
+import io.weft.protocol.wire.Failure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -115,8 +116,9 @@ public final class Reader implements AutoCloseable {
                     return count;
                 }
                 checkEnding();
-                long waitedNs = home.loop().nowNs() - startNs;
-                if (waitedNs >= timeoutNs || !inbox.await(timeoutNs - waitedNs, held)) {
+                long leftNs = timeoutNs - (home.loop().nowNs() - startNs);
+                long patienceNs = checkGroupAnswers(held);
+                if (leftNs <= 0 || !inbox.await(Math.min(leftNs, patienceNs), held)) {
                     return 0;
                 }
             }
@@ -273,6 +275,21 @@ public final class Reader implements AutoCloseable {
         } else if (ending instanceof Ending.Outside outside) {
             new Bounds(outside.start(), outside.end()).check(outside.position());
         }
+    }
+
+    /** Throws if the reader has had to wait for its group for too long. Otherwise returns when to look again. */
+    private long checkGroupAnswers(boolean held) {
+        if (membership == null) {
+            return Long.MAX_VALUE;
+        }
+        long leftNs = options.stallTimeoutNs() - membership.unansweredNs();
+        if (leftNs < 0 && (held || !isActive())) {
+            throw new WeftException(
+                    Failure.Code.UNREACHABLE,
+                    "group " + options.group() + " has not answered for " + membership.unansweredNs() / 1_000_000_000
+                            + " s: check the cluster with `weft status`");
+        }
+        return leftNs < 0 ? options.stallTimeoutNs() : leftNs;
     }
 
     private void checkIdle() {

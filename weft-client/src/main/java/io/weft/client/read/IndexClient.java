@@ -7,7 +7,9 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Sessions;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -22,6 +24,7 @@ public final class IndexClient {
     private final Loop loop;
     private final Supplier<List<String>> servers;
     private final Sessions sessions;
+    private final Set<Question<?>> open = new LinkedHashSet<>();
     private int favourite;
     private boolean closed;
 
@@ -33,12 +36,20 @@ public final class IndexClient {
     }
 
     public <R> void ask(Request<R> request, long timeoutNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
-        new Question<>(request, loop.nowNs() + timeoutNs, onReply, onFailure).askNext();
+        if (closed) {
+            loop.execute(() -> onFailure.accept(ReadLoop.CLOSED));
+            return;
+        }
+        Question<R> question = new Question<>(request, loop.nowNs() + timeoutNs, onReply, onFailure);
+        open.add(question);
+        question.askNext();
     }
 
+    /** Fails the open questions now, since the loop may not run for much longer, and with a failure that nobody retries. */
     void close() {
         closed = true;
         sessions.close();
+        List.copyOf(open).forEach(question -> question.fail(ReadLoop.CLOSED));
     }
 
     private final class Question<R> {
@@ -49,7 +60,6 @@ public final class IndexClient {
         private int turn = favourite;
         private long waitNs = FIRST_WAIT_NS;
         private String trouble = "no answer";
-        private boolean done;
 
         Question(Request<R> request, long deadlineNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
             this.request = request;
@@ -59,11 +69,11 @@ public final class IndexClient {
         }
 
         void askNext() {
-            if (done) {
+            if (!open.contains(this)) {
                 return;
             }
             long leftNs = deadlineNs - loop.nowNs();
-            if (leftNs <= 0 || closed) {
+            if (leftNs <= 0) {
                 String message = "no index server answered (" + trouble + "): check the cluster with `weft status`";
                 loop.execute(() -> fail(new Failure(Failure.Code.UNREACHABLE, message)));
                 return;
@@ -79,8 +89,7 @@ public final class IndexClient {
         }
 
         private void answer(int asked, R reply) {
-            if (!done) {
-                done = true;
+            if (open.remove(this)) {
                 favourite = asked;
                 onReply.accept(reply);
             }
@@ -94,8 +103,7 @@ public final class IndexClient {
         }
 
         private void fail(Failure failure) {
-            if (!done) {
-                done = true;
+            if (open.remove(this)) {
                 onFailure.accept(failure);
             }
         }

@@ -31,6 +31,7 @@ public final class Membership {
     private static final long MAX_BEAT_NS = 250_000_000;
     private static final long LEAVE_TIMEOUT_NS = 3_000_000_000L;
     private static final int MAX_WAITING = 4096;
+    private static final long NOT_ASKING = Long.MIN_VALUE;
 
     private final ReadLoop home;
     private final Loop loop;
@@ -44,7 +45,10 @@ public final class Membership {
     private @Nullable Assignment latest;
     private Loop.@Nullable Timer nextBeat;
     private boolean leaving;
+    private Runnable forgetClose = () -> {};
     private volatile long leaseEndNs;
+    /** When the first heartbeat that is still unanswered was sent. */
+    private volatile long askedNs = NOT_ASKING;
 
     public Membership(ReadLoop home, ReadOptions options, Inbox inbox) {
         this.home = home;
@@ -59,7 +63,11 @@ public final class Membership {
         return (onJoined, onFailure) -> {
             start = newGroupStart;
             member = newIdentity();
-            join(() -> onJoined.accept(new Done()), onFailure);
+            Runnable joined = () -> {
+                forgetClose = home.onClose(cause -> inbox.failForGood(new Ending.Failed(cause)));
+                onJoined.accept(new Done());
+            };
+            join(joined, onFailure);
         };
     }
 
@@ -69,6 +77,12 @@ public final class Membership {
      */
     public boolean hasLease() {
         return leaseEndNs - loop.nowNs() > 0;
+    }
+
+    /** For how long the group has not answered. */
+    public long unansweredNs() {
+        long sinceNs = askedNs;
+        return sinceNs == NOT_ASKING ? 0 : loop.nowNs() - sinceNs;
     }
 
     /** {@code check} is for positions that may lie past the end of the log, where the group would skip what comes. */
@@ -104,6 +118,7 @@ public final class Membership {
                 inTurn((onDone, onFailure) -> ask(new LeaveGroup(options.group(), member), onDone, onFailure));
         return (onDone, onFailure) -> {
             leaving = true;
+            forgetClose.run();
             if (nextBeat != null) {
                 nextBeat.cancel();
             }
@@ -150,6 +165,7 @@ public final class Membership {
     }
 
     private void beat() {
+        askedNs = askedNs == NOT_ASKING ? loop.nowNs() : askedNs;
         Assignment known = latest;
         if (known == null) {
             join(() -> {}, this::onTrouble);
@@ -166,6 +182,7 @@ public final class Membership {
             latest = assignment;
             inbox.assign(assignment);
         }
+        askedNs = NOT_ASKING;
         boolean lapsed = !hasLease();
         leaseEndNs = sentNs + timeoutNs;
         if (lapsed) {

@@ -97,8 +97,6 @@ public final class ReadContext {
         if (feeds != null) {
             feeds.close();
         }
-        if (index != null) {
-            index.close();
-        }
+        index().close();
     }
 }

@@ -6,8 +6,10 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -17,6 +19,8 @@ import java.util.stream.IntStream;
 public final class ReadLoop {
     /** How long a question to the cluster is repeated before it fails. */
     static final long TIMEOUT_NS = 15_000_000_000L;
+
+    static final Failure CLOSED = new Failure(Failure.Code.INVALID, "this Weft has been closed");
 
     private static final long REFRESH_NS = 2_000_000_000L;
     private static final int MAX_WORKERS = 8;
@@ -28,6 +32,7 @@ public final class ReadLoop {
     /** The index servers, as any of the loops last heard of them. */
     private final AtomicReference<List<String>> servers;
 
+    private final Set<Consumer<Failure>> closeListeners = new LinkedHashSet<>();
     private long refreshedNs;
 
     /** The loops take consecutive lanes from a random one. If each drew its own, some of a server's loops would get most. */
@@ -65,8 +70,9 @@ public final class ReadLoop {
         client.ask(request, TIMEOUT_NS, onReply, onFailure);
     }
 
-    /** Closes its connections. Call it on its loop. */
+    /** Ends its readers, and closes its connections. Call it on its loop. */
     public void close() {
+        List.copyOf(closeListeners).forEach(listener -> listener.accept(CLOSED));
         context.close();
     }
 
@@ -78,6 +84,12 @@ public final class ReadLoop {
         } else {
             ask.run();
         }
+    }
+
+    /** On the loop: tells a listener when this is closed, unless the returned task has been run by then. */
+    Runnable onClose(Consumer<Failure> listener) {
+        closeListeners.add(listener);
+        return () -> closeListeners.remove(listener);
     }
 
     ClientContext client() {

@@ -33,6 +33,7 @@ public final class Subscription implements ChunkSource.Listener {
     private int reader;
     private @Nullable ChunkSource source;
     private Loop.@Nullable Timer watcher;
+    private Runnable forgetClose = () -> {};
     private boolean planning;
     private long plannedNs;
     private long movingNs;
@@ -52,6 +53,10 @@ public final class Subscription implements ChunkSource.Listener {
     /** {@code check} is for a position that may lie outside the log. */
     public void open(boolean check) {
         home.loop().execute(() -> {
+            reader = home.loop().random().nextInt();
+            movingNs = home.loop().nowNs();
+            watcher = home.loop().every(WATCH_NS, this::watch);
+            forgetClose = home.onClose(this::fail);
             if (check) {
                 askBounds(this::startWithin);
             } else {
@@ -80,9 +85,7 @@ public final class Subscription implements ChunkSource.Listener {
             fail(failure);
             return;
         }
-        planning = true;
         askBounds(bounds -> {
-            planning = false;
             if (nextPosition < bounds.start()) {
                 endOutside(bounds);
             }
@@ -97,10 +100,9 @@ public final class Subscription implements ChunkSource.Listener {
     }
 
     private void start() {
-        if (!closed && nextPosition < to) {
-            reader = home.loop().random().nextInt();
-            movingNs = home.loop().nowNs();
-            watcher = home.loop().every(WATCH_NS, this::watch);
+        if (closed || nextPosition >= to) {
+            stop();
+        } else {
             plan();
         }
     }
@@ -151,10 +153,15 @@ public final class Subscription implements ChunkSource.Listener {
                 : new FeedFollower(home.workers(), plan, nextPosition, to, filter, bufferBytes, this);
     }
 
-    /** Asks until it is answered, the cluster refuses, or the subscription ends. */
+    /** Asks until it is answered, the cluster refuses, or the subscription ends. No plan is made meanwhile. */
     private void askBounds(Consumer<Bounds> then) {
-        home.askIndex(new AskBounds(), then, failure -> {
-            if (!failure.isPassing() || options.stallTimeoutNs() != Long.MAX_VALUE) {
+        planning = true;
+        Consumer<Bounds> onReply = bounds -> {
+            planning = false;
+            then.accept(bounds);
+        };
+        home.askIndex(new AskBounds(), onReply, failure -> {
+            if (!failure.isPassing()) {
                 fail(failure);
             } else if (!closed) {
                 askBounds(then);
@@ -174,6 +181,7 @@ public final class Subscription implements ChunkSource.Listener {
 
     private void stop() {
         closed = true;
+        forgetClose.run();
         if (watcher != null) {
             watcher.cancel();
         }
