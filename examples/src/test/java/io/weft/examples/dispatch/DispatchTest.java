@@ -1,9 +1,11 @@
 package io.weft.examples.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
+import io.weft.client.Weft;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -51,6 +53,37 @@ class DispatchTest {
                     assertThat(replica.assignments()).isEqualTo(expected);
                 }
             }
+        }
+    }
+
+    @Test
+    @Timeout(180)
+    void aReplicaThatStartsAfterATrimHasTheSameBoardOrDoesNotStart(@TempDir Path folder) throws Exception {
+        try (LocalCluster cluster =
+                        LocalCluster.temporary(folder, new Layout().nodes(3).faults(1));
+                Weft admin = Weft.connect(cluster.servers())) {
+            try (Dispatch early = new Dispatch(cluster.servers())) {
+                List.of("o1", "o2", "o3").forEach(order -> early.submit(Board.ORDERS, order));
+                early.submit(Board.TRUCKS, "t1").join();
+                trim(admin, early.snapshot());
+                early.submit(Board.ORDERS, "o4");
+                early.submit(Board.TRUCKS, "t2").join();
+
+                try (Dispatch late = new Dispatch(cluster.servers())) {
+                    assertThat(late.assignments()).isEqualTo(Map.of("o1", "t1", "o2", "t2"));
+                    assertThat(early.assignments()).isEqualTo(late.assignments());
+                }
+            }
+            trim(admin, admin.log().bounds().end());
+
+            assertThatThrownBy(() -> new Dispatch(cluster.servers()).close()).hasMessageContaining("no snapshot");
+        }
+    }
+
+    private static void trim(Weft admin, long position) throws InterruptedException {
+        admin.admin().trim(position).join();
+        while (admin.log().bounds().start() < position) {
+            Thread.sleep(50);
         }
     }
 
