@@ -10,17 +10,20 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
-/** Reads a file with direct I/O, which gives only whole blocks. The JDK supplies the aligned memory. */
+/** Reads a file with direct I/O, which gives only whole blocks, into aligned memory. */
 final class DirectReader implements Disk.Reader {
-    private static final int STEP_BYTES = 256 << 10;
+    /** The largest block that it can read by. */
+    static final int STAGE_BYTES = 256 << 10;
+
+    /** JDK 17 would align a heap buffer by itself, but throws when it comes to free the memory that it took for that. */
+    private static final ThreadLocal<ByteBuffer> STAGE = ThreadLocal.withInitial(
+            () -> ByteBuffer.allocateDirect(2 * STAGE_BYTES).alignedSlice(STAGE_BYTES));
 
     private final FileChannel channel;
     private final int blockBytes;
-    private final ByteBuffer blocks;
 
     DirectReader(Path file, int blockBytes) throws IOException {
         this.blockBytes = blockBytes;
-        this.blocks = ByteBuffer.allocate(wholeBlocks(STEP_BYTES));
         this.channel = FileChannel.open(file, READ, ExtendedOpenOption.DIRECT);
     }
 
@@ -29,12 +32,12 @@ final class DirectReader implements Disk.Reader {
         int done = 0;
         while (done < length) {
             int skipped = (int) ((offset + done) % blockBytes);
-            blocks.clear().limit(Math.min(blocks.capacity(), wholeBlocks(skipped + length - done)));
+            ByteBuffer blocks = STAGE.get().clear().limit(Math.min(STAGE_BYTES, wholeBlocks(skipped + length - done)));
             int read = Math.min(length - done, channel.read(blocks, offset + done - skipped) - skipped);
             if (read <= 0) {
                 break;
             }
-            into.writeBytes(blocks.array(), skipped, read);
+            into.writeBytes(blocks.limit(skipped + read).position(skipped));
             done += read;
         }
         return done;

@@ -61,7 +61,10 @@ public final class FileDisk implements Disk {
     public Reader openUncached(String name) throws IOException {
         Path file = path.resolve(name);
         try {
-            return new DirectReader(file, (int) store.getBlockSize());
+            long blockBytes = store.getBlockSize();
+            return DirectReader.STAGE_BYTES % blockBytes == 0
+                    ? new DirectReader(file, (int) blockBytes)
+                    : new OpenFile(FileChannel.open(file, READ));
         } catch (NoSuchFileException e) {
             throw new FileNotFoundException(e.getMessage());
         } catch (FileSystemException | UnsupportedOperationException e) {

@@ -13,6 +13,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,19 @@ class AppenderTest {
                 }
             }
         }
+    }
+
+    /** A thread's first read is of a header, and the JDK's own aligned buffer for that cannot be freed for a larger one. */
+    @Test
+    void aNewThreadReadsMoreAndMoreUncached() throws Exception {
+        Files.write(folder.resolve("file"), new byte[1 << 20]);
+        FutureTask<Integer> reads = new FutureTask<>(() -> {
+            try (Disk.Reader reader = new FileDisk(folder).openUncached("file")) {
+                return reader.read(0, Unpooled.buffer(32), 32) + reader.read(32, Unpooled.buffer(100_000), 100_000);
+            }
+        });
+        new Thread(reads).start();
+        assertThat(reads.get()).isEqualTo(100_032);
     }
 
     @Test
