@@ -167,7 +167,11 @@ final class GroupsCommand {
         public Integer call() {
             String name = group.checked();
             try (Weft weft = server.connect()) {
-                weft.groups().describe(name); // Deleting succeeds for any name, which would hide a typing mistake.
+                // Deleting succeeds for any name, which would hide a typing mistake, and knows nothing of Kafka's
+                // members.
+                if (!weft.groups().describe(name).members().isEmpty()) {
+                    throw new IllegalStateException("group " + name + " has members: stop its readers first");
+                }
                 weft.groups().delete(name);
             }
             return 0;

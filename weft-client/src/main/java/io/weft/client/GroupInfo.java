@@ -8,7 +8,7 @@ import java.util.OptionalLong;
  * A consumer group as it stands.
  *
  * @param topics what its readers last asked for. None means all
- * @param members in the order in which they joined
+ * @param members in the order in which they joined. Those of a Kafka group are as of its last rebalance
  * @param position the lowest committed position of any key. It is empty if the group has only named offsets
  * @param end the end of the log, just afterwards
  * @param offsets those stored by {@link Groups#commitOffsets}, by name
@@ -24,9 +24,22 @@ public record GroupInfo(
         long end,
         Map<String, Offset> offsets,
         long fence) {
-    /** How many positions lie after the committed one, those of topics that the group does not read included. */
+    /**
+     * How many positions lie after the committed one, or after a Kafka group's lowest offset. Those of topics that the
+     * group does not read are included.
+     */
     public OptionalLong lag() {
-        return lagOf(position);
+        return lagOf(
+                position.isPresent()
+                        ? position
+                        : partitionOffsets().values().stream()
+                                .mapToLong(offset -> offset)
+                                .min());
+    }
+
+    /** What Kafka's consumers have committed, by {@code TOPIC/PARTITION}. */
+    public Map<String, Long> partitionOffsets() {
+        return KafkaGroups.partitionOffsets(offsets);
     }
 
     public OptionalLong lag(Member member) {
@@ -40,7 +53,7 @@ public record GroupInfo(
     /**
      * A reader in the group.
      *
-     * @param slots how many of the 256 slots of the key space it owns. A standby has none
+     * @param slots how many of the 256 slots of the key space it owns. A standby has none. For a Kafka consumer, its partitions
      * @param position the lowest committed position of those slots
      */
     public record Member(long id, int slots, OptionalLong position) {}

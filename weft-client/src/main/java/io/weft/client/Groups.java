@@ -161,7 +161,7 @@ public final class Groups {
                 state.shared(),
                 state.topics(),
                 state.generation(),
-                members,
+                members.isEmpty() ? KafkaGroups.members(offsets) : members,
                 lowest(state, Slots.ALL),
                 end,
                 Collections.unmodifiableMap(offsets),

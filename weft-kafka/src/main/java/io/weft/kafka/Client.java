@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.weft.client.WeftException;
@@ -12,6 +13,8 @@ import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.fetch.Fetcher;
 import io.weft.kafka.fetch.OffsetFinder;
+import io.weft.kafka.produce.Origin;
+import io.weft.kafka.produce.PartitionWriters;
 import io.weft.kafka.produce.Producer;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
@@ -82,6 +85,9 @@ final class Client extends ChannelInboundHandlerAdapter {
     /** Whether the socket has closed. What was read from it is then still served, if it waits for nothing. */
     private boolean draining;
 
+    /** Whether it takes no more requests, and closes once it has answered those that it has. */
+    private boolean retiring;
+
     private boolean closed;
 
     /** A request that has not been answered on the wire yet. */
@@ -102,12 +108,15 @@ final class Client extends ChannelInboundHandlerAdapter {
         }
     }
 
-    Client(Channel channel, Lane lane, Login login) {
+    Client(Channel channel, Lane lane, PartitionWriters writers, Login login) {
         this.channel = channel;
         this.lane = lane;
         this.login = login;
         this.framer = new Framer(channel, lane, this);
-        this.producer = new Producer(lane.producing());
+        this.producer = new Producer(
+                lane.producing(),
+                writers,
+                new Origin(lane.control().contact.logEnd(), () -> lane.loop().execute(this::retire)));
         this.fetcher = new Fetcher(lane.fetching());
     }
 
@@ -148,6 +157,13 @@ final class Client extends ChannelInboundHandlerAdapter {
         }
     }
 
+    private void retire() {
+        retiring = true;
+        waitsForNothing = false;
+        send();
+        endIfDrained();
+    }
+
     private void endIfDrained() {
         if (draining && (!waitsForNothing || (isIdle() && !framer.hasUnread()))) {
             lane.loop().execute(this::end);
@@ -172,7 +188,7 @@ final class Client extends ChannelInboundHandlerAdapter {
     }
 
     boolean wantsMore() {
-        return holding == null && exchanges.size() < MAX_REQUESTS && (draining || channel.isWritable());
+        return holding == null && !retiring && exchanges.size() < MAX_REQUESTS && (draining || channel.isWritable());
     }
 
     boolean isClosed() {
@@ -224,6 +240,8 @@ final class Client extends ChannelInboundHandlerAdapter {
             return completedFuture(
                     Apis.encode(header, (short) 0, Apis.versions().setErrorCode(Errors.UNSUPPORTED_VERSION.code())));
         }
+        // Only a pause gets past the check for idleness, and what was sent before it may be older than a name's expiry.
+        MalformedException.require(lane.loop().nowNs() - usedNs < IDLE_NS + 2 * CHECK_NS, "the listener was paused");
         MalformedException.require(Apis.takes(header), header.apiKey().name + " is not offered in that version");
         MalformedException.require(
                 header.apiKey() == ApiKeys.PRODUCE || body.remaining() <= MAX_OTHER_BYTES, "the request is too large");
@@ -334,7 +352,11 @@ final class Client extends ChannelInboundHandlerAdapter {
                 }
             });
         }
-        channel.flush();
+        if (retiring && isIdle()) {
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        } else {
+            channel.flush();
+        }
     }
 
     private void closeIfUnused() {

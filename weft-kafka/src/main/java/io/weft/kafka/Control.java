@@ -10,6 +10,7 @@ import io.weft.kafka.group.Coordinator;
 import io.weft.kafka.group.GroupAdmin;
 import io.weft.kafka.group.Offsets;
 import io.weft.kafka.group.Sweeper;
+import io.weft.kafka.group.Takeovers;
 import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.TopicAdmin;
 import io.weft.kafka.topic.TopicTable;
@@ -35,6 +36,8 @@ import org.apache.kafka.common.requests.MetadataRequest;
 /** The loop that keeps topics and groups, apart from those that move records, so that load does not delay heartbeats. */
 final class Control {
     final TopicTable topics;
+    final Listeners listeners;
+    final Contact contact;
 
     private final Loop loop;
     private final Discovery discovery;
@@ -45,20 +48,22 @@ final class Control {
 
     Control(Loop loop, KafkaListener.Options options) {
         Weft weft = Weft.inNode(List.of(loop), options.nodeAddress());
-        Listeners listeners = new Listeners(loop, weft, options.nodeId());
+        contact = new Contact(loop, weft.log());
+        listeners = new Listeners(loop, weft, options.nodeId());
         this.loop = loop;
         topics = new TopicTable(loop, weft, options.nodeId(), options.shared());
         discovery = new Discovery(options.clusterId(), listeners, topics);
-        topicAdmin = new TopicAdmin(topics);
+        topicAdmin = new TopicAdmin(topics, options.shared());
         coordinator = new Coordinator(loop, weft.groups(), listeners);
         offsets = new Offsets(weft.groups(), coordinator, topics);
         groupAdmin = new GroupAdmin(weft.groups(), coordinator);
         loop.execute(new Sweeper(loop, weft.groups(), coordinator, options.shared())::sweepLater);
+        loop.execute(new Takeovers(loop, weft.groups(), coordinator, listeners)::start);
     }
 
     /** From any thread. */
     CompletableFuture<?> resolve(List<String> names) {
-        return Futures.on(loop, () -> topics.resolve(names, topic -> false));
+        return Futures.on(loop, () -> topics.resolve(names));
     }
 
     /** From any thread. */

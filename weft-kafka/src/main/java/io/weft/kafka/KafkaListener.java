@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.weft.client.Weft;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.fetch.BlockCache;
+import io.weft.kafka.produce.PartitionWriters;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.NettyLoop;
 import io.weft.protocol.net.netty.Sockets;
@@ -39,6 +40,8 @@ public final class KafkaListener {
 
     private final Options options;
     private final NettyLoop controlLoop;
+    private final Control control;
+    private final PartitionWriters writers;
     private final List<Lane> lanes = new ArrayList<>();
     private final Channel socket = Sockets.newServerSocket();
     private final AtomicInteger connections = new AtomicInteger();
@@ -67,7 +70,7 @@ public final class KafkaListener {
     public KafkaListener(Options options, Function<String, NettyLoop> newLoop) throws IOException {
         this.options = options;
         controlLoop = newLoop.apply("kafka-control");
-        Control control = new Control(controlLoop, options);
+        control = new Control(controlLoop, options);
         List<NettyLoop> readLoops = IntStream.range(0, options.threads())
                 .mapToObj(i -> newLoop.apply("kafka-read-" + i))
                 .toList();
@@ -75,7 +78,10 @@ public final class KafkaListener {
         for (int i = 0; i < options.threads(); i++) {
             lanes.add(Lane.of(newLoop.apply("kafka-" + i), options, control, cache));
         }
+        writers = new PartitionWriters(lanes.stream().map(Lane::producing).toList());
         socket.pipeline().addLast(new Acceptor());
+        // A connection's age is told by the log's end, so the first ones wait in the backlog until that is known.
+        socket.config().setAutoRead(false);
         controlLoop.eventLoop().register(socket).syncUninterruptibly();
         ChannelFuture bound = socket.bind(options.bind()).awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -86,6 +92,7 @@ public final class KafkaListener {
                             + ". Stop what uses it, or set another kafka.port",
                     bound.cause());
         }
+        control.contact.first().thenRun(() -> socket.config().setAutoRead(true));
     }
 
     public int connections() {
@@ -104,7 +111,8 @@ public final class KafkaListener {
         if (tls != null) {
             channel.pipeline().addLast(tls);
         }
-        channel.pipeline().addLast(new Client(channel, lane, new Login(channel, lane.loop(), options.gate(), tls)));
+        channel.pipeline()
+                .addLast(new Client(channel, lane, writers, new Login(channel, lane.loop(), options.gate(), tls)));
         lane.loop().eventLoop().register(channel);
         connections.incrementAndGet();
         channel.closeFuture().addListener(closed -> connections.decrementAndGet());

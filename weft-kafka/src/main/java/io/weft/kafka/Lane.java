@@ -27,7 +27,8 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
                 loop,
                 control,
                 new Budget(loop, BUDGET_BYTES),
-                new Producer.Context(loop, weft, control.topics, new Unpacker(), new Budget(loop, BUDGET_BYTES)),
+                new Producer.Context(
+                        loop, weft, control.listeners, control.topics, new Unpacker(), new Budget(loop, BUDGET_BYTES)),
                 new Fetcher.Context(
                         loop,
                         log,

@@ -64,6 +64,9 @@ public final class Broker {
         if (!sender(reply).mayAny(Right.PUBLISH)) {
             reply.fail(Failure.Code.DENIED, "these credentials may publish to no topic. Ask for some with --publish");
             return;
+        } else if (request.name().startsWith(OpenPublisher.RESERVED) && sender(reply) != Principal.TRUSTED) {
+            reply.fail(Failure.Code.DENIED, "names that start with __weft_ are Weft's own: use another");
+            return;
         }
         forward(cluster, request.bucket(), new ShardRequests.Open(sender(reply).id(), request), reply);
     }

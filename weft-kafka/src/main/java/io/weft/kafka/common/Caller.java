@@ -9,4 +9,7 @@ import io.weft.protocol.net.Principal;
  * @param hangUp closes that connection, from any thread
  */
 public record Caller(
-        Principal principal, short version, String clientId, String host, long connectedNs, Runnable hangUp) {}
+        Principal principal, short version, String clientId, String host, long connectedNs, Runnable hangUp) {
+    /** The listener itself. */
+    public static final Caller SELF = new Caller(Principal.TRUSTED, (short) 0, "", "", 0, () -> {});
+}

@@ -35,14 +35,19 @@ public final class Listeners {
         return selfId;
     }
 
-    /** By id. There are none until this node has heard from its cluster. */
+    /** By id, and the same object until they change. There are none until this node has heard from its cluster. */
     public List<Node> all() {
         return nodes;
     }
 
-    /** Only advice, which spreads the load: every listener serves every partition. */
+    /** Only batches without a producer id must go there. For all else this is advice, which spreads the load. */
     public static Node leader(List<Node> nodes, String topic, int partition) {
         return nodes.get(Math.floorMod((long) topic.hashCode() + partition, nodes.size()));
+    }
+
+    public boolean leads(String topic, int partition) {
+        List<Node> now = nodes;
+        return !now.isEmpty() && leader(now, topic, partition).id() == selfId;
     }
 
     /** Chosen by rendezvous hashing, so a group moves only when its own listener goes, or a better one comes. */
@@ -60,10 +65,11 @@ public final class Listeners {
         weft.describeAsync().whenComplete((topology, thrown) -> {
             loop.schedule(REFRESH_NS, this::refresh);
             if (thrown == null) {
-                nodes = topology.servers().stream()
+                List<Node> now = topology.servers().stream()
                         .filter(server -> !server.kafkaAddress().isEmpty())
                         .map(Listeners::node)
                         .toList();
+                nodes = now.equals(nodes) ? nodes : now;
             }
         });
     }

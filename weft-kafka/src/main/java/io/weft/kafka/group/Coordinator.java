@@ -52,6 +52,7 @@ public final class Coordinator {
     private final Loop loop;
     private final Groups store;
     private final Listeners listeners;
+    private final long process;
     private final Map<String, Group> groups = new HashMap<>();
     private final Map<String, CompletableFuture<Void>> loading = new HashMap<>();
     private List<Node> seenListeners = List.of();
@@ -60,6 +61,7 @@ public final class Coordinator {
         this.loop = loop;
         this.store = store;
         this.listeners = listeners;
+        this.process = loop.random().nextLong();
         loop.execute(() -> loop.every(TICK_NS, this::tick));
     }
 
@@ -102,7 +104,8 @@ public final class Coordinator {
                                 .setErrorCode(group.leave(member.memberId(), member.groupInstanceId())
                                         .code()));
             }
-            return completedFuture(response);
+            // Whoever has seen the last member go may delete the group at once.
+            return group.isEmpty() ? group.flush().thenApply(stored -> response) : completedFuture(response);
         });
     }
 
@@ -198,7 +201,7 @@ public final class Coordinator {
         if (!listeners.coordinates(name)) {
             throw Errors.NOT_COORDINATOR.exception();
         }
-        groups.put(name, new Group(loop, taken));
+        groups.put(name, new Group(loop, process, taken));
     }
 
     private void tick() {

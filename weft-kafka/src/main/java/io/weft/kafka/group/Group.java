@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.weft.client.GroupInfo.Offset;
+import io.weft.client.KafkaGroups;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Register;
@@ -66,7 +67,7 @@ final class Group {
     private final Loop loop;
     private final Register register;
     private final Idleness idleness;
-    private final CommitOrder order = new CommitOrder();
+    private final CommitOrder order;
     private final Map<String, Member> members = new LinkedHashMap<>();
     private State state;
     private String protocolType;
@@ -78,9 +79,10 @@ final class Group {
     private boolean assigned;
     private boolean deposed;
 
-    Group(Loop loop, Register.Taken taken) {
+    Group(Loop loop, long process, Register.Taken taken) {
         this.loop = loop;
         this.register = taken.register();
+        this.order = new CommitOrder(process, taken.offsets());
         this.idleness = new Idleness(taken.offsets());
         Offset stored = taken.offsets().getOrDefault(Roster.NAME, new Offset(0, ""));
         Roster roster = Roster.of(stored);
@@ -95,7 +97,9 @@ final class Group {
             members.put(member.id, member);
         }
         state = members.isEmpty() ? State.EMPTY : State.STABLE;
-        order.admit(taken.offsets(), System.nanoTime());
+        if (!roster.shown().equals(KafkaGroups.members(taken.offsets()))) {
+            write(roster.toOffsets(generation));
+        }
     }
 
     CompletableFuture<JoinGroupResponseData> join(JoinGroupRequestData request, Member.Terms terms) {
@@ -158,7 +162,7 @@ final class Group {
         }
         if (state == State.SYNCING) {
             throw Errors.REBALANCE_IN_PROGRESS.exception();
-        } else if (state != State.EMPTY && !order.admit(offsets, caller.connectedNs())) {
+        } else if (!order.admit(offsets, caller.connectedNs())) {
             caller.hangUp().run(); // A client that means it sends it again, on a new connection.
             throw Errors.NOT_COORDINATOR.exception();
         }
@@ -176,7 +180,7 @@ final class Group {
             return completedFuture(null);
         }
         depose();
-        return register.write(idleness.onSweep(sweepsToExpire));
+        return register.write(order.addTo(idleness.onSweep(sweepsToExpire)));
     }
 
     DescribedGroup describe() {
@@ -276,12 +280,12 @@ final class Group {
             return;
         }
         generation++;
-        order.clear();
         if (members.isEmpty()) {
             state = State.EMPTY;
-            write(Map.of(Roster.NAME, Roster.EMPTY.toOffset(generation)));
+            write(Roster.EMPTY.toOffsets(generation));
             return;
         }
+        order.onNewMembers();
         state = State.SYNCING;
         assigned = false;
         phaseStartNs = loop.nowNs();
@@ -340,7 +344,7 @@ final class Group {
             seats.add(new Roster.Seat(member.id, member.terms, member.assignment));
         }
         int stored = generation;
-        write(Map.of(Roster.NAME, new Roster(protocolType, protocol, seats).toOffset(stored)))
+        write(new Roster(protocolType, protocol, seats).toOffsets(stored))
                 .exceptionallyCompose(thrown -> Futures.is(thrown, Failure.Code.FULL) && generation == stored
                         ? write(Map.of(Roster.NAME, Roster.EMPTY.toOffset(stored)))
                         : failedFuture(thrown))
@@ -375,7 +379,7 @@ final class Group {
 
     private CompletableFuture<Void> write(Map<String, Offset> offsets) {
         usedNs = loop.nowNs();
-        return register.write(idleness.onUse(offsets)).whenComplete((done, thrown) -> {
+        return register.write(order.addTo(idleness.onUse(offsets))).whenComplete((done, thrown) -> {
             if (thrown != null && Futures.is(thrown, Failure.Code.FENCED)) {
                 depose();
             }

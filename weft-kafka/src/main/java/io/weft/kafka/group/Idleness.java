@@ -2,6 +2,7 @@ package io.weft.kafka.group;
 
 import io.weft.client.GroupInfo;
 import io.weft.client.GroupInfo.Offset;
+import io.weft.client.KafkaGroups;
 import io.weft.protocol.group.GroupMessages;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,7 +14,7 @@ import java.util.stream.LongStream;
  * were found, by which a later sweep notices that another program has been committing.
  */
 final class Idleness {
-    private static final String NAME = "#idle";
+    private static final String NAME = KafkaGroups.IDLE;
 
     private long sweeps;
     private boolean hasOffsets;

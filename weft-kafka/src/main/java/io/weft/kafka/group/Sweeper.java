@@ -6,7 +6,6 @@ import io.weft.client.Groups;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.Principal;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +16,6 @@ import java.util.function.Supplier;
  * waits a period between sweeps. A visit that fails is left to the next sweep.
  */
 public final class Sweeper {
-    private static final Caller SELF = new Caller(Principal.TRUSTED, (short) 0, "", "", 0, () -> {});
     private static final long LEAST_PERIOD_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long MOST_PERIOD_NS = TimeUnit.HOURS.toNanos(1);
 
@@ -75,7 +73,7 @@ public final class Sweeper {
     private CompletableFuture<Void> age(String name) {
         return store.describeAsync(name)
                 .thenCompose(info -> Idleness.applies(info)
-                        ? coordinator.with(SELF, name, false, group -> group.age(sweeps))
+                        ? coordinator.with(Caller.SELF, name, false, group -> group.age(sweeps))
                         : completedFuture(null));
     }
 }

@@ -1,7 +1,6 @@
 package io.weft.kafka.produce;
 
 import io.weft.kafka.topic.Discovery;
-import io.weft.protocol.publish.Stamps;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition's record batch in a produce request, whose bytes stay valid until it is answered. */
 final class Append {
+    final Origin origin;
     final String topic;
     final int partition;
     final int partitions;
@@ -28,11 +28,13 @@ final class Append {
 
     /** Checks the header and the checksum, or throws one of Kafka's exceptions. */
     Append(
+            Origin origin,
             String topic,
             int partitions,
             PartitionProduceData data,
             PartitionProduceResponse response,
             Runnable onAnswered) {
+        this.origin = origin;
         this.topic = topic;
         this.partition = data.index();
         this.partitions = partitions;
@@ -61,14 +63,12 @@ final class Append {
 
     /** The term of its stream's name: the producer's epoch, counted from 1. */
     int term() {
-        return batch.hasProducerId() ? batch.producerEpoch() + 1 : 0;
+        return batch.producerEpoch() + 1;
     }
 
     /** The same in every retry. Some clients leave the highest timestamp unset. */
     int stamp() {
-        return batch.hasProducerId()
-                ? ProducerIds.stamp(batch.producerId(), Math.max(batch.maxTimestamp(), batch.baseTimestamp()))
-                : Stamps.NONE;
+        return ProducerIds.stamp(batch.producerId(), Math.max(batch.maxTimestamp(), batch.baseTimestamp()));
     }
 
     void succeed(long firstPosition) {

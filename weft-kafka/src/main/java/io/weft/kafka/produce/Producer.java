@@ -2,9 +2,9 @@ package io.weft.kafka.produce;
 
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
+import io.weft.kafka.common.Listeners;
 import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.TopicTable;
-import io.weft.protocol.admin.AccessMessages;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -23,7 +24,6 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * Answers one connection's produce requests, on its loop. Each partition is answered with Weft's full acknowledgement,
@@ -33,6 +33,8 @@ public final class Producer {
     private static final int MAX_SEQUENCES = 8192;
 
     private final Context context;
+    private final PartitionWriters writers;
+    private final Origin origin;
     private final Map<Key, Sequence> sequences = new HashMap<>();
     private Errors ifForgotten = Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
 
@@ -41,14 +43,15 @@ public final class Producer {
      *
      * @param unanswered the batches that have been published and have no outcome yet
      */
-    public record Context(Loop loop, Weft weft, TopicTable topics, Unpacker unpacker, Budget unanswered) {}
+    public record Context(
+            Loop loop, Weft weft, Listeners listeners, TopicTable topics, Unpacker unpacker, Budget unanswered) {}
 
-    private record Key(long producerId, String topic, int partition) {
-        static final Key NOT_IDEMPOTENT = new Key(RecordBatch.NO_PRODUCER_ID, "", 0);
-    }
+    private record Key(long producerId, String topic, int partition) {}
 
-    public Producer(Context context) {
+    public Producer(Context context, PartitionWriters writers, Origin origin) {
         this.context = context;
+        this.writers = writers;
+        this.origin = origin;
     }
 
     /**
@@ -83,7 +86,8 @@ public final class Producer {
         AtomicInteger left = new AtomicInteger(1);
         Runnable onAnswered = () -> {
             if (left.decrementAndGet() == 0) {
-                answered.complete(response);
+                // The last answer may come from a writer on another loop.
+                context.loop().execute(() -> answered.complete(response));
             }
         };
         for (TopicProduceData topic : request.topicData()) {
@@ -96,10 +100,12 @@ public final class Producer {
                 try {
                     check(principal, request, topic.name(), data.index());
                     Append append = new Append(
-                            topic.name(), context.topics().partitions(topic.name()), data, answer, onAnswered);
-                    Sequence sequence = sequence(principal, append);
+                            origin, topic.name(), context.topics().partitions(topic.name()), data, answer, onAnswered);
+                    context.topics().checkSize(topic.name(), append.batch.sizeInBytes());
+                    Consumer<Append> queue =
+                            append.batch.hasProducerId() ? sequence(principal, append)::add : writers::add;
                     left.incrementAndGet();
-                    sequence.add(append);
+                    queue.accept(append);
                 } catch (KafkaException e) {
                     answer.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
                 }
@@ -110,6 +116,7 @@ public final class Producer {
     }
 
     public void close() {
+        origin.closed = true;
         List.copyOf(sequences.values()).forEach(Sequence::close);
         sequences.clear();
     }
@@ -124,9 +131,7 @@ public final class Producer {
     }
 
     private Sequence sequence(Principal principal, Append append) {
-        Key key = append.batch.hasProducerId()
-                ? new Key(append.batch.producerId(), append.topic, append.partition)
-                : Key.NOT_IDEMPOTENT;
+        Key key = new Key(append.batch.producerId(), append.topic, append.partition);
         if (sequences.size() >= MAX_SEQUENCES && !sequences.containsKey(key)) {
             sequences.values().stream().filter(Sequence::isIdle).forEach(Sequence::close);
             if (!sequences.values().removeIf(Sequence::isIdle)) {
@@ -136,12 +141,9 @@ public final class Producer {
         return sequences.computeIfAbsent(key, absent -> new Sequence(context, name(principal, key), ifForgotten));
     }
 
-    /** The principal is part of the name, so nobody can disturb another's producer. A long topic would not fit. */
+    /** The principal is part of the name, so nobody can disturb another's producer. */
     private static String name(Principal principal, Key key) {
-        if (key.equals(Key.NOT_IDEMPOTENT)) {
-            return "";
-        }
-        String topic = key.topic.length() <= 128 ? key.topic : "#" + AccessMessages.hash(key.topic);
-        return "kafka/" + Long.toHexString(principal.id()) + "/" + key.producerId + "/" + topic + "/" + key.partition;
+        String prefix = "kafka/" + Long.toHexString(principal.id()) + "/" + key.producerId + "/";
+        return AppendQueue.name(prefix, key.topic, key.partition);
     }
 }

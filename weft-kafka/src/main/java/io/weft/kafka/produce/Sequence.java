@@ -1,56 +1,39 @@
 package io.weft.kafka.produce;
 
-import io.weft.client.BatchCallback;
-import io.weft.client.LostException;
-import io.weft.client.MessageBatch;
-import io.weft.client.PublishException;
 import io.weft.client.Publisher;
 import io.weft.client.PublisherBuilder;
 import io.weft.kafka.common.Futures;
-import io.weft.protocol.batch.Batches;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.wire.Failure;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Publishes, in order, what one connection sends for one partition under one producer id, or all that it sends under none.
+ * Publishes, in order, what one connection sends for one partition under one producer id.
  *
  * <p>An idempotent producer's partition is a named publisher, whose term is the producer's epoch and whose count of
  * ordered messages is the next sequence number. So the shard holds all the state, and opening the name fences every other
  * listener and connection, however long it has been paused. This class keeps these true:
  *
  * <ul>
- *   <li>A batch is published only if its sequence is the name's count. One Kafka batch is one Weft batch.
+ *   <li>A batch is published only if its sequence is the name's count.
  *   <li>A repeated batch is answered with its first position. If the shard has forgotten that, the log is searched.
  *   <li>A batch is published only under an open with its stamp or a later one, and meets an empty name only after an open
  *       with its own. So the shard can refuse any batch that it may have ordered and forgotten, which ends its producer.
  *   <li>A batch is called out of order only on the strength of an open that began after it arrived.
  * </ul>
- *
- * <p>Its queue is bounded by its connection's requests.
  */
-final class Sequence {
-    private static final Logger LOG = LoggerFactory.getLogger(Sequence.class);
+final class Sequence extends AppendQueue {
     private static final int KEPT_OUTCOMES = 8;
-    private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-    private final Producer.Context context;
     private final String name;
     private final Errors ifForgotten;
-    private final ArrayDeque<Append> queue = new ArrayDeque<>(2);
     private final ArrayDeque<OpenPublisher.Outcome> recent = new ArrayDeque<>(2);
-    private final Runnable pump = this::pump;
-    private @Nullable Publisher publisher;
     /**
      * The outcomes that its open found, whose answers may have been lost on other connections. A client goes on sending
      * until such a connection times out, so its retry can come any number of batches and moves later.
@@ -59,44 +42,22 @@ final class Sequence {
 
     private int term;
     private int stamp;
-    private long next;
     private long opens;
-    private long usedNs;
-    private int inFlight;
-    /** Whether the queue waits for an open or a search. */
-    private boolean waiting;
-
     private boolean closed;
     /** How many more gaps are put down to a failure here. A client told of a gap may renumber what it has in flight. */
     private int excusedGaps;
 
-    /**
-     * @param name empty for a producer that is not idempotent
-     * @param ifForgotten the answer to a batch that is not the first, under a name that has none
-     */
+    /** {@code ifForgotten} is the answer to a batch that is not the first, under a name that has none. */
     Sequence(Producer.Context context, String name, Errors ifForgotten) {
-        this.context = context;
+        super(context);
         this.name = name;
         this.ifForgotten = ifForgotten;
     }
 
+    @Override
     void add(Append append) {
-        // Finding an expired name by a failed publish would cost a retry, after which librdkafka cannot start afresh.
-        long nowNs = context.loop().nowNs();
-        if (publisher != null
-                && !name.isEmpty()
-                && isIdle()
-                && nowNs - usedNs > publisher.expiry().toNanos() / 2) {
-            dropPublisher();
-        }
-        usedNs = nowNs;
         append.opensBefore = opens;
-        queue.add(append);
-        pump();
-    }
-
-    boolean isIdle() {
-        return queue.isEmpty() && inFlight == 0;
+        super.add(append);
     }
 
     /** What has been published still gets its outcome. */
@@ -105,19 +66,15 @@ final class Sequence {
         giveUp(Errors.REQUEST_TIMED_OUT, "the connection has closed");
     }
 
-    private void pump() {
-        boolean progress = true;
-        while (progress && !queue.isEmpty() && !waiting) {
-            progress = decide(queue.element());
-        }
-    }
-
-    /** Returns false if the oldest batch has to wait. */
-    private boolean decide(Append append) {
+    @Override
+    boolean decide(Append append) {
         boolean covered = append.stamp() == stamp || (append.stamp() < stamp && next > 0);
         Publisher current = append.term() == term && covered ? publisher : null;
-        if (current != null && (name.isEmpty() || distance(append, next) == 0)) {
-            return current.hasRoom() && context.unanswered().hasRoomOrElse(pump) && publish(queue.remove(), current);
+        if (current != null && distance(append, next) == 0) {
+            long before = next;
+            boolean done = publishOldest(current);
+            excusedGaps = next == before ? excusedGaps : 0;
+            return done;
         }
         for (OpenPublisher.Outcome outcome : known().toList()) {
             if (append.term() == term
@@ -184,36 +141,11 @@ final class Sequence {
         return (append.batch.baseSequence() - (int) count) << 1 >> 1;
     }
 
-    private boolean publish(Append append, Publisher current) {
-        MessageBatch batch;
-        try {
-            batch = context.unpacker().unpack(append, current);
-        } catch (KafkaException e) {
-            append.fail(Errors.forException(e), e.getMessage());
-            return true;
-        }
-        Flight flight = new Flight(append, next, batch.bytes());
-        next += append.count();
-        inFlight++;
-        excusedGaps = 0;
-        context.unanswered().take(flight.bytes);
-        current.publish(batch, flight);
-        return true;
-    }
-
     private void open(int newTerm, int newStamp) {
         dropPublisher();
         waiting = true;
         opens++;
-        PublisherBuilder builder = context.weft()
-                .publisher()
-                .stopAtLoss()
-                .maxMessageBytes(Batches.MAX_BYTES / 2)
-                .deliveryTimeout(TIMEOUT)
-                .giveUpTimeout(TIMEOUT);
-        if (!name.isEmpty()) {
-            builder.name(name).term(newTerm).stamp(newStamp).keepOutcomes(KEPT_OUTCOMES);
-        }
+        PublisherBuilder builder = builder(name).term(newTerm).stamp(newStamp).keepOutcomes(KEPT_OUTCOMES);
         builder.openAsync().whenComplete((opened, thrown) -> {
             waiting = false;
             if (thrown != null && Futures.is(thrown, Failure.Code.NOT_FOUND)) {
@@ -252,71 +184,19 @@ final class Sequence {
         recent.add(outcome);
     }
 
-    /** Fails all that waits, so that the client sends it again in order. */
-    private void giveUp(Errors error, @Nullable String message) {
-        dropPublisher();
-        failQueue(error, message);
+    @Override
+    void onOrdered(long sequence, int messages, long position) {
+        remember(new OpenPublisher.Outcome(sequence, messages, position));
     }
 
-    private void failQueue(Errors error, @Nullable String message) {
-        excusedGaps = KEPT_OUTCOMES;
-        List<Append> failed = List.copyOf(queue);
-        queue.clear();
-        failed.forEach(append -> append.fail(error, message));
-    }
-
-    private void dropPublisher() {
-        if (publisher != null) {
-            publisher.closeAsync();
-            publisher = null;
-        }
-    }
-
-    /** Clients retry both. A timeout also tells them that the batch may have been written. */
-    private static Errors passing(Throwable thrown) {
-        if (Futures.is(thrown, Failure.Code.FULL)) {
-            LOG.warn("A Kafka producer was refused: {}", Futures.cause(thrown).getMessage());
-            return Errors.KAFKA_STORAGE_ERROR;
-        }
+    @Override
+    Errors ifFenced() {
         return Errors.REQUEST_TIMED_OUT;
     }
 
-    /** A batch that waits for its outcome. */
-    private final class Flight implements BatchCallback {
-        private final Append append;
-        private final long sequence;
-        private final int bytes;
-
-        Flight(Append append, long sequence, int bytes) {
-            this.append = append;
-            this.sequence = sequence;
-            this.bytes = bytes;
-        }
-
-        @Override
-        public void onOrdered(long firstPosition, int messages) {
-            land();
-            if (!name.isEmpty()) {
-                remember(new OpenPublisher.Outcome(sequence, messages, firstPosition));
-            }
-            append.succeed(firstPosition);
-            if (!queue.isEmpty()) {
-                // The publisher has its room back only once this callback has returned.
-                context.loop().afterTurn(pump);
-            }
-        }
-
-        @Override
-        public void onFailed(PublishException failure, int messages) {
-            land();
-            boolean tooLarge = failure instanceof LostException && failure.code() == Failure.Code.INVALID;
-            append.fail(tooLarge ? Errors.MESSAGE_TOO_LARGE : passing(failure), failure.getMessage());
-            giveUp(Errors.REQUEST_TIMED_OUT, failure.getMessage());
-        }
-
-        private void land() {
-            inFlight--;
-            context.unanswered().giveBack(bytes);
-        }
+    @Override
+    void failQueue(Errors error, @Nullable String message) {
+        excusedGaps = KEPT_OUTCOMES;
+        super.failQueue(error, message);
     }
 }

@@ -6,7 +6,10 @@ import io.weft.kafka.common.Operations;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
@@ -39,20 +42,20 @@ public final class Discovery {
     public CompletableFuture<MetadataResponseData> metadata(Caller caller, MetadataRequest request) {
         Principal principal = caller.principal();
         if (request.isAllTopics()) {
-            return table.all(principal)
-                    .thenApply(
-                            topics -> describe(principal, request.data(), topics, Errors.UNKNOWN_TOPIC_OR_PARTITION));
+            return table.lookAtAll(principal)
+                    .thenApply(found -> describe(principal, request.data(), found.keySet(), found, Errors.NONE));
         }
         List<String> topics = request.topics().stream().distinct().toList();
-        return table.resolve(
+        return table.look(
                         topics.stream()
                                 .filter(topic -> TopicTable.maySee(principal, topic))
                                 .toList(),
                         topic -> request.allowAutoTopicCreation() && principal.may(Right.PUBLISH, topic))
-                .handle((done, thrown) -> describe(
+                .handle((found, thrown) -> describe(
                         principal,
                         request.data(),
                         topics,
+                        thrown == null ? found : table.shapes(topics, Set.of()),
                         thrown == null ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.LEADER_NOT_AVAILABLE));
     }
 
@@ -88,7 +91,11 @@ public final class Discovery {
     }
 
     private MetadataResponseData describe(
-            Principal principal, MetadataRequestData request, List<String> topics, Errors ifUnknown) {
+            Principal principal,
+            MetadataRequestData request,
+            Collection<String> topics,
+            Map<String, TopicTable.Shape> found,
+            Errors ifUnknown) {
         List<Node> nodes = listeners.all();
         MetadataResponseData response = new MetadataResponseData().setClusterId(clusterId);
         if (request.includeClusterAuthorizedOperations()) {
@@ -105,12 +112,13 @@ public final class Discovery {
             }
         }
         for (String topic : topics) {
+            int partitions = found.getOrDefault(topic, TopicTable.Shape.ABSENT).partitions();
             Errors error = Errors.NONE;
             if (!Topics.isValid(topic)) {
                 error = Errors.INVALID_TOPIC_EXCEPTION;
             } else if (!TopicTable.maySee(principal, topic)) {
                 error = Errors.TOPIC_AUTHORIZATION_FAILED;
-            } else if (table.partitions(topic) == 0) {
+            } else if (partitions == 0) {
                 error = ifUnknown;
             } else if (nodes.isEmpty()) {
                 error = Errors.LEADER_NOT_AVAILABLE;
@@ -122,7 +130,7 @@ public final class Discovery {
             if (request.includeTopicAuthorizedOperations()) {
                 described.setTopicAuthorizedOperations(Operations.onTopic(principal, topic));
             }
-            for (int partition = 0; error == Errors.NONE && partition < table.partitions(topic); partition++) {
+            for (int partition = 0; error == Errors.NONE && partition < partitions; partition++) {
                 List<Integer> leader =
                         List.of(Listeners.leader(nodes, topic, partition).id());
                 described

@@ -1,6 +1,7 @@
 package io.weft.kafka.topic;
 
 import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.SharedSettings;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
@@ -8,8 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
@@ -24,32 +25,28 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
+import org.jspecify.annotations.Nullable;
 
 /** Creates topics and describes their settings, on the control loop. */
 public final class TopicAdmin {
-    /** What is true of every topic. Asking for anything else under these keys is refused. */
-    private static final Map<String, String> FIXED =
-            new TreeMap<>(Map.of("cleanup.policy", "delete", "message.timestamp.type", "CreateTime"));
-    /** Keys that only tune Kafka's storage, or ask for no more than Weft always gives. */
-    private static final String HARMLESS = "(flush|segment|index|compression)\\..*|preallocate|max\\.message\\.bytes"
-            + "|min\\.insync\\.replicas|unclean\\.leader\\.election\\.enable|file\\.delete\\.delay\\.ms";
-
     private final TopicTable table;
+    private final Supplier<SharedSettings> shared;
 
-    public TopicAdmin(TopicTable table) {
+    public TopicAdmin(TopicTable table, Supplier<SharedSettings> shared) {
         this.table = table;
+        this.shared = shared;
     }
 
     public CompletableFuture<CreateTopicsResponseData> create(Caller caller, CreateTopicsRequestData request) {
         CreateTopicsResponseData response = new CreateTopicsResponseData();
-        Map<String, Integer> wanted = new HashMap<>();
+        Map<String, TopicTable.Shape> wanted = new HashMap<>();
         for (CreatableTopic topic : request.topics()) {
             CreatableTopicResult result =
                     new CreatableTopicResult().setName(topic.name()).setErrorMessage(null);
             try {
                 check(request.topics().findAll(topic.name()).size() == 1, Errors.INVALID_REQUEST, "it is named twice");
-                wanted.put(topic.name(), partitions(caller.principal(), topic));
+                wanted.put(topic.name(), shape(caller.principal(), topic));
             } catch (ApiException e) {
                 result.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
             }
@@ -64,10 +61,10 @@ public final class TopicAdmin {
                                 .collect(Collectors.toSet()))
                 : table.create(wanted);
         return creation.thenApply(created -> {
-            wanted.forEach((topic, partitions) -> {
+            wanted.forEach((topic, shape) -> {
                 CreatableTopicResult result = response.topics().find(topic);
                 if (created.contains(topic)) {
-                    result.setNumPartitions(partitions).setReplicationFactor((short) 1);
+                    result.setNumPartitions(shape.partitions()).setReplicationFactor((short) 1);
                 } else if (table.partitions(topic) > 0) {
                     result.setErrorCode(Errors.TOPIC_ALREADY_EXISTS.code())
                             .setErrorMessage("Topic '" + topic + "' already exists.");
@@ -86,14 +83,16 @@ public final class TopicAdmin {
                 .map(DescribeConfigsResource::resourceName)
                 .filter(topic -> TopicTable.maySee(caller.principal(), topic))
                 .toList();
-        return table.resolve(topics, topic -> false)
-                .thenApply(done -> new DescribeConfigsResponseData()
+        return table.look(topics, topic -> false)
+                .thenApply(found -> new DescribeConfigsResponseData()
                         .setResults(request.resources().stream()
-                                .map(resource -> describe(caller.principal(), resource))
+                                .map(resource ->
+                                        describe(caller.principal(), resource, found.get(resource.resourceName())))
                                 .toList()));
     }
 
-    private DescribeConfigsResult describe(Principal principal, DescribeConfigsResource resource) {
+    private DescribeConfigsResult describe(
+            Principal principal, DescribeConfigsResource resource, TopicTable.@Nullable Shape shape) {
         DescribeConfigsResult result = new DescribeConfigsResult()
                 .setResourceType(resource.resourceType())
                 .setResourceName(resource.resourceName());
@@ -101,24 +100,25 @@ public final class TopicAdmin {
             return result;
         } else if (!TopicTable.maySee(principal, resource.resourceName())) {
             return result.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
-        } else if (table.partitions(resource.resourceName()) == 0) {
+        } else if (shape == null) {
             return result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
         }
         List<String> keys = resource.configurationKeys();
-        FIXED.forEach((key, value) -> {
+        TopicSettings.of(shared.get(), shape.maxBatchBytes()).forEach((key, value) -> {
+            boolean own = key.equals(TopicSettings.MAX_BATCH_BYTES) && shape.maxBatchBytes() > 0;
             if (keys == null || keys.isEmpty() || keys.contains(key)) {
                 result.configs()
                         .add(new DescribeConfigsResourceResult()
                                 .setName(key)
                                 .setValue(value)
                                 .setReadOnly(true)
-                                .setConfigSource(DescribeConfigsResponse.ConfigSource.DEFAULT_CONFIG.id()));
+                                .setConfigSource((own ? ConfigSource.TOPIC_CONFIG : ConfigSource.DEFAULT_CONFIG).id()));
             }
         });
         return result;
     }
 
-    private int partitions(Principal principal, CreatableTopic topic) {
+    private TopicTable.Shape shape(Principal principal, CreatableTopic topic) {
         check(
                 Topics.isValid(topic.name()),
                 Errors.INVALID_TOPIC_EXCEPTION,
@@ -131,25 +131,28 @@ public final class TopicAdmin {
                 topic.assignments().isEmpty(),
                 Errors.INVALID_REPLICA_ASSIGNMENT,
                 "Weft places copies itself: give a number of partitions");
+        // Kafka needs 2f+1 replicas to lose nothing and carry on after f failures, as Weft does with f+1 and a spare.
+        SharedSettings cluster = shared.get();
+        int replicas = 2 * cluster.faults() + 1;
         check(
-                topic.replicationFactor() > 0 || topic.replicationFactor() == -1,
+                topic.replicationFactor() == -1
+                        || (topic.replicationFactor() > 0 && topic.replicationFactor() <= replicas),
                 Errors.INVALID_REPLICATION_FACTOR,
-                "give -1, or any number above 0");
+                "this cluster has faults=" + cluster.faults() + ": give a replication factor from 1 to " + replicas
+                        + ", or -1");
+        int maxBatchBytes = 0;
         for (CreatableTopicConfig config : topic.configs()) {
-            check(
-                    config.name().matches(HARMLESS)
-                            || FIXED.containsKey(config.name())
-                                    && FIXED.get(config.name()).equals(config.value()),
-                    Errors.INVALID_CONFIG,
-                    "Weft does not offer " + config.name() + "=" + config.value()
-                            + ": leave it out. Nothing is compacted, and retention is set for the whole cluster");
+            TopicSettings.check(cluster, config.name(), config.value());
+            if (config.name().equals(TopicSettings.MAX_BATCH_BYTES)) {
+                maxBatchBytes = Integer.parseInt(config.value().strip());
+            }
         }
         int partitions = topic.numPartitions() == -1 ? table.defaultPartitions() : topic.numPartitions();
         check(
                 partitions >= 1 && partitions <= TopicTable.MAX_PARTITIONS,
                 Errors.INVALID_PARTITIONS,
                 "a topic has from 1 to " + TopicTable.MAX_PARTITIONS + " partitions");
-        return partitions;
+        return new TopicTable.Shape(partitions, maxBatchBytes);
     }
 
     private static boolean isTopic(DescribeConfigsResource resource) {

@@ -21,18 +21,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * How many partitions each topic has. A count is stored once, in a reserved group, where it can never
- * change, so it can be cached for good. A topic that Weft's own clients began gets the default when it is first seen.
+ * How many partitions each topic has, and its largest batch. Both are stored once, in a reserved group, where they can
+ * never change, so they can be cached for good. A topic that Weft's own clients began is shown with the default number,
+ * and gets that once a Kafka client uses one of its partitions.
  *
- * <p>{@link #partitions} is for any thread, and the rest for the control loop. At its limits it refuses new topics.
+ * <p>{@link #partitions} and the checks are for any thread, and the rest for the control loop. At its limits it refuses new topics.
  */
 public final class TopicTable {
     /** The read-only topic that has every message. */
@@ -41,6 +46,7 @@ public final class TopicTable {
     public static final String GROUP = "__weft_partitions";
     public static final int MAX_PARTITIONS = 4096;
 
+    private static final Pattern LIMIT = Pattern.compile(TopicSettings.MAX_BATCH_BYTES + "=(\\d{1,9})");
     private static final int MAX_TOPICS = 10_000;
     private static final int MAX_PARTITIONS_IN_ALL = 200_000;
     private static final int ATTEMPTS = 10;
@@ -50,10 +56,25 @@ public final class TopicTable {
     private final Weft weft;
     private final int nodeId;
     private final Supplier<SharedSettings> shared;
-    private final Map<String, Integer> counts = new ConcurrentHashMap<>(Map.of(WHOLE_LOG, 1));
+    private final Map<String, Shape> shapes = new ConcurrentHashMap<>(Map.of(WHOLE_LOG, new Shape(1, 0)));
     private final Fresh<Optional<GroupInfo>> stored;
     private final Fresh<List<String>> published;
     private CompletableFuture<?> lastCreation = completedFuture(null);
+
+    /** {@code maxBatchBytes} is 0 if the topic has no limit of its own. */
+    record Shape(int partitions, int maxBatchBytes) {
+        static final Shape ABSENT = new Shape(0, 0);
+
+        Offset toOffset() {
+            return new Offset(
+                    partitions, maxBatchBytes == 0 ? "" : TopicSettings.MAX_BATCH_BYTES + "=" + maxBatchBytes);
+        }
+
+        static Shape of(Offset stored) {
+            Matcher limit = LIMIT.matcher(stored.note());
+            return new Shape((int) stored.offset(), limit.find() ? Integer.parseInt(limit.group(1)) : 0);
+        }
+    }
 
     public TopicTable(Loop loop, Weft weft, int nodeId, Supplier<SharedSettings> shared) {
         this.loop = loop;
@@ -69,7 +90,20 @@ public final class TopicTable {
 
     /** 0 for a topic that has not been resolved, or does not exist. */
     public int partitions(String topic) {
-        return counts.getOrDefault(topic, 0);
+        return shape(topic).partitions;
+    }
+
+    Shape shape(String topic) {
+        return shapes.getOrDefault(topic, Shape.ABSENT);
+    }
+
+    /** As in Kafka, a topic's limit is on the batch as it was sent. */
+    public void checkSize(String topic, int batchBytes) {
+        int most = shape(topic).maxBatchBytes;
+        if (most > 0 && batchBytes > most) {
+            throw Errors.MESSAGE_TOO_LARGE.exception(
+                    "the batch has " + batchBytes + " bytes, and the topic's max.message.bytes is " + most);
+        }
     }
 
     public int defaultPartitions() {
@@ -91,30 +125,51 @@ public final class TopicTable {
         return partition >= 0 && partition < partitions(topic) ? Errors.NONE : Errors.UNKNOWN_TOPIC_OR_PARTITION;
     }
 
-    /** Makes {@link #partitions} know those of the topics that exist, and creates others where that is allowed. */
-    public CompletableFuture<?> resolve(Collection<String> topics, Predicate<String> mayCreate) {
-        if (unknown(topics).isEmpty()) {
-            return completedFuture(null);
-        }
-        return stored.get()
-                .thenCompose(read -> unknown(topics).isEmpty()
-                        ? completedFuture(null)
-                        : published
-                                .get()
-                                .thenCompose(inLog -> createDefault(unknown(topics).stream()
-                                        .filter(mayCreate.or(Set.copyOf(inLog)::contains))
-                                        .toList())));
+    /** Makes {@link #partitions} know those of the topics that exist, for a request that uses their partitions. */
+    public CompletableFuture<?> resolve(Collection<String> topics) {
+        return unfixed(topics).thenCompose(this::createDefault);
     }
 
-    /** Resolves and names every topic that a principal may see. */
-    CompletableFuture<List<String>> all(Principal principal) {
-        Predicate<String> visible = topic -> maySee(principal, topic);
+    /** The shapes of those of the topics that exist. It fixes none, except by creating one where that is allowed. */
+    CompletableFuture<Map<String, Shape>> look(Collection<String> topics, Predicate<String> mayCreate) {
+        return unfixed(topics).thenCompose(inLog -> {
+            List<String> absent = unknown(topics).stream()
+                    .filter(topic -> !inLog.contains(topic) && mayCreate.test(topic))
+                    .toList();
+            return createDefault(absent).thenApply(created -> shapes(topics, inLog));
+        });
+    }
+
+    /** The same for every topic that a principal may see. */
+    CompletableFuture<Map<String, Shape>> lookAtAll(Principal principal) {
+        return stored.get().thenCompose(read -> published.get()).thenApply(inLog -> {
+            List<String> visible = Stream.concat(shapes.keySet().stream(), inLog.stream())
+                    .filter(topic -> maySee(principal, topic))
+                    .toList();
+            return shapes(visible, Set.copyOf(inLog));
+        });
+    }
+
+    /** The shapes of the topics that are known here, or have messages. */
+    Map<String, Shape> shapes(Collection<String> topics, Set<String> inLog) {
+        Shape byDefault = new Shape(defaultPartitions(), 0);
+        Map<String, Shape> found = new TreeMap<>();
+        topics.stream()
+                .filter(topic -> shapes.containsKey(topic) || inLog.contains(topic))
+                .forEach(topic -> found.put(topic, shapes.getOrDefault(topic, byDefault)));
+        return found;
+    }
+
+    /** Those of the topics that have messages, but no stored shape. */
+    private CompletableFuture<Set<String>> unfixed(Collection<String> topics) {
+        if (unknown(topics).isEmpty()) {
+            return completedFuture(Set.of());
+        }
         return stored.get()
-                .thenCompose(read -> published.get())
-                .thenCompose(inLog ->
-                        createDefault(unknown(inLog).stream().filter(visible).toList()))
-                .thenApply(created ->
-                        counts.keySet().stream().filter(visible).sorted().toList());
+                .thenCompose(read -> unknown(topics).isEmpty() ? completedFuture(List.<String>of()) : published.get())
+                .thenApply(inLog -> unknown(topics).stream()
+                        .filter(Set.copyOf(inLog)::contains)
+                        .collect(Collectors.toSet()));
     }
 
     CompletableFuture<?> refresh() {
@@ -122,7 +177,7 @@ public final class TopicTable {
     }
 
     /** Returns the topics that this call created. Each of the others existed already, or is beyond the limits. */
-    CompletableFuture<Set<String>> create(Map<String, Integer> wanted) {
+    CompletableFuture<Set<String>> create(Map<String, Shape> wanted) {
         if (wanted.isEmpty()) {
             return completedFuture(Set.of());
         }
@@ -132,11 +187,12 @@ public final class TopicTable {
         return created.copy();
     }
 
-    private CompletableFuture<Set<String>> createDefault(List<String> topics) {
-        return create(topics.stream().collect(Collectors.toMap(topic -> topic, topic -> defaultPartitions())));
+    private CompletableFuture<Set<String>> createDefault(Collection<String> topics) {
+        return create(
+                topics.stream().collect(Collectors.toMap(topic -> topic, topic -> new Shape(defaultPartitions(), 0))));
     }
 
-    private CompletableFuture<Set<String>> attempt(Map<String, Integer> wanted, int attempt) {
+    private CompletableFuture<Set<String>> attempt(Map<String, Shape> wanted, int attempt) {
         return stored.get()
                 .thenCompose(seen -> admissible(wanted).isEmpty()
                         ? completedFuture(Set.<String>of())
@@ -151,7 +207,7 @@ public final class TopicTable {
                 });
     }
 
-    private CompletableFuture<Set<String>> store(Map<String, Integer> wanted, Register.Taken taken) {
+    private CompletableFuture<Set<String>> store(Map<String, Shape> wanted, Register.Taken taken) {
         learn(taken.offsets());
         Map<String, Offset> added = admissible(wanted);
         return taken.register().write(added).thenApply(done -> {
@@ -160,14 +216,14 @@ public final class TopicTable {
         });
     }
 
-    private Map<String, Offset> admissible(Map<String, Integer> wanted) {
+    private Map<String, Offset> admissible(Map<String, Shape> wanted) {
         Map<String, Offset> added = new HashMap<>();
-        long inAll = counts.values().stream().mapToLong(count -> count).sum();
+        long inAll = shapes.values().stream().mapToLong(Shape::partitions).sum();
         for (String topic : unknown(wanted.keySet())) {
-            int count = wanted.getOrDefault(topic, defaultPartitions());
-            if (counts.size() + added.size() <= MAX_TOPICS && inAll + count <= MAX_PARTITIONS_IN_ALL) {
-                inAll += count;
-                added.put(topic, new Offset(count, ""));
+            Shape shape = wanted.getOrDefault(topic, Shape.ABSENT);
+            if (shapes.size() + added.size() <= MAX_TOPICS && inAll + shape.partitions <= MAX_PARTITIONS_IN_ALL) {
+                inAll += shape.partitions;
+                added.put(topic, shape.toOffset());
             }
         }
         return added;
@@ -175,7 +231,7 @@ public final class TopicTable {
 
     private List<String> unknown(Collection<String> topics) {
         return topics.stream()
-                .filter(topic -> Topics.isValid(topic) && !counts.containsKey(topic))
+                .filter(topic -> Topics.isValid(topic) && !shapes.containsKey(topic))
                 .distinct()
                 .toList();
     }
@@ -183,7 +239,7 @@ public final class TopicTable {
     private void learn(Map<String, Offset> offsets) {
         offsets.forEach((topic, count) -> {
             if (count.offset() >= 1 && count.offset() <= MAX_PARTITIONS) {
-                counts.putIfAbsent(topic, (int) count.offset());
+                shapes.computeIfAbsent(topic, absent -> Shape.of(count));
             }
         });
     }

@@ -24,6 +24,9 @@ public record OpenPublisher(String name, long nonce, long replaces, boolean stop
         implements Request<OpenPublisher.Result> {
     public static final int MAX_NAME_CHARS = 255;
 
+    /** Only nodes may open a name that starts with this. */
+    public static final String RESERVED = "__weft_";
+
     public OpenPublisher {
         if (name.length() > MAX_NAME_CHARS) {
             throw new IllegalArgumentException("a publisher's name has at most " + MAX_NAME_CHARS + " characters");

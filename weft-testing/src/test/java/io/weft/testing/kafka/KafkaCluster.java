@@ -80,7 +80,7 @@ final class KafkaCluster implements AutoCloseable {
 
     List<TopicPartition> create(String topic, int partitions) throws Exception {
         try (Admin admin = admin()) {
-            admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 3)))
+            admin.createTopics(List.of(new NewTopic(topic, partitions, (short) -1)))
                     .all()
                     .get();
         }

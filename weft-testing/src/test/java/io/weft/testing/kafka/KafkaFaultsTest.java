@@ -10,7 +10,6 @@ import io.weft.client.Groups;
 import io.weft.client.Reader;
 import io.weft.client.WeftException;
 import io.weft.protocol.wire.Failure;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,20 +37,11 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.FindCoordinatorRequestData;
-import org.apache.kafka.common.message.FindCoordinatorResponseData;
-import org.apache.kafka.common.message.JoinGroupRequestData;
-import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
-import org.apache.kafka.common.message.SyncGroupRequestData;
-import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -67,7 +57,7 @@ class KafkaFaultsTest extends OnThreeListeners {
         cluster.create("hasty", 1);
         List<String> values = IntStream.range(0, 200).mapToObj(i -> "" + i).toList();
         try (Reader reader = cluster.weft.reader().topics("hasty").open()) {
-            try (Line line = line(2)) {
+            try (Line line = toLeader("hasty")) {
                 for (String value : values) {
                     MemoryRecords one =
                             MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(value.getBytes(UTF_8)));
@@ -266,10 +256,10 @@ class KafkaFaultsTest extends OnThreeListeners {
     @Test
     void badBatchesAreRefusedAndMalformedRequestsCloseOnlyTheirConnection() throws Exception {
         cluster.create("guarded", 1);
-        try (Line good = line(1)) {
+        try (Line good = toLeader("guarded")) {
             Random random = new Random(1);
             for (int i = 0; i < 40; i++) {
-                try (Line bad = line(1)) {
+                try (Line bad = toLeader("guarded")) {
                     byte[] body = new byte[9];
                     random.nextBytes(body);
                     bad.sendFrame(ByteBuffer.wrap(body)
@@ -280,7 +270,7 @@ class KafkaFaultsTest extends OnThreeListeners {
                 }
             }
             for (int size : new int[] {-1, 0, Integer.MAX_VALUE}) {
-                try (Line bad = line(1)) {
+                try (Line bad = toLeader("guarded")) {
                     bad.sendBytes(ByteBuffer.allocate(4).putInt(size).array());
                     assertThat(bad.isClosedByListener()).isTrue();
                 }
@@ -308,58 +298,5 @@ class KafkaFaultsTest extends OnThreeListeners {
             assertThat(good.append("guarded", batch(-1, -1, -1))).isInstanceOf(Long.class);
             assertThat(cluster.readAll("guarded")).hasSize(2);
         }
-    }
-
-    /** The coordinator of the group, once a listener knows of all nodes but the one that is gone, if any. */
-    private static int coordinator(int asked, int gone, String group) throws IOException, InterruptedException {
-        try (Line line = line(asked)) {
-            while (line.call(new MetadataRequestData(), 9, MetadataResponseData.class)
-                            .brokers()
-                            .size()
-                    != (gone == 0 ? 3 : 2)) {
-                Thread.sleep(20);
-            }
-            return line.call(new FindCoordinatorRequestData().setKey(group), 3, FindCoordinatorResponseData.class)
-                    .nodeId();
-        }
-    }
-
-    private static JoinGroupResponseData join(Line line, String group, String member) throws IOException {
-        JoinGroupRequestData request = new JoinGroupRequestData()
-                .setGroupId(group)
-                .setMemberId(member)
-                .setSessionTimeoutMs(600_000)
-                .setProtocolType("test");
-        request.protocols().add(new JoinGroupRequestProtocol().setName("only"));
-        JoinGroupResponseData joined = line.call(request, 7, JoinGroupResponseData.class);
-        while (joined.errorCode() == Errors.NOT_COORDINATOR.code()) {
-            joined = line.call(request, 7, JoinGroupResponseData.class);
-        }
-        SyncGroupRequestData sync = new SyncGroupRequestData()
-                .setGroupId(group)
-                .setMemberId(joined.memberId())
-                .setGenerationId(joined.generationId());
-        assertThat(line.call(sync, 5, SyncGroupResponseData.class).errorCode()).isZero();
-        return joined;
-    }
-
-    /** Each group reads the topic of its own name. */
-    private static OffsetCommitRequestData commitOf(String group, JoinGroupResponseData member, long offset) {
-        return new OffsetCommitRequestData()
-                .setGroupId(group)
-                .setMemberId(member.memberId())
-                .setGenerationIdOrMemberEpoch(member.generationId())
-                .setTopics(List.of(new OffsetCommitRequestTopic()
-                        .setName(group)
-                        .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset)))));
-    }
-
-    private static Errors commit(Line line, String group, JoinGroupResponseData member, long offset)
-            throws IOException {
-        return error(line.call(commitOf(group, member, offset), 8, OffsetCommitResponseData.class));
-    }
-
-    private static Errors error(OffsetCommitResponseData response) {
-        return Errors.forCode(response.topics().get(0).partitions().get(0).errorCode());
     }
 }

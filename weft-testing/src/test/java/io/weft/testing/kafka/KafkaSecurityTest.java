@@ -12,6 +12,7 @@ import io.weft.client.WeftException;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.process.Cli;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -60,6 +61,19 @@ class KafkaSecurityTest {
         try (Publisher publisher = cluster.weft.publisher().open()) {
             publisher.publish("payroll", "secret".getBytes(UTF_8)).join();
         }
+    }
+
+    @Test
+    void noUserCanTakeTheNameUnderWhichListenersWriteAPartition() throws Exception {
+        Path file = Files.writeString(file("shop.token"), shop);
+        Cli user = Cli.at(cluster.nodes.servers())
+                .with("WEFT_CA_FILE", file("ca.pem"))
+                .with("WEFT_TOKEN_FILE", file);
+
+        assertThat(user.run("publish --topic orders --name __weft_kafka/orders/0")
+                        .expect(1)
+                        .err())
+                .contains("Weft's own");
     }
 
     @Test

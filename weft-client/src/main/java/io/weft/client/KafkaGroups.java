@@ -1,0 +1,63 @@
+package io.weft.client;
+
+import io.weft.client.GroupInfo.Member;
+import io.weft.client.GroupInfo.Offset;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The named offsets by which a Kafka listener shows one of its groups to Weft's tools. It is not for applications. */
+public final class KafkaGroups {
+    /** Its offset is the generation, and its note is the listeners' own. No topic's name has the first character. */
+    public static final String ROSTER = "#members";
+
+    /** Its offset is the generation, and its note has each member's id and number of partitions. */
+    public static final String OWNERS = "#owners";
+
+    /** Every write by a listener sets this. */
+    public static final String IDLE = "#idle";
+
+    private static final Pattern OWNER = Pattern.compile("([0-9a-f]{1,16}):(\\d{1,9})");
+    private static final Pattern PARTITION = Pattern.compile("[^/#]+/\\d{1,9}");
+
+    private KafkaGroups() {}
+
+    public static Offset owners(long generation, List<Member> members) {
+        return new Offset(
+                generation,
+                members.stream()
+                        .map(member -> Long.toHexString(member.id()) + ":" + member.slots())
+                        .collect(Collectors.joining(" ")));
+    }
+
+    /** None if the list is of another generation than the roster, as when there was no room for it. */
+    public static List<Member> members(Map<String, Offset> offsets) {
+        Offset owners = offsets.get(OWNERS);
+        Offset roster = offsets.get(ROSTER);
+        if (owners == null || roster == null || owners.offset() != roster.offset()) {
+            return List.of();
+        }
+        return OWNER.matcher(owners.note())
+                .results()
+                .map(owner -> new Member(
+                        Long.parseUnsignedLong(owner.group(1), 16),
+                        Integer.parseInt(owner.group(2)),
+                        OptionalLong.empty()))
+                .toList();
+    }
+
+    static Map<String, Long> partitionOffsets(Map<String, Offset> offsets) {
+        Map<String, Long> committed = new TreeMap<>();
+        if (offsets.containsKey(IDLE) || offsets.containsKey(ROSTER)) {
+            offsets.forEach((name, offset) -> {
+                if (PARTITION.matcher(name).matches()) {
+                    committed.put(name, offset.offset());
+                }
+            });
+        }
+        return committed;
+    }
+}

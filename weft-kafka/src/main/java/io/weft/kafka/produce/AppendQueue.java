@@ -1,0 +1,185 @@
+package io.weft.kafka.produce;
+
+import io.weft.client.BatchCallback;
+import io.weft.client.LostException;
+import io.weft.client.MessageBatch;
+import io.weft.client.PublishException;
+import io.weft.client.Publisher;
+import io.weft.client.PublisherBuilder;
+import io.weft.kafka.common.Futures;
+import io.weft.protocol.admin.AccessMessages;
+import io.weft.protocol.batch.Batches;
+import io.weft.protocol.wire.Failure;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Batches for one partition that wait for a temporary name, and are published under it in order, on one loop. One Kafka
+ * batch is one Weft batch. After a failure all that waits fails too, so that clients send it again in order, and the name
+ * is opened again, which fences whatever was left in flight. The queue is bounded by its connections' requests.
+ */
+abstract class AppendQueue {
+    private static final Logger LOG = LoggerFactory.getLogger(AppendQueue.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    final Producer.Context context;
+    final ArrayDeque<Append> queue = new ArrayDeque<>(2);
+
+    @Nullable
+    Publisher publisher;
+
+    /** The sequence of the next message to be published. */
+    long next;
+
+    int inFlight;
+    /** Whether the queue waits for an open or a search. */
+    boolean waiting;
+
+    private final Runnable pump = this::pump;
+    private long usedNs;
+
+    AppendQueue(Producer.Context context) {
+        this.context = context;
+    }
+
+    /** Deals with the oldest batch, or returns false if it has to wait. */
+    abstract boolean decide(Append append);
+
+    /** A batch has its position. The name had ordered {@code sequence} messages before it. */
+    abstract void onOrdered(long sequence, int messages, long position);
+
+    /** What a client is told if another listener or connection has opened the name. */
+    abstract Errors ifFenced();
+
+    void add(Append append) {
+        // Finding an expired name by a failed publish would cost a retry, after which librdkafka cannot start afresh.
+        long nowNs = context.loop().nowNs();
+        if (publisher != null && isIdle() && nowNs - usedNs > publisher.expiry().toNanos() / 2) {
+            dropPublisher();
+        }
+        usedNs = nowNs;
+        queue.add(append);
+        pump();
+    }
+
+    final boolean isIdle() {
+        return queue.isEmpty() && inFlight == 0;
+    }
+
+    final void pump() {
+        boolean progress = true;
+        while (progress && !queue.isEmpty() && !waiting) {
+            progress = decide(queue.element());
+        }
+    }
+
+    final PublisherBuilder builder(String name) {
+        return context.weft()
+                .publisher()
+                .name(name)
+                .maxMessageBytes(Batches.MAX_BYTES / 2)
+                .deliveryTimeout(TIMEOUT)
+                .giveUpTimeout(TIMEOUT);
+    }
+
+    /** Publishes or refuses the oldest batch, or returns false if there is no room yet. */
+    final boolean publishOldest(Publisher current) {
+        if (!current.hasRoom() || !context.unanswered().hasRoomOrElse(pump)) {
+            return false;
+        }
+        Append append = queue.remove();
+        MessageBatch batch;
+        try {
+            batch = context.unpacker().unpack(append, current);
+        } catch (KafkaException e) {
+            append.fail(Errors.forException(e), e.getMessage());
+            return true;
+        }
+        Flight flight = new Flight(append, next, batch.bytes());
+        next += append.count();
+        inFlight++;
+        context.unanswered().take(flight.bytes);
+        current.publish(batch, flight);
+        return true;
+    }
+
+    final void giveUp(Errors error, @Nullable String message) {
+        dropPublisher();
+        failQueue(error, message);
+    }
+
+    void failQueue(Errors error, @Nullable String message) {
+        List<Append> failed = List.copyOf(queue);
+        queue.clear();
+        failed.forEach(append -> append.fail(error, message));
+    }
+
+    final void dropPublisher() {
+        if (publisher != null) {
+            publisher.closeAsync();
+            publisher = null;
+        }
+    }
+
+    /** Clients retry all of these. A timeout also tells them that the batch may have been written. */
+    final Errors passing(Throwable thrown) {
+        if (Futures.is(thrown, Failure.Code.FULL)) {
+            LOG.warn("A Kafka producer was refused: {}", Futures.cause(thrown).getMessage());
+            return Errors.KAFKA_STORAGE_ERROR;
+        }
+        return Futures.is(thrown, Failure.Code.FENCED) ? ifFenced() : Errors.REQUEST_TIMED_OUT;
+    }
+
+    /** A temporary name that ends in a partition. A long topic would not fit. */
+    static String name(String prefix, String topic, int partition) {
+        return prefix + (topic.length() <= 128 ? topic : "#" + AccessMessages.hash(topic)) + "/" + partition;
+    }
+
+    /** A batch that waits for its outcome. */
+    private final class Flight implements BatchCallback {
+        private final Append append;
+        private final long sequence;
+        private final int bytes;
+
+        Flight(Append append, long sequence, int bytes) {
+            this.append = append;
+            this.sequence = sequence;
+            this.bytes = bytes;
+        }
+
+        @Override
+        public void onOrdered(long firstPosition, int messages) {
+            land();
+            AppendQueue.this.onOrdered(sequence, messages, firstPosition);
+            append.succeed(firstPosition);
+            pumpLater();
+        }
+
+        @Override
+        public void onFailed(PublishException failure, int messages) {
+            land();
+            boolean tooLarge = failure instanceof LostException && failure.code() == Failure.Code.INVALID;
+            append.fail(tooLarge ? Errors.MESSAGE_TOO_LARGE : passing(failure), failure.getMessage());
+            giveUp(Errors.REQUEST_TIMED_OUT, failure.getMessage());
+            pumpLater();
+        }
+
+        private void land() {
+            inFlight--;
+            context.unanswered().giveBack(bytes);
+        }
+
+        /** The publisher has its room back only once the callback has returned. */
+        private void pumpLater() {
+            if (!queue.isEmpty()) {
+                context.loop().afterTurn(pump);
+            }
+        }
+    }
+}

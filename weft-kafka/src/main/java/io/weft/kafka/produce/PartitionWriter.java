@@ -1,0 +1,118 @@
+package io.weft.kafka.produce;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.weft.client.Bounds;
+import io.weft.client.Publisher;
+import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.Listeners;
+import io.weft.protocol.publish.OpenPublisher;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Publishes all that this listener is sent for one partition without a producer id. Nothing in such a batch tells whether
+ * its sender has given up on it and gone on elsewhere. So this class keeps these true:
+ *
+ * <ul>
+ *   <li>All listeners write the partition under one name. Opening it fences what any other has in flight or sends later.
+ *   <li>A batch is published only if its connection is younger than the last write by another listener, or than one whose
+ *       outcome was unknown here. A client that is refused for that sends it again on a new connection, if it still means to.
+ * </ul>
+ *
+ * <p>Only the partition's leader opens the name, so listeners do not take turns at it. Safety does not rest on that.
+ */
+final class PartitionWriter extends AppendQueue {
+    private final TopicPartition partition;
+    private final Listeners listeners;
+    private List<Node> listenersAtOpen = List.of();
+    /** The position after the last write that this writer cannot account for. */
+    private long foreignEnd;
+    /** The position after the last of its own. */
+    private long ownEnd;
+
+    PartitionWriter(Producer.Context context, TopicPartition partition) {
+        super(context);
+        this.partition = partition;
+        this.listeners = context.listeners();
+    }
+
+    @Override
+    boolean decide(Append append) {
+        if (append.origin.closed) {
+            queue.remove().fail(Errors.REQUEST_TIMED_OUT, "the connection has closed");
+            return true;
+        } else if (publisher != null && inFlight == 0 && listeners.all() != listenersAtOpen && leads()) {
+            // Another listener may have led meanwhile. Finding that by a failed publish would lose a batch with acks=0.
+            dropPublisher();
+        }
+        if (publisher == null) {
+            if (inFlight == 0) {
+                open();
+            }
+            return false;
+        } else if (append.origin.logEnd < foreignEnd) {
+            append.origin.retire.run();
+            queue.remove()
+                    .fail(Errors.NOT_LEADER_OR_FOLLOWER, "the partition has moved since this connection was made");
+            return true;
+        }
+        return publishOldest(publisher);
+    }
+
+    @Override
+    void onOrdered(long sequence, int messages, long position) {
+        ownEnd = position + messages;
+    }
+
+    @Override
+    Errors ifFenced() {
+        return Errors.NOT_LEADER_OR_FOLLOWER;
+    }
+
+    private boolean leads() {
+        return listeners.leads(partition.topic(), partition.partition());
+    }
+
+    private void open() {
+        if (!leads()) {
+            failQueue(Errors.NOT_LEADER_OR_FOLLOWER, "another listener leads the partition");
+            return;
+        }
+        waiting = true;
+        listenersAtOpen = listeners.all();
+        builder(name(OpenPublisher.RESERVED + "kafka/", partition.topic(), partition.partition()))
+                .term(1)
+                .keepOutcomes(1)
+                .openAsync()
+                .thenCompose(opened -> {
+                    publisher = opened;
+                    return lastWriteEnd(opened);
+                })
+                .whenComplete((end, thrown) -> {
+                    waiting = false;
+                    if (thrown == null) {
+                        foreignEnd = end == ownEnd ? foreignEnd : Math.max(foreignEnd, end);
+                        pump();
+                    } else {
+                        giveUp(passing(thrown), Futures.cause(thrown).getMessage());
+                    }
+                });
+    }
+
+    /** A name with no count is new, or was idle for {@code name.expiry}, which is longer than a connection may be. */
+    private CompletableFuture<Long> lastWriteEnd(Publisher opened) {
+        long count = opened.orderedBefore();
+        if (count == 0) {
+            return completedFuture(0L);
+        }
+        return opened.unconfirmedBefore().stream()
+                .filter(last -> last.position() >= 0 && last.orderedBefore() + last.messages() == count)
+                .findAny()
+                .map(last -> completedFuture(last.position() + last.messages()))
+                .orElseGet(() -> context.weft().log().boundsAsync().thenApply(Bounds::end));
+    }
+}

@@ -1,0 +1,151 @@
+package io.weft.testing.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.Groups;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests that carry no sequence number, and are served after their senders have given up on them and gone on. */
+class KafkaLateRequestsTest extends OnThreeListeners {
+    private static final JoinGroupResponseData NO_MEMBER = new JoinGroupResponseData();
+
+    /** The abandoned connections stay open, as they do when the network loses their end. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPausedListenerWritesNothingAfterItsSuccessorHas(boolean wroteBefore) throws Exception {
+        String topic = cluster.create("paused-" + wroteBefore, 1).get(0).topic();
+        int first = leader(topic);
+        List<String> expected = new ArrayList<>(List.of("v1", "v2", "v3", "v4"));
+        try (Line old = toLeader(topic);
+                Line delayed = toLeader(topic)) {
+            greet(old);
+            greet(delayed);
+            if (wroteBefore) {
+                assertThat(old.append(topic, plain("v0"))).isInstanceOf(Long.class);
+                expected.add(0, "v0");
+            }
+            cluster.nodes.node(first).pause();
+            try {
+                old.send(Line.produce(topic, plain("v1")), 9);
+                int next = leader(first % 3 + 1, 2, topic);
+                for (String value : List.of("v1", "v2", "v3")) {
+                    appendAt(next, topic, value);
+                }
+            } finally {
+                cluster.nodes.node(first).resume();
+            }
+
+            assertThat(old.outcome()).isIn(Errors.NOT_LEADER_OR_FOLLOWER, Errors.REQUEST_TIMED_OUT);
+            cluster.nodes.awaitReady();
+            assertThat(leader(first, 3, topic)).isEqualTo(first);
+            appendAt(first, topic, "v4");
+            assertThat(delayed.append(topic, plain("v1"))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+            assertThat(delayed.isClosedByListener()).isTrue();
+        }
+        assertThat(cluster.values(topic)).isEqualTo(expected);
+    }
+
+    @Test
+    void producersWithoutIdempotenceShareTheirPartitionsLeaderAndOthersSendThemThere() throws Exception {
+        cluster.create("shared", 1);
+        List<String> values = IntStream.range(0, 40).mapToObj(i -> "" + i).toList();
+        try (Line one = toLeader("shared");
+                Line two = toLeader("shared");
+                Line astray = line(leader(leader("shared") % 3 + 1, 3, "shared") % 3 + 1)) {
+            for (String value : values) {
+                Line line = value.hashCode() % 2 == 0 ? one : two;
+                assertThat(line.append("shared", plain(value))).isInstanceOf(Long.class);
+                assertThat(astray.append("shared", plain("astray"))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+            }
+        }
+        assertThat(cluster.values("shared")).isEqualTo(values);
+    }
+
+    @Test
+    void aLateCommitOfSomeoneWhoIsNoMemberUndoesNeitherProgressNorARewind() throws Exception {
+        String group = cluster.create("assigned", 1).get(0).topic();
+        int node = coordinator(coordinator(1, 0, group), 0, group);
+        try (Line first = line(node)) {
+            assertThat(commit(first, group, NO_MEMBER, 5)).isEqualTo(Errors.NONE);
+            try (Line second = line(node)) {
+                assertThat(commit(second, group, NO_MEMBER, 7)).isEqualTo(Errors.NONE);
+                assertLate(first, group, 6, 7);
+                try (Line third = line(node)) {
+                    assertThat(commit(third, group, NO_MEMBER, 2)).isEqualTo(Errors.NONE);
+                    assertLate(second, group, 8, 2);
+                    assertThat(commit(third, group, NO_MEMBER, 3)).isEqualTo(Errors.NONE);
+                }
+            }
+        }
+    }
+
+    /** A tool that resets offsets may not try again, so it must not be taken for late when its group is only loaded. */
+    @Test
+    void aResetPassesAtOnceIfNoOtherListenerHasHadTheGroup() throws Exception {
+        String group = cluster.create("reset", 1).get(0).topic();
+        int node = coordinator(coordinator(1, 0, group), 0, group);
+        Groups groups = cluster.weft.groups();
+        try (Line old = line(node)) {
+            greet(old);
+            try (Line consumer = line(node)) {
+                assertThat(commit(consumer, group, NO_MEMBER, 7)).isEqualTo(Errors.NONE);
+                groups.commitOffsets(group, groups.fenceAsync(group).join() + (1L << 40), Map.of());
+                assertThat(commit(consumer, group, NO_MEMBER, 7)).isEqualTo(Errors.NOT_COORDINATOR);
+            }
+            try (Line tool = line(node)) {
+                greet(tool);
+                assertLate(old, group, 6, 7);
+                assertThat(commit(tool, group, NO_MEMBER, 0)).isEqualTo(Errors.NONE);
+            }
+        }
+    }
+
+    private static void assertLate(Line line, String group, long offset, long stored) throws IOException {
+        line.send(commitOf(group, NO_MEMBER, offset), 8);
+        assertThat(line.isClosedByListener()).isTrue();
+        assertThat(cluster.weft
+                        .groups()
+                        .describe(group)
+                        .offsets()
+                        .get(group + "/0")
+                        .offset())
+                .isEqualTo(stored);
+    }
+
+    /** Tries again on a new connection while it is refused, as a client does. */
+    private static void appendAt(int node, String topic, String value) throws IOException, InterruptedException {
+        while (true) {
+            try (Line line = line(node)) {
+                Object outcome = line.append(topic, plain(value));
+                if (outcome != Errors.NOT_LEADER_OR_FOLLOWER) {
+                    assertThat(outcome).isInstanceOf(Long.class);
+                    return;
+                }
+            }
+            Thread.sleep(20);
+        }
+    }
+
+    private static void greet(Line line) throws IOException {
+        line.call(new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class);
+    }
+
+    private static MemoryRecords plain(String value) {
+        return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(value.getBytes(UTF_8)));
+    }
+}
