@@ -7,6 +7,7 @@ import io.weft.client.publish.Counts;
 import io.weft.client.publish.PublishLoop;
 import io.weft.client.read.ReadLoop;
 import io.weft.protocol.front.Describe.Topology;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.publish.DeleteName;
@@ -85,6 +86,13 @@ public final class Weft implements AutoCloseable {
     /** A client on a node's loops. It has that node's history, and gets no answer until the node has joined. */
     public static Weft inNode(List<? extends Loop> loops, String address) {
         return new Weft(loops, List.of(address), History.NONE, WeftBuilder.defaultBufferBytes(), () -> {});
+    }
+
+    /** The same for a client whose readers together keep within a share of the node's memory. */
+    public static Weft inNode(List<? extends Loop> loops, String address, MemoryShare reads) {
+        Weft weft = inNode(loops, address);
+        weft.readLoops.forEach(loop -> loop.drawOn(reads));
+        return weft;
     }
 
     /**

@@ -3,6 +3,7 @@ package io.weft.kafka;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
@@ -11,6 +12,8 @@ import io.weft.client.Weft;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.produce.PartitionWriters;
+import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.net.netty.ConnectionLimit;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.NettyLoop;
 import io.weft.protocol.net.netty.Sockets;
@@ -62,7 +65,8 @@ public final class KafkaListener {
             @Nullable SslContext tls,
             Gate gate,
             int threads,
-            int maxConnections,
+            ConnectionLimit clients,
+            MemoryBudget memory,
             long cacheBytes,
             Supplier<SharedSettings> shared) {}
 
@@ -123,12 +127,14 @@ public final class KafkaListener {
         public void channelRead(ChannelHandlerContext context, Object message) {
             Channel channel = (Channel) message;
             try {
-                if (connections.get() < options.maxConnections()) {
+                if (options.clients().admit(channel) == null) {
                     accept(channel);
                     return;
                 }
             } catch (RuntimeException e) {
                 LOG.info("Cannot set up a Kafka connection: {}", e.toString());
+                controlLoop.eventLoop().register(channel).addListener(ChannelFutureListener.CLOSE);
+                return;
             }
             channel.unsafe().closeForcibly();
         }

@@ -54,7 +54,7 @@ final class KafkaRole {
 
     /** Without {@code kafka.port} this starts no thread and loads none of Kafka's classes. */
     static void startIfSet(ProcessHost host, Configuration configuration, Gate gate) throws IOException {
-        Settings settings = configuration.settings();
+        Settings settings = host.settings();
         int port = settings.get(ClusterSettings.KAFKA_PORT);
         if (port == 0) {
             return;
@@ -68,7 +68,8 @@ final class KafkaRole {
                 configuration.serverTls(),
                 gate,
                 settings.get(THREADS),
-                settings.get(ProcessSettings.MAX_CONNECTIONS),
+                host.clients(),
+                host.memory(),
                 settings.get(CACHE_BYTES),
                 () -> shared);
         KafkaListener listener = new KafkaListener(options, name -> (NettyLoop) host.newLoop(name));

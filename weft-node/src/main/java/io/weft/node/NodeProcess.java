@@ -1,6 +1,5 @@
 package io.weft.node;
 
-import io.netty.util.internal.PlatformDependent;
 import io.weft.core.Node;
 import io.weft.core.consensus.NewLog;
 import io.weft.core.host.NodeSettings;
@@ -48,9 +47,7 @@ public final class NodeProcess {
     }
 
     /** Starts the node on daemon threads. On SIGTERM it hands its work over, and the process ends with status 0. */
-    public static void start(Configuration given) throws IOException {
-        Configuration configuration =
-                new Configuration(Caches.fit(given.settings(), PlatformDependent.maxDirectMemory()), given.folder());
+    public static void start(Configuration configuration) throws IOException {
         ProcessHost host = new ProcessHost(configuration);
         Node node = new Node(host);
         Gate gate = configuration.isSecure()

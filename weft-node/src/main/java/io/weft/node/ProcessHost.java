@@ -9,9 +9,12 @@ import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.node.watch.Metrics;
+import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.net.netty.ConnectionLimit;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.Listener;
 import io.weft.protocol.net.netty.NettyLoop;
@@ -33,15 +36,23 @@ public final class ProcessHost implements Host, AutoCloseable {
     private final Configuration configuration;
     private final PrometheusMeterRegistry metrics = Metrics.newRegistry();
     private final List<DataFolder> folders = new ArrayList<>();
+    private final MemoryBudget memory;
+    private final ConnectionLimit clients;
     private final Disk disk;
     private final Disk rootDisk;
     private final Transport transport;
     private volatile @Nullable Listener listener;
 
     /** Takes the folders. Nothing can be served before {@link #listen}. */
-    public ProcessHost(Configuration configuration) throws IOException {
-        this.configuration = configuration;
-        Settings settings = configuration.settings();
+    public ProcessHost(Configuration given) throws IOException {
+        NodeMemory sizes =
+                new NodeMemory(given.settings(), Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory());
+        sizes.addMetrics(metrics);
+        Settings settings = sizes.fittedSettings();
+        configuration = new Configuration(settings, given.folder());
+        memory = sizes.budget();
+        clients = new ConnectionLimit(
+                settings.get(ProcessSettings.MAX_CONNECTIONS), memory.share(MemoryUse.CONNECTIONS), given.isSecure());
         transport = new Transport(configuration.credentials(), this::onEscape);
         disk = take(configuration.path(ProcessSettings.DATA_DIR));
         rootDisk = (settings.get(ProcessSettings.ROOT_DIR).isEmpty()
@@ -57,12 +68,10 @@ public final class ProcessHost implements Host, AutoCloseable {
             Listener bound = new Listener(
                     transport,
                     new Listener.Options(
-                            configuration.bindAddress(),
-                            NodeSettings.address(settings),
-                            tls,
-                            gate,
-                            settings.get(ProcessSettings.MAX_CONNECTIONS)));
-            metrics.gauge("weft.node.connections", bound, Listener::clientCount);
+                            configuration.bindAddress(), NodeSettings.address(settings), tls, gate, clients, memory));
+            FileDescriptors.watch(bound.loop(), clients);
+            metrics.gauge("weft.node.connections", clients, ConnectionLimit::clients);
+            metrics.gauge("weft.node.connections.limit", clients, ConnectionLimit::limit);
             listener = bound;
         } catch (IOException e) {
             String reason = String.valueOf(e.getMessage());
@@ -81,8 +90,12 @@ public final class ProcessHost implements Host, AutoCloseable {
     }
 
     @Override
-    public long bufferBytes() {
-        return PlatformDependent.maxDirectMemory();
+    public MemoryBudget memory() {
+        return memory;
+    }
+
+    ConnectionLimit clients() {
+        return clients;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.weft.client.read;
 
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.wire.Failure;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It cuts no window while those that are being fetched or are unreleased fill its buffer. While all loops are busy,
  * perhaps with other readers, it keeps to one window at a time, and its windows grow instead.
+ *
+ * <p>In a node, each window also draws on a share of its memory. The reader's next window waits its turn there, and those
+ * further ahead are fetched only while there is memory to spare.
  */
 public final class Assembler implements ChunkSource {
     private static final int MAX_WINDOW_BYTES = 8 << 20;
@@ -31,6 +35,7 @@ public final class Assembler implements ChunkSource {
     private final Loop loop;
     private final List<ReadContext> workers;
     private final int bufferBytes;
+    private final MemoryShare memory;
     private final Listener listener;
     private final ArrayDeque<Pending> pending = new ArrayDeque<>();
     private final OncePerTurn cutting;
@@ -39,6 +44,11 @@ public final class Assembler implements ChunkSource {
     private final Pushes pushes;
     private final boolean endless;
     private final Loop.Timer ticker;
+
+    /** A window that has been cut, and has no memory yet. */
+    private @Nullable Window unstarted;
+
+    private boolean awaitsMemory;
     private long cutPosition;
     private long heldBytes;
     private long aheadBytes;
@@ -55,6 +65,7 @@ public final class Assembler implements ChunkSource {
         this.loop = workers.get(0).loop();
         this.workers = workers;
         this.bufferBytes = bufferBytes;
+        this.memory = workers.get(0).memory();
         this.listener = listener;
         this.cutPosition = from;
         this.aheadBytes = Math.min(firstBytes, bufferBytes);
@@ -88,7 +99,7 @@ public final class Assembler implements ChunkSource {
 
     private void tick() {
         boolean heard = entries.tick();
-        boolean waiting = !pending.isEmpty() || !(heard || entries.hasEntries());
+        boolean waiting = !pending.isEmpty() || !(heard || hasWork());
         stalledTicks = waiting ? stalledTicks + 1 : 0;
         List<String> silent = pushes.takeSilent();
         if (!heard) {
@@ -104,22 +115,57 @@ public final class Assembler implements ChunkSource {
     }
 
     private void cut() {
-        while (!closed && entries.hasEntries() && heldBytes < aheadBytes) {
+        while (!closed && !awaitsMemory && hasWork() && heldBytes < aheadBytes) {
             int worker = leastBusyWorker();
             if (load(worker) >= BUSY_BYTES && !pending.isEmpty()) {
                 break;
             }
-            Window window = entries.take(cutPosition, (int) Math.max(1, Math.min(MAX_WINDOW_BYTES, aheadBytes / 8)));
+            Window window = unstarted != null
+                    ? unstarted
+                    : entries.take(cutPosition, (int) Math.max(1, Math.min(MAX_WINDOW_BYTES, aheadBytes / 8)));
             cutPosition = window.endPosition();
-            Pending next = new Pending(window, worker);
-            pending.add(next);
-            next.start();
+            unstarted = window;
+            if (!takeMemory(window)) {
+                break;
+            }
+            start(window, worker);
         }
-        allCut = !entries.hasEntries();
+        allCut = !hasWork();
         Failure failure = entries.failure();
-        if (failure != null && !closed && pending.isEmpty() && !entries.hasEntries()) {
+        if (failure != null && !closed && pending.isEmpty() && !hasWork()) {
             fail(failure);
         }
+    }
+
+    private boolean hasWork() {
+        return unstarted != null || entries.hasEntries();
+    }
+
+    private boolean takeMemory(Window window) {
+        if (heldBytes > 0) {
+            return memory.tryTakeSpare(cost(window));
+        }
+        awaitsMemory = !memory.takeOrWait(cost(window), loop, () -> {
+            awaitsMemory = false;
+            if (closed) {
+                memory.giveBack(cost(window));
+            } else {
+                start(window, leastBusyWorker());
+                cutting.request();
+            }
+        });
+        return !awaitsMemory;
+    }
+
+    private static int cost(Window window) {
+        return window.bytes() + WINDOW_OVERHEAD_BYTES;
+    }
+
+    private void start(Window window, int worker) {
+        unstarted = null;
+        Pending next = new Pending(window, worker);
+        pending.add(next);
+        next.start();
     }
 
     private int leastBusyWorker() {
@@ -143,6 +189,7 @@ public final class Assembler implements ChunkSource {
                 head.chunk.afterRelease(() -> loop.execute(released));
                 listener.onChunk(head.chunk);
             } else if (head.failure != null) {
+                head.charge(0);
                 fail(head.failure);
             }
         }
@@ -166,6 +213,8 @@ public final class Assembler implements ChunkSource {
         Pending(Window window, int worker) {
             this.window = window;
             this.worker = worker;
+            chargedBytes = cost(window);
+            heldBytes += chargedBytes;
         }
 
         boolean isDone() {
@@ -174,7 +223,6 @@ public final class Assembler implements ChunkSource {
 
         void start() {
             setLoad(window.bytes());
-            charge(window.bytes() + WINDOW_OVERHEAD_BYTES);
             ReadContext context = workers.get(worker);
             onWorker(() -> window.fetch(
                     context.fetcher(),
@@ -185,6 +233,7 @@ public final class Assembler implements ChunkSource {
 
         void abandon() {
             setLoad(0);
+            charge(0);
             if (chunk != null) {
                 chunk.release();
             } else {
@@ -216,6 +265,11 @@ public final class Assembler implements ChunkSource {
         }
 
         private void charge(int bytes) {
+            if (bytes > chargedBytes) {
+                memory.take(bytes - chargedBytes);
+            } else if (bytes < chargedBytes) {
+                memory.giveBack(chargedBytes - bytes);
+            }
             heldBytes += bytes - chargedBytes;
             chargedBytes = bytes;
         }

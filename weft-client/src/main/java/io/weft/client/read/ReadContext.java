@@ -1,5 +1,8 @@
 package io.weft.client.read;
 
+import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.segment.Fetcher;
 import java.util.List;
@@ -19,6 +22,7 @@ public final class ReadContext {
     private final IntSupplier lane;
     private final AtomicLong fetchingBytes = new AtomicLong();
     private final AtomicInteger pushLinks = new AtomicInteger();
+    private volatile MemoryShare memory = MemoryBudget.unlimited().share(MemoryUse.FEED_READS);
     private @Nullable IndexClient index;
     private @Nullable Fetcher fetcher;
     private @Nullable FeedClient feeds;
@@ -45,6 +49,15 @@ public final class ReadContext {
 
     public Loop loop() {
         return loop;
+    }
+
+    /** Has the readers that are opened from now on draw on a share of a node's memory. */
+    public void drawOn(MemoryShare share) {
+        memory = share;
+    }
+
+    MemoryShare memory() {
+        return memory;
     }
 
     /** What all readers together are having this loop fetch. */

@@ -2,6 +2,7 @@ package io.weft.client.read;
 
 import io.weft.client.context.ClientContext;
 import io.weft.protocol.front.Describe;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -63,6 +64,11 @@ public final class ReadLoop {
 
     public Loop loop() {
         return client.loop();
+    }
+
+    /** See {@link ReadContext#drawOn}. */
+    public void drawOn(MemoryShare share) {
+        context.drawOn(share);
     }
 
     /** Asks any node. */

@@ -1,6 +1,7 @@
 package io.weft.core.host;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
@@ -11,8 +12,8 @@ import java.util.List;
 public interface Host {
     Settings settings();
 
-    /** The most memory that all the node's buffers can take. */
-    long bufferBytes();
+    /** Whatever a role keeps in memory, beyond a small fixed amount, it draws from this. */
+    MemoryBudget memory();
 
     MeterRegistry metrics();
 

@@ -5,6 +5,7 @@ import io.weft.client.read.Chunk;
 import io.weft.client.read.ChunkSource;
 import io.weft.protocol.feed.FeedMessages;
 import io.weft.protocol.feed.Stripes;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
@@ -40,6 +41,7 @@ final class ChunkCache {
     private final Stripes stripes;
     private final long limitBytes;
     private final int fillBytes;
+    private final MemoryShare reads;
     private final Upstream upstream;
     private final Counter pulledBytes;
     private final TreeMap<Long, Piece> pieces = new TreeMap<>();
@@ -60,12 +62,13 @@ final class ChunkCache {
         ChunkSource open(long from, long to, int bufferBytes, ChunkSource.Listener listener);
     }
 
-    /** All fills together read ahead by no more than {@code aheadBytes}, or by a batch each. */
-    ChunkCache(Loop loop, Stripes stripes, long limitBytes, long aheadBytes, Upstream upstream, Counter pulledBytes) {
+    /** The upstream's sources draw on {@code reads}. While any waits for it, fills that nobody is asking are closed. */
+    ChunkCache(Loop loop, Stripes stripes, long limitBytes, MemoryShare reads, Upstream upstream, Counter pulledBytes) {
         this.loop = loop;
         this.stripes = stripes;
         this.limitBytes = limitBytes;
-        this.fillBytes = (int) Math.min(MAX_FILL_BYTES, Math.min(limitBytes / 4, aheadBytes / MAX_FILLS));
+        this.fillBytes = (int) Math.min(MAX_FILL_BYTES, Math.min(limitBytes / 4, reads.limitBytes() / MAX_FILLS));
+        this.reads = reads;
         this.upstream = upstream;
         this.pulledBytes = pulledBytes;
     }
@@ -232,7 +235,9 @@ final class ChunkCache {
                 Failure failure = new Failure(Failure.Code.UNAVAILABLE, "this node cannot read the log just now");
                 drain(waiting).forEach(demand -> demand.onFailure().accept(failure));
             }
-            if (beats % BEATS_FOR_AN_ANSWER == 0) {
+            if (reads.isAwaited() && !fetched.isEmpty()) {
+                putOff.addAll(close());
+            } else if (beats % BEATS_FOR_AN_ANSWER == 0) {
                 putOff.addAll(beats - askedBeat > IDLE_FILL_BEATS ? close() : drain(waiting));
             }
         }

@@ -19,6 +19,8 @@ import io.weft.protocol.feed.FeedMessages.PlanRead;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Stripes;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Reply;
@@ -55,8 +57,9 @@ public final class Feed {
         this.context = ReadContext.ranked(cluster.loop(), this::indexServers);
         long cacheBytes = host.settings().get(RelaySettings.CACHE_BYTES) / loops;
         Counter pulledBytes = host.metrics().counter("weft.relay.pulled.bytes");
-        long aheadBytes = host.bufferBytes() / (cluster.self().has(Role.BROKER) ? 8 : 4) / loops;
-        this.cache = new ChunkCache(cluster.loop(), stripes, cacheBytes, aheadBytes, this::openUpstream, pulledBytes);
+        MemoryShare reads = host.memory().share(MemoryUse.FEED_READS);
+        context.drawOn(reads);
+        this.cache = new ChunkCache(cluster.loop(), stripes, cacheBytes, reads, this::openUpstream, pulledBytes);
     }
 
     /** Has any node tell readers where to read, and a broker or a relay serve them once it has joined. */
@@ -80,6 +83,7 @@ public final class Feed {
 
     private static void serve(Host host, Agent agent, int count) {
         Counter sentBytes = host.metrics().counter("weft.relay.sent.bytes");
+        MemoryShare filters = host.memory().share(MemoryUse.FILTERS);
         List<Feed> feeds = new ArrayList<>();
         List<Host.Lane> lanes = new ArrayList<>();
         for (int i = 0; i < count; i++) {
@@ -87,7 +91,9 @@ public final class Feed {
             Feed feed = new Feed(host, agent.cluster(loop), count);
             feeds.add(feed);
             lanes.add(new Host.Lane(
-                    loop, new FeedLane(loop, feed.stripes, demand -> feed.route(feeds, demand), sentBytes).routes()));
+                    loop,
+                    new FeedLane(loop, feed.stripes, demand -> feed.route(feeds, demand), filters, sentBytes)
+                            .routes()));
         }
         host.serve(Service.FEED, lanes);
     }

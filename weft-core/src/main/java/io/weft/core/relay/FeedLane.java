@@ -10,6 +10,7 @@ import io.weft.protocol.feed.FeedMessages.OpenPull;
 import io.weft.protocol.feed.FeedMessages.PullFailed;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Stripes;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -39,22 +40,20 @@ import org.jspecify.annotations.Nullable;
  * next heartbeat brings at the latest.
  */
 final class FeedLane {
-    /** What the open pulls of all connections may take, with their filters. More are refused as unavailable. */
-    private static final long MAX_PULL_BYTES = 64 << 20;
-
     private static final int BYTES_PER_PULL = 512;
     private static final int BYTES_PER_NAME = 48;
 
     private final Loop loop;
     private final Stripes stripes;
     private final Consumer<Demand> caches;
+    private final MemoryShare filters;
     private final Counter sentBytes;
     private final Selector selector;
     private long turns;
-    private long pullBytes;
 
     /** {@code caches} passes a demand to the loop that caches its first position. */
-    FeedLane(Loop loop, Stripes stripes, Consumer<Demand> caches, Counter sentBytes) {
+    FeedLane(Loop loop, Stripes stripes, Consumer<Demand> caches, MemoryShare filters, Counter sentBytes) {
+        this.filters = filters;
         this.loop = loop;
         this.stripes = stripes;
         this.caches = caches;
@@ -94,11 +93,10 @@ final class FeedLane {
             pull.fail(new Failure(Failure.Code.UNAVAILABLE, "too many readers on one connection"));
             return;
         }
-        if (pullBytes + pull.bytes() > MAX_PULL_BYTES) {
-            pull.fail(new Failure(Failure.Code.UNAVAILABLE, "this node has no room for another reader's filter"));
+        if (!filters.tryTake(pull.bytes())) {
+            pull.fail(filters.refusal(Failure.Code.UNAVAILABLE, "use another, or name fewer topics"));
             return;
         }
-        pullBytes += pull.bytes();
         peer.pulls.put(open.pull(), pull);
         keepBeating(session, peer);
         pull.pump();
@@ -211,7 +209,7 @@ final class FeedLane {
 
         void close() {
             if (peer(session).pulls.remove(open.pull(), this)) {
-                pullBytes -= bytes();
+                filters.giveBack(bytes());
             }
             peer(session).blocked.remove(this);
         }

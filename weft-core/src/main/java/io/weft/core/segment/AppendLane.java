@@ -6,6 +6,8 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.segment.FreeFiles.Use;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.OncePerTurn;
@@ -36,7 +38,7 @@ final class AppendLane {
     private static final Logger LOG = LoggerFactory.getLogger(AppendLane.class);
     private static final int DISK_LOOPS = 6;
 
-    /** A session is not read while one of its segments has this much waiting for the disk. */
+    /** A session is not read while one of its segments has this much waiting for the disk, or any beyond the node's share. */
     private static final int MAX_WAITING_BYTES = 16 << 20;
 
     private static final Failure CLOSED = new Failure(Failure.Code.NOT_FOUND, "the segment takes no more appends");
@@ -44,6 +46,7 @@ final class AppendLane {
     private final Cluster cluster;
     private final Shelf shelf;
     private final Use use;
+    private final MemoryShare memory;
     private final DiskLoops disks;
     private final Timer syncTime;
     private final OncePerTurn commit;
@@ -54,6 +57,7 @@ final class AppendLane {
         this.cluster = cluster;
         this.shelf = shelf;
         this.use = use;
+        this.memory = host.memory().share(MemoryUse.APPENDS);
         this.disks = new DiskLoops(host, cluster.loop(), name + "-disk", DISK_LOOPS);
         this.syncTime = host.metrics().timer("weft.store.sync", "use", use == Use.BATCHES ? "batches" : "system");
         this.commit = new OncePerTurn(cluster.loop(), () -> {
@@ -135,6 +139,7 @@ final class AppendLane {
         private Disk.@Nullable Appender file;
         private int received;
         private int writingEnd;
+        private int writingBytes;
         private long startedNs;
         private boolean submitted;
         private boolean paused;
@@ -149,7 +154,11 @@ final class AppendLane {
         void add(ByteBuf records) {
             waiting.add(records.retainedSlice());
             received += records.readableBytes();
-            if (!paused && received - writingEnd > MAX_WAITING_BYTES) {
+            boolean fits = memory.take(records.readableBytes()) || use != Use.BATCHES;
+            if (!fits) {
+                memory.noteShortage();
+            }
+            if (!paused && (!fits || received - writingEnd > MAX_WAITING_BYTES)) {
                 setPaused(true);
             }
             submit();
@@ -159,6 +168,7 @@ final class AppendLane {
             ended = true;
             appenders.remove(segment);
             release(waiting);
+            memory.giveBack(received - writingEnd);
             if (paused) {
                 setPaused(false);
             }
@@ -173,6 +183,7 @@ final class AppendLane {
             List<ByteBuf> taken = waiting;
             waiting = writing;
             writing = taken;
+            writingBytes = ended ? 0 : received - writingEnd;
             writingEnd = received;
             startedNs = cluster.loop().nowNs();
             if (paused) {
@@ -199,6 +210,7 @@ final class AppendLane {
         public void onDone(@Nullable IOException failure) {
             submitted = false;
             release(writing);
+            memory.giveBack(writingBytes);
             if (ended) {
                 unpin();
             } else if (failure != null) {

@@ -4,6 +4,8 @@ import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FileRange;
 import io.weft.protocol.net.FrameType;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * One loop of a replica's {@code FETCH} service. It sends bytes as they are on the disk, and readers check them.
  *
  * <p>Recent bytes go from the page cache to the socket without a copy. Older ones are read by disk loops, so neither
- * appends nor readers at the tail wait behind them. A reader that stops reading holds a few MiB and a queue of requests.
+ * appends nor readers at the tail wait behind them. Those wait their turn for the node's memory. A reader that stops
+ * reading holds a few MiB and a queue of requests.
  */
 final class FetchLane {
     private static final int DISK_LOOPS = 4;
@@ -41,6 +44,8 @@ final class FetchLane {
     private static final int LEAST_ZERO_COPY_BYTES = 16 << 10;
 
     private final Shelf shelf;
+    private final Loop loop;
+    private final MemoryShare memory;
     private final DiskLoops disks;
     private final LongConsumer onSuspect;
     private final Counter servedBytes;
@@ -58,6 +63,8 @@ final class FetchLane {
     /** {@code onSuspect} hears, on this loop, of copies that may be damaged. */
     FetchLane(Host host, Loop loop, Shelf shelf, String name, LongConsumer onSuspect) {
         this.shelf = shelf;
+        this.loop = loop;
+        this.memory = host.memory().share(MemoryUse.DISK_READS);
         this.disks = new DiskLoops(host, loop, name + "-disk", DISK_LOOPS);
         this.onSuspect = onSuspect;
         this.servedBytes = host.metrics().counter("weft.store.served.bytes");
@@ -136,9 +143,12 @@ final class FetchLane {
                 sendNotHere(range);
                 finish(range, copy);
             } else if (file == null || !shelf.isWarm(copy)) {
-                disks.submit(new Read(range, copy));
+                Runnable read = () -> disks.submit(new Read(range, copy, range.length));
+                if (memory.takeOrWait(range.length, loop, read)) {
+                    read.run();
+                }
             } else if (range.length < LEAST_ZERO_COPY_BYTES) {
-                new Read(range, copy).runHere();
+                new Read(range, copy, 0).runHere();
             } else {
                 servedBytes.increment(range.length);
                 FileRange bytes = new FileRange(file, range.fileOffset(), range.length);
@@ -165,9 +175,11 @@ final class FetchLane {
             private final Range range;
             private final Copy copy;
             private final ByteBuf frame;
+            private final int takenBytes;
             private int readBytes;
 
-            Read(Range range, Copy copy) {
+            Read(Range range, Copy copy, int takenBytes) {
+                this.takenBytes = takenBytes;
                 this.range = range;
                 this.copy = copy;
                 this.frame = frame(range, range.length);
@@ -197,6 +209,9 @@ final class FetchLane {
                     frame.release();
                     sendNotHere(range);
                     onSuspect.accept(range.segment);
+                }
+                if (takenBytes > 0) {
+                    memory.giveBack(takenBytes);
                 }
                 finish(range, copy);
             }

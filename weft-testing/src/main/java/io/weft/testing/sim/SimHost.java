@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.Settings;
+import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
@@ -28,6 +29,7 @@ public final class SimHost implements Host {
     private final Map<Service, List<Lane>> services = new EnumMap<>(Service.class);
     private final Set<SimConnection> connections = new LinkedHashSet<>();
     private final HistoryGate historyGate = new HistoryGate();
+    private final MemoryBudget memory = MemoryBudget.unlimited();
     private boolean alive = true;
     private boolean paused;
     private @Nullable String haltReason;
@@ -36,6 +38,7 @@ public final class SimHost implements Host {
         this.world = world;
         this.machine = machine;
         this.settings = settings;
+        machine.memoryLimits().forEach(memory::with);
         this.monotonicOriginNs = world.random().nextLong(1L << 40, 1L << 50);
     }
 
@@ -44,10 +47,9 @@ public final class SimHost implements Host {
         return settings;
     }
 
-    /** A seed must replay on any machine. */
     @Override
-    public long bufferBytes() {
-        return Long.MAX_VALUE;
+    public MemoryBudget memory() {
+        return memory;
     }
 
     @Override

@@ -1,9 +1,11 @@
 package io.weft.testing.sim;
 
 import io.weft.core.host.Settings;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,7 @@ public final class SimMachine {
     private final String address;
     private final SimDisk disk;
     private final Traffic traffic = new Traffic();
+    private final Map<MemoryUse, Long> memoryLimits = new EnumMap<>(MemoryUse.class);
     private @Nullable SimHost host;
     private Principal principal = Principal.TRUSTED;
     private boolean powered = true;
@@ -93,6 +96,15 @@ public final class SimMachine {
 
     public void stepClock(Duration step) {
         clockStepMs += step.toMillis();
+    }
+
+    /** Bounds one use of memory, from the next start on. The others have no bound. */
+    public void limitMemory(MemoryUse use, long bytes) {
+        memoryLimits.put(use, bytes);
+    }
+
+    Map<MemoryUse, Long> memoryLimits() {
+        return memoryLimits;
     }
 
     /** Sets who this machine is to the servers that it connects to. */

@@ -8,6 +8,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.weft.cli.setup.Authority;
+import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
@@ -15,6 +17,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.net.netty.ConnectionLimit;
 import io.weft.protocol.net.netty.Credentials;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.Listener;
@@ -114,7 +117,9 @@ class TlsTransportTest {
         Path ca = folder.resolve("ca.pem");
         SslContext server = Tls.server(ca, folder.resolve("node.pem"), folder.resolve("node.key"));
         InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        Listener listener = new Listener(node, new Listener.Options(any, "", server, Gate.OPEN, 1));
+        MemoryBudget memory = MemoryBudget.unlimited();
+        ConnectionLimit clients = new ConnectionLimit(1, memory.share(MemoryUse.CONNECTIONS), true);
+        Listener listener = new Listener(node, new Listener.Options(any, "", server, Gate.OPEN, clients, memory));
         Routes echo = new Routes()
                 .onFrame(FrameType.BYTES, (session, body) -> {
                     arrived.incrementAndGet();

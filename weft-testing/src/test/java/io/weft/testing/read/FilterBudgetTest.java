@@ -6,6 +6,7 @@ import io.weft.protocol.feed.FeedMessages.OpenPull;
 import io.weft.protocol.feed.FeedMessages.PullFailed;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
@@ -25,14 +26,16 @@ class FilterBudgetTest {
                     .toList(),
             Slots.ALL);
 
-    private final SimCluster cluster = new SimCluster(1, 0).start();
+    private final SimCluster cluster = new SimCluster(1, 0);
 
     @Test
     void connectionsShareTheRoomForFiltersAndGiveItBack() {
+        cluster.machine(1).limitMemory(MemoryUse.FILTERS, 64 << 20);
+        cluster.start();
         assertThat(refusals("first", 150)).isEmpty();
         assertThat(refusals("second", 150))
                 .isNotEmpty()
-                .allMatch(refusal -> refusal.failure().message().contains("no room"));
+                .allMatch(refusal -> refusal.failure().message().contains("no memory for more readers' filters"));
         cluster.clientMachine("first").kill();
         cluster.world().run(Duration.ofSeconds(1));
         assertThat(refusals("third", 100)).isEmpty();

@@ -1,31 +1,34 @@
 package io.weft.protocol.net.netty;
 
-import java.util.concurrent.atomic.AtomicLong;
+import io.weft.protocol.memory.MemoryShare;
 
-/** The memory that a node's clients may hold together in frames that they have not finished sending, or reading. */
+/** What one client holds of a share, in a frame that it has not finished sending or in frames that it has not read. */
 final class FrameBudget {
-    /** A frame this small always gets through, so that requests still do when the budget is spent. */
+    /** This much counts as part of the connection, so that requests still get through when the share is spent. */
     static final int FREE_BYTES = 4 << 10;
 
-    private final long bytes;
-    private final AtomicLong leftBytes;
+    private final MemoryShare share;
+    private long chargedBytes;
 
-    FrameBudget(long bytes) {
-        this.bytes = bytes;
-        leftBytes = new AtomicLong(bytes);
+    FrameBudget(MemoryShare share) {
+        this.share = share;
     }
 
-    long leftBytes() {
-        return leftBytes.get();
+    MemoryShare share() {
+        return share;
     }
 
-    boolean isHalfSpent() {
-        return leftBytes.get() < bytes / 2;
+    /** Records what it holds now, and returns false if that has grown and does not fit. */
+    boolean hold(long bytes) {
+        long growth = Math.max(0, bytes - FREE_BYTES) - chargedBytes;
+        chargedBytes += growth;
+        if (growth < 0) {
+            share.giveBack(-growth);
+        }
+        return growth <= 0 || share.take(growth) || fits();
     }
 
-    /** Records that a connection's holding has changed, and returns false if it has grown beyond the budget. */
-    boolean change(int fromBytes, int toBytes) {
-        int growth = Math.max(toBytes, FREE_BYTES) - Math.max(fromBytes, FREE_BYTES);
-        return growth == 0 || leftBytes.addAndGet(-growth) >= 0 || growth < 0;
+    boolean fits() {
+        return chargedBytes == 0 || share.usedBytes() <= Math.max(chargedBytes, share.limitBytes());
     }
 }

@@ -193,10 +193,12 @@ final class Greeter extends ChannelInboundHandlerAdapter implements Gate.Visitor
         }
         boolean client = principal != Principal.TRUSTED
                 || greeting.service().isOpenToClients() && greeting.clusterId().isEmpty();
-        if (client && !listener.countClient(channel)) {
-            turnAway(Failure.Code.UNAVAILABLE, "this node has reached connections.max. Use another, or raise it");
+        Failure refusal = client ? listener.options().clients().admit(channel) : null;
+        if (refusal != null) {
+            turnAway(refusal.code(), refusal.message());
             return;
         }
+        listener.onGreeted(channel);
         timeout.cancel();
         lane = target;
         channel.deregister()
@@ -217,7 +219,7 @@ final class Greeter extends ChannelInboundHandlerAdapter implements Gate.Visitor
                 new SocketConnection(target.loop(), channel, String.valueOf(channel.remoteAddress()), principal);
         connection = accepted;
         if (client) {
-            accepted.chargeTo(listener.frameBudget(), listener.backlogBudget());
+            accepted.chargeTo(listener.options().memory());
         }
         channel.pipeline().replace(this, null, accepted);
         accepted.setPeerRelease(peer.release());

@@ -5,9 +5,10 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.internal.PlatformDependent;
+import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.History;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Receiver;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
@@ -15,40 +16,53 @@ import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's port. It has a loop of its own for accepting and greeting, so a flood of connections stalls no service. */
+/**
+ * A node's port. It has a loop of its own for accepting and greeting, so a flood of connections stalls no service.
+ *
+ * <p>A socket may be another node's until it has said HELLO, so a few are taken beyond the limit on clients. When those are
+ * in use too, it stops accepting, and closes any socket that has taken over a second to greet.
+ */
 public final class Listener {
+    /** How many sockets may be greeting, however many clients there are. */
+    public static final int SPARE_SOCKETS = 64;
+
     private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
     private static final long ACCEPT_PAUSE_NS = 200_000_000;
+    private static final long GREETING_NS = 1_000_000_000;
+    private static final long CROWDED_PAUSE_NS = 2_000_000;
 
     private final NettyLoop loop;
     private final Options options;
     private final Channel socket = Sockets.newServerSocket();
     private final Map<Service, List<Lane>> services = new ConcurrentHashMap<>();
-    private final AtomicInteger clients = new AtomicInteger();
-    private final FrameBudget frameBudget;
-    private final FrameBudget backlogBudget;
+
+    /** The sockets that no service has yet, oldest first, with the times at which they were accepted. */
+    private final Map<Channel, Long> greeting = new LinkedHashMap<>();
+
+    private boolean crowded;
     private volatile @Nullable Consumer<Channel> http;
 
     /**
      * @param advertised the address for which the transport's own loops skip the socket
      * @param tls the server side of TLS, or null for plain TCP
-     * @param maxClients how many connections the services for clients take in all. More are told to go elsewhere
+     * @param clients how many connections the services for clients take in all. More are told to go elsewhere
      */
     public record Options(
             InetSocketAddress bind,
             String advertised,
             @Nullable SslContext tls,
             Gate gate,
-            int maxClients) {}
+            ConnectionLimit clients,
+            MemoryBudget memory) {}
 
     /** One loop of a service, and what it does with its sessions. */
     public record Lane(NettyLoop loop, Routes routes) {
@@ -62,12 +76,6 @@ public final class Listener {
 
     /** Binds the port. Every service is refused as unavailable until it is {@linkplain #serve served}. */
     public Listener(Transport transport, Options options) throws IOException {
-        this(transport, options, PlatformDependent.maxDirectMemory() / 4);
-    }
-
-    Listener(Transport transport, Options options, long budgetBytes) throws IOException {
-        this.frameBudget = new FrameBudget(budgetBytes);
-        this.backlogBudget = new FrameBudget(budgetBytes);
         this.options = options;
         loop = transport.newLoop("accept");
         socket.pipeline().addLast(new Acceptor());
@@ -91,13 +99,13 @@ public final class Listener {
         http = taker;
     }
 
-    public int port() {
-        return ((InetSocketAddress) socket.localAddress()).getPort();
+    /** The loop that accepts and greets. */
+    public Loop loop() {
+        return loop;
     }
 
-    /** How many sockets the services for clients have open. */
-    public int clientCount() {
-        return clients.get();
+    public int port() {
+        return ((InetSocketAddress) socket.localAddress()).getPort();
     }
 
     static Failure notServed(Service service) {
@@ -115,14 +123,6 @@ public final class Listener {
         return http;
     }
 
-    FrameBudget frameBudget() {
-        return frameBudget;
-    }
-
-    FrameBudget backlogBudget() {
-        return backlogBudget;
-    }
-
     Options options() {
         return options;
     }
@@ -133,14 +133,30 @@ public final class Listener {
         return lanes == null ? null : lanes.get(lane % lanes.size());
     }
 
-    /** Counts a client's connection until it closes, unless the limit is reached. */
-    boolean countClient(Channel channel) {
-        if (clients.get() >= options.maxClients()) {
-            return false;
+    /** A socket goes to its service, or has closed. */
+    void onGreeted(Channel channel) {
+        if (loop.isCurrent() && greeting.remove(channel) != null) {
+            options.clients().addGreeting(-1);
         }
-        clients.incrementAndGet();
-        channel.closeFuture().addListener(closed -> clients.decrementAndGet());
-        return true;
+    }
+
+    private void acceptIfRoom() {
+        if (!hasRoom()) {
+            Map.Entry<Channel, Long> oldest = greeting.entrySet().iterator().next();
+            if (loop.nowNs() - oldest.getValue() > GREETING_NS) {
+                oldest.getKey().unsafe().close(oldest.getKey().voidPromise());
+            }
+        }
+        crowded = !hasRoom();
+        socket.config().setAutoRead(!crowded);
+        if (crowded) {
+            loop.schedule(CROWDED_PAUSE_NS, this::acceptIfRoom);
+        }
+    }
+
+    private boolean hasRoom() {
+        return greeting.size() < SPARE_SOCKETS
+                || options.clients().sockets() < options.clients().limit();
     }
 
     private final class Acceptor extends ChannelInboundHandlerAdapter {
@@ -154,6 +170,13 @@ public final class Listener {
                 loop.eventLoop().register(channel);
             } catch (RuntimeException e) {
                 channel.unsafe().closeForcibly();
+                return;
+            }
+            greeting.put(channel, loop.nowNs());
+            options.clients().addGreeting(1);
+            channel.closeFuture().addListener(closed -> onGreeted(channel));
+            if (!crowded) {
+                acceptIfRoom();
             }
         }
 

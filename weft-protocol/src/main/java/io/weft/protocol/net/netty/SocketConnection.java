@@ -6,6 +6,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultFileRegion;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FileRange;
 import io.weft.protocol.net.FrameType;
@@ -42,7 +44,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private @Nullable ByteBuf gathered;
     private @Nullable FrameBudget budget;
     private @Nullable Backlog backlog;
-    private int chargedBytes;
     private int peerRelease;
     private boolean awaitsWelcome;
     private boolean flushRequested;
@@ -66,19 +67,19 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     }
 
     /** Ends this connection when an unfinished frame, or what waits to be sent, does not fit a budget that it shares. */
-    void chargeTo(FrameBudget unfinished, FrameBudget unsent) {
-        budget = unfinished;
+    void chargeTo(MemoryBudget memory) {
+        budget = new FrameBudget(memory.share(MemoryUse.UNFINISHED_FRAMES));
         backlog = new Backlog(
                 loop,
                 channel,
-                unsent,
+                memory.share(MemoryUse.UNSENT_FRAMES),
                 () -> fail(new Failure(Failure.Code.UNREACHABLE, peer + " does not read its answers")));
     }
 
-    private boolean settle() {
-        int before = chargedBytes;
-        chargedBytes = reader.heldBytes();
-        return budget == null || budget.change(before, chargedBytes);
+    private void settle() {
+        if (budget != null && !budget.hold(reader.heldBytes())) {
+            refuse(budget.share().refusal(Failure.Code.UNAVAILABLE, "try again"));
+        }
     }
 
     void setReceiver(Receiver receiver) {
@@ -231,9 +232,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     void take(ByteBuf bytes) {
         try {
             reader.feed(bytes);
-            if (!settle()) {
-                refuse(new Failure(Failure.Code.UNAVAILABLE, "this node has no memory for more unfinished frames"));
-            }
+            settle();
         } catch (MalformedException e) {
             if (awaitsWelcome) {
                 fail(new Failure(

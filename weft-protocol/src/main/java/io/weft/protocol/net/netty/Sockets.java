@@ -20,7 +20,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 /** Makes and tunes sockets: with epoll where it can be loaded quietly, and otherwise with NIO. */
 public final class Sockets {
     private static final boolean EPOLL = mayLoadNativeCode() && Epoll.isAvailable();
-    private static final WriteBufferWaterMark WATER_MARK =
+    static final WriteBufferWaterMark WATER_MARK =
             new WriteBufferWaterMark(Frames.WRITABLE_BYTES, Frames.UNWRITABLE_BYTES);
     private static final MessageSizeEstimator.Handle BUFFER_SIZES = DefaultMessageSizeEstimator.DEFAULT.newHandle();
     private static final MessageSizeEstimator.Handle SIZES =

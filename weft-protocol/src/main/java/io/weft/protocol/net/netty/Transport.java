@@ -3,6 +3,7 @@ package io.weft.protocol.net.netty;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.util.internal.PlatformDependent;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
@@ -17,8 +18,21 @@ import org.slf4j.LoggerFactory;
 
 /** The real threads and sockets of one client or one node. Any thread may use it. Its threads are daemons. */
 public final class Transport implements AutoCloseable {
+    /** Each of the pool's arenas keeps a few chunks of 4 MiB that are mostly empty, so little memory gets few arenas. */
+    private static final long BYTES_AN_ARENA = 128 << 20;
+
     /** Pooled and direct, whatever the application has made Netty's default. */
-    public static final ByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(true);
+    public static final ByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(
+            true,
+            arenas(
+                    PooledByteBufAllocator.defaultNumHeapArena(),
+                    Runtime.getRuntime().maxMemory()),
+            arenas(PooledByteBufAllocator.defaultNumDirectArena(), PlatformDependent.maxDirectMemory()),
+            PooledByteBufAllocator.defaultPageSize(),
+            PooledByteBufAllocator.defaultMaxOrder(),
+            PooledByteBufAllocator.defaultSmallCacheSize(),
+            PooledByteBufAllocator.defaultNormalCacheSize(),
+            PooledByteBufAllocator.defaultUseCacheForAllThreads());
 
     private static final int RESOLVER_THREADS = 4;
     private static final long WARNING_PAUSE_NS = 10_000_000_000L;
@@ -51,6 +65,10 @@ public final class Transport implements AutoCloseable {
 
     void secured(Channel channel) {
         onSecured.accept(channel);
+    }
+
+    private static int arenas(int usual, long memoryBytes) {
+        return (int) Math.min(usual, Math.max(1, memoryBytes / BYTES_AN_ARENA));
     }
 
     /** Starts a thread. */

@@ -1,5 +1,8 @@
 package io.weft.protocol.net.netty;
 
+import static io.weft.protocol.memory.MemoryUse.CONNECTIONS;
+import static io.weft.protocol.memory.MemoryUse.UNFINISHED_FRAMES;
+import static io.weft.protocol.memory.MemoryUse.UNSENT_FRAMES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FileRange;
@@ -54,6 +59,8 @@ class TransportTest {
     private final CompletableFuture<Failure> closedAtNode = new CompletableFuture<>();
     private final List<NettyLoop> lanes = List.of(node.newLoop("lane-0"), node.newLoop("lane-1"));
     private final Random random = new Random(1);
+    private final MemoryBudget memory = MemoryBudget.unlimited();
+    private final ConnectionLimit clients = new ConnectionLimit(MAX_CLIENTS, memory.share(CONNECTIONS), false);
     private Listener listener;
 
     @BeforeEach
@@ -196,6 +203,29 @@ class TransportTest {
         assertEchoes(new Peer(node.newLoop("peer"), new Endpoint(address(), Service.STORE)));
     }
 
+    @Test
+    void silentSocketsTakeFewDescriptorsAndKeepNoNodeOut() throws Exception {
+        clients.setDescriptors(1);
+        NettyLoop loop = client.newLoop("client");
+        assertEchoes(new Peer(loop, new Endpoint(address(), Service.BROKER)));
+        assertThat(new Peer(loop, new Endpoint(address(), Service.BROKER))
+                        .failure()
+                        .message())
+                .contains("ulimit -n");
+        List<Socket> silent = new ArrayList<>();
+        for (int i = 0; i < 2 * Listener.SPARE_SOCKETS; i++) {
+            silent.add(socket());
+            assertThat(clients.sockets()).isLessThanOrEqualTo(1 + Listener.SPARE_SOCKETS);
+        }
+        assertEchoes(new Peer(node.newLoop("peer"), new Endpoint(address(), Service.STORE)));
+        assertThat(silent.get(0).getInputStream().read())
+                .as("closed without a goodbye")
+                .isNegative();
+        for (Socket socket : silent) {
+            socket.close();
+        }
+    }
+
     /** Row 20 of the faults to survive. */
     @Test
     void badFramesAndStrangersGetAnErrorAndAffectNobodyElse() throws Exception {
@@ -246,7 +276,8 @@ class TransportTest {
     @Timeout(Peer.PATIENCE_SECONDS)
     void unfinishedFramesShareABudgetWhichAnEndedConnectionGivesBack() throws Exception {
         int frameBytes = 8 << 20;
-        listener = new Listener(node, options(0), frameBytes * 3 / 2);
+        MemoryShare share = memory.with(UNFINISHED_FRAMES, frameBytes * 3 / 2).share(UNFINISHED_FRAMES);
+        listener = new Listener(node, options(0));
         listener.serve(Service.BROKER, List.of(new Listener.Lane(lanes.get(0), routes())));
         try (Socket hoarder = socket()) {
             DataOutputStream out = new DataOutputStream(hoarder.getOutputStream());
@@ -255,7 +286,7 @@ class TransportTest {
             out.write(FrameType.BYTES.ordinal());
             assertThat(hoarder.getInputStream().read()).as("the welcome").isZero();
             out.write(new byte[frameBytes - 2]);
-            while (listener.frameBudget().leftBytes() > frameBytes * 9 / 16) {
+            while (share.usedBytes() < frameBytes * 15 / 16) {
                 Thread.sleep(1);
             }
             Peer late = peer(false, 0);
@@ -263,7 +294,7 @@ class TransportTest {
             assertThat(Peer.await(closedAtNode).message()).contains("no memory for more unfinished frames");
             assertEchoes(peer(false, 0));
         }
-        while (listener.frameBudget().leftBytes() < frameBytes * 3 / 2) {
+        while (share.usedBytes() > 0) {
             Thread.sleep(1);
         }
         Peer next = peer(false, 0);
@@ -296,13 +327,14 @@ class TransportTest {
     void clientsThatDoNotReadShareABudgetAndAreCutOffUntilHalfOfItIsFree() throws Exception {
         int budget = 16 << 20;
         int answerBytes = 12 << 20;
-        listener = new Listener(node, options(0), budget);
+        MemoryShare share = memory.with(UNSENT_FRAMES, budget).share(UNSENT_FRAMES);
+        listener = new Listener(node, options(0));
         AtomicLong leastLeft = new AtomicLong(budget);
         AtomicInteger answered = new AtomicInteger();
         Routes routes = routes().onFrame(FrameType.BATCHES, (session, body) -> {
             Connection back = session.connection();
             back.send(back.frame(FrameType.BYTES, answerBytes).writeZero(answerBytes));
-            leastLeft.accumulateAndGet(listener.backlogBudget().leftBytes(), Math::min);
+            leastLeft.accumulateAndGet(budget - share.usedBytes(), Math::min);
             answered.incrementAndGet();
         });
         listener.serve(Service.BROKER, List.of(new Listener.Lane(lanes.get(0), routes)));
@@ -320,7 +352,7 @@ class TransportTest {
         assertThat(leastLeft.get()).isBetween(0L, budget / 2L);
         assertThat(Peer.await(closedAtNode).message()).contains("does not read");
         assertEchoes(peer(false, 0));
-        while (listener.backlogBudget().leftBytes() < budget) {
+        while (share.usedBytes() > 0) {
             Thread.sleep(1);
         }
         Peer listening = peer(false, 0);
@@ -369,9 +401,9 @@ class TransportTest {
                 .onClose((session, cause) -> closedAtNode.complete(cause));
     }
 
-    private static Listener.Options options(int port) {
+    private Listener.Options options(int port) {
         InetSocketAddress bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
-        return new Listener.Options(bind, OWN_ADDRESS, null, Gate.OPEN, MAX_CLIENTS);
+        return new Listener.Options(bind, OWN_ADDRESS, null, Gate.OPEN, clients, memory);
     }
 
     private String address() {

@@ -1,0 +1,97 @@
+package io.weft.node;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.weft.core.broker.BrokerSettings;
+import io.weft.core.cluster.ClusterSettings;
+import io.weft.core.host.NodeSettings;
+import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.host.Setting;
+import io.weft.core.host.Settings;
+import io.weft.core.index.IndexSettings;
+import io.weft.core.relay.RelaySettings;
+import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Makes a node's {@link MemoryBudget} from its roles, and shrinks the default sizes of its caches and rings to fit. */
+final class NodeMemory {
+    private static final int SLOT_BYTES = 160;
+
+    private final Settings settings;
+    private final MemoryBudget budget;
+
+    /** A setting that sizes a use, which then takes {@code bytesEach} for each unit of its value. */
+    private record Size(MemoryUse use, Setting<? extends Number> setting, long bytesEach) {}
+
+    NodeMemory(Settings settings, long heapBytes, long bufferBytes) {
+        this.settings = settings;
+        Set<MemoryUse> uses =
+                Arrays.stream(MemoryUse.values()).filter(this::has).collect(Collectors.toSet());
+        budget = new MemoryBudget(heapBytes, bufferBytes, uses);
+    }
+
+    MemoryBudget budget() {
+        return budget;
+    }
+
+    /** Sizes that were set stay as they are. */
+    Settings fittedSettings() {
+        Map<String, String> values = new HashMap<>(settings.values());
+        for (Size size : sizes()) {
+            if (has(size.use)) {
+                long fitting = budget.share(size.use).limitBytes() / size.bytesEach;
+                long usual = settings.get(size.setting).longValue();
+                values.putIfAbsent(size.setting.key(), Long.toString(Math.min(usual, fitting)));
+            }
+        }
+        return new Settings(values);
+    }
+
+    /** A use that a setting sizes keeps within it by itself, and has no count here. */
+    void addMetrics(MeterRegistry metrics) {
+        for (MemoryUse use : Arrays.stream(MemoryUse.values()).filter(this::has).toList()) {
+            MemoryShare share = budget.share(use);
+            Gauge.builder("weft.memory.limit.bytes", share::limitBytes)
+                    .tag("use", use.label())
+                    .register(metrics);
+            if (sizes().stream().noneMatch(size -> size.use == use)) {
+                Gauge.builder("weft.memory.used.bytes", share::usedBytes)
+                        .tag("use", use.label())
+                        .register(metrics);
+                FunctionCounter.builder("weft.memory.shortages", share, MemoryShare::shortages)
+                        .tag("use", use.label())
+                        .register(metrics);
+            }
+        }
+    }
+
+    private List<Size> sizes() {
+        long lanes = settings.get(NodeSettings.LANES);
+        return List.of(
+                new Size(MemoryUse.RINGS, BrokerSettings.RING_BYTES, lanes),
+                new Size(MemoryUse.PARKED, BrokerSettings.PARKED_SLOTS, lanes * SLOT_BYTES),
+                new Size(MemoryUse.INDEX_CACHE, IndexSettings.CACHE_BYTES, 3),
+                new Size(MemoryUse.FEED_CACHE, RelaySettings.CACHE_BYTES, 1),
+                new Size(MemoryUse.KAFKA_CACHE, KafkaRole.CACHE_BYTES, 1));
+    }
+
+    private boolean has(MemoryUse use) {
+        Set<Role> roles = settings.get(NodeSettings.ROLES);
+        return switch (use) {
+            case UNFINISHED_FRAMES, UNSENT_FRAMES, INDEX_CACHE, CONNECTIONS, REQUESTS, USERS -> true;
+            case RINGS, APPENDS, DISK_READS, PARKED -> roles.contains(Role.BROKER);
+            case FEED_CACHE, FEED_READS, FILTERS -> roles.contains(Role.BROKER) || roles.contains(Role.RELAY);
+            case HOLDS, PUBLISHERS, GROUPS -> roles.contains(Role.SEQUENCER);
+            case KAFKA_CACHE, KAFKA_READS, KAFKA_RESPONSES, KAFKA_REQUESTS, KAFKA_GROUPS ->
+                settings.get(ClusterSettings.KAFKA_PORT) != 0;
+        };
+    }
+}

@@ -1,0 +1,58 @@
+package io.weft.protocol.memory;
+
+import java.util.Locale;
+
+/**
+ * Everything that a node's memory is spent on. A weight is a use's part of the heap or of the buffers, relative to the
+ * other uses that the node's roles have.
+ */
+public enum MemoryUse {
+    UNFINISHED_FRAMES(Pool.BUFFERS, 11, "unfinished frames"),
+    UNSENT_FRAMES(Pool.BUFFERS, 12, "answers that clients have not read"),
+    RINGS(Pool.BUFFERS, 6, "batches that wait for their copies"),
+    APPENDS(Pool.BUFFERS, 6, "copies that wait for the disk"),
+    DISK_READS(Pool.BUFFERS, 4, "reads from the disk"),
+    INDEX_CACHE(Pool.BUFFERS, 4, "cached epochs"),
+    FEED_CACHE(Pool.BUFFERS, 6, "cached chunks"),
+    FEED_READS(Pool.BUFFERS, 6, "reads for filtered readers"),
+    KAFKA_CACHE(Pool.BUFFERS, 5, "blocks for Kafka's consumers"),
+    KAFKA_READS(Pool.BUFFERS, 5, "reads for Kafka's consumers"),
+    KAFKA_RESPONSES(Pool.BUFFERS, 4, "responses to Kafka's clients"),
+    CONNECTIONS(Pool.HEAP, 9, "connections"),
+    REQUESTS(Pool.HEAP, 3, "requests"),
+    USERS(Pool.HEAP, 3, "users"),
+    FILTERS(Pool.HEAP, 2, "readers' filters"),
+    PARKED(Pool.HEAP, 2, "parked batches"),
+    HOLDS(Pool.HEAP, 2, "held batches"),
+    PUBLISHERS(Pool.HEAP, 12, "publishers and their names"),
+    GROUPS(Pool.HEAP, 17, "groups"),
+    KAFKA_REQUESTS(Pool.HEAP, 6, "requests of Kafka's clients"),
+    KAFKA_GROUPS(Pool.HEAP, 4, "members of Kafka's groups");
+
+    final Pool pool;
+    final int weight;
+    final String description;
+
+    /** The two kinds of memory, each with the option that sets its size. */
+    enum Pool {
+        HEAP("-Xmx"),
+        BUFFERS("-XX:MaxDirectMemorySize");
+
+        final String option;
+
+        Pool(String option) {
+            this.option = option;
+        }
+    }
+
+    MemoryUse(Pool pool, int weight, String description) {
+        this.pool = pool;
+        this.weight = weight;
+        this.description = description;
+    }
+
+    /** Its name in metrics. */
+    public String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,87 @@
+package io.weft.protocol.net.netty;
+
+import io.netty.channel.Channel;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.wire.Failure;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How many connections of clients a node takes, on all its ports: no more than its setting, its memory and its file
+ * descriptors allow. Any thread may use it.
+ */
+public final class ConnectionLimit {
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimit.class);
+    private static final int PLAIN_BYTES = 8 << 10;
+    private static final int TLS_BYTES = 48 << 10;
+    private static final long WARNING_PAUSE_NS = 60_000_000_000L;
+
+    private final int maxClients;
+    private final MemoryShare memory;
+    private final int bytesEach;
+    private final AtomicInteger clients = new AtomicInteger();
+    private final AtomicInteger greeting = new AtomicInteger();
+    private volatile long descriptors = Integer.MAX_VALUE;
+    private volatile long nextWarningNs = System.nanoTime();
+
+    public ConnectionLimit(int maxClients, MemoryShare memory, boolean tls) {
+        this.maxClients = maxClients;
+        this.memory = memory;
+        this.bytesEach = tls ? TLS_BYTES : PLAIN_BYTES;
+    }
+
+    public int clients() {
+        return clients.get();
+    }
+
+    /** The sockets of clients, and those that have yet to say who they are. */
+    public int sockets() {
+        return clients.get() + greeting.get();
+    }
+
+    /** The most clients that it takes now. */
+    public long limit() {
+        return Math.min(Math.min(maxClients, descriptors), memory.limitBytes() / bytesEach);
+    }
+
+    /** Says how many file descriptors the node can spare for clients. Those that it has already are not closed. */
+    public void setDescriptors(long count) {
+        descriptors = Math.max(0, count);
+    }
+
+    /** Counts a client's connection until it closes, or returns why there is no room for it. */
+    public @Nullable Failure admit(Channel channel) {
+        if (clients.incrementAndGet() > limit()) {
+            return refusal(clients.decrementAndGet());
+        }
+        memory.take(bytesEach);
+        channel.closeFuture().addListener(closed -> {
+            clients.decrementAndGet();
+            memory.giveBack(bytesEach);
+        });
+        return null;
+    }
+
+    void addGreeting(int change) {
+        greeting.addAndGet(change);
+    }
+
+    private Failure refusal(int open) {
+        String why;
+        if (open >= maxClients) {
+            why = "this node has reached connections.max. Use another, or raise it";
+        } else if (descriptors < memory.limitBytes() / bytesEach) {
+            why = "this node has no file descriptors for more than " + open
+                    + " connections. Use another, or raise its `ulimit -n`";
+        } else {
+            return memory.refusal(Failure.Code.UNAVAILABLE, "use another");
+        }
+        if (System.nanoTime() - nextWarningNs >= 0) {
+            nextWarningNs = System.nanoTime() + WARNING_PAUSE_NS;
+            LOG.warn("Turning clients away: {}", why);
+        }
+        return new Failure(Failure.Code.UNAVAILABLE, why);
+    }
+}
