@@ -18,18 +18,12 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(description = "Changes a running cluster: its nodes, its shards and the start of its log.")
+@Command(
+        description = "Changes a running cluster: its settings, its nodes, its shards and the start of its log.",
+        subcommands = {ClusterSettingsCommand.class, TrimCommand.class})
 final class AdminCommand {
     private static final long POLL_MS = 200;
     private static final String NO_WAIT = "Returns once the change has begun.";
-
-    @Command(description = "Deletes every message below a position, for good, and prints the first position kept.")
-    void trim(@Mixin ServerOptions server, @Parameters(paramLabel = "POSITION") long position) {
-        UsageException.require(position >= 0, "a position is 0 or more");
-        try (Weft weft = server.connect()) {
-            System.out.println(weft.admin().trim(position).join());
-        }
-    }
 
     @Command(description = "Prints the settings of a new node. It joins when `weft node --config FILE` starts it.")
     void add(

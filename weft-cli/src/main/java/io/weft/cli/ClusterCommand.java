@@ -49,7 +49,7 @@ final class ClusterCommand {
         @Option(
                 names = "--set",
                 paramLabel = "KEY=VALUE",
-                description = "Sets a key on every node, from its next start.")
+                description = "Sets a key in every node's file, from its next start. See also `weft admin settings`.")
         private Map<String, String> settings = new LinkedHashMap<>();
 
         @Option(names = "--roles", paramLabel = "NODES=ROLES", description = "Gives nodes other roles: 6-8=relay.")

@@ -5,21 +5,24 @@ import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(description = "Lists every setting of a node, with its default on this machine.")
+@Command(description = "Lists every setting, with its default on this machine.")
 final class SettingsCommand implements Runnable {
-    @Option(names = "--markdown", description = "Prints the rows of the manual's table.")
+    @Option(names = "--markdown", description = "Prints the manual's tables.")
     private boolean markdown;
 
     @Override
     public void run() {
         if (markdown) {
-            SettingsTable.markdownRows().forEach(System.out::println);
+            SettingsTable.markdownLines().forEach(System.out::println);
             return;
         }
-        Output.table(
-                "KEY DEFAULT MEANING",
-                SettingsTable.sorted().stream()
-                        .map(setting -> List.of(setting.key(), setting.defaultText(), setting.description()))
-                        .toList());
+        for (SettingsTable.Section section : SettingsTable.Section.values()) {
+            System.out.println((section.ordinal() == 0 ? "" : System.lineSeparator()) + section.title());
+            Output.table(
+                    "KEY DEFAULT MEANING",
+                    section.settings().stream()
+                            .map(setting -> List.of(setting.key(), setting.defaultText(), setting.description()))
+                            .toList());
+        }
     }
 }

@@ -1,17 +1,25 @@
 package io.weft.cli;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.weft.core.settings.SharedSetting;
+import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
+import io.weft.protocol.admin.SettingsMessages.ListSettings;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.History;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(description = "Shows the log's bounds, the nodes and the shards. Fails if the root has no leader.")
+@Command(
+        description =
+                "Shows the log's bounds, its retention, the nodes and the shards. Fails if the root has no leader.")
 final class StatusCommand implements Callable<Integer> {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -22,21 +30,26 @@ final class StatusCommand implements Callable<Integer> {
     private boolean json;
 
     /** {@code history} is empty at a node that has not joined. */
-    private record Shown(@JsonUnwrapped Status.Report report, String history) {}
+    private record Shown(@JsonUnwrapped Status.Report report, String history, Map<String, String> settings) {}
 
     @Override
     public Integer call() throws IOException {
         Status.Report report;
         String history;
+        List<ClusterSetting> settings;
         try (Caller caller = server.caller()) {
             report = caller.askAny(server.servers(), new Status(), TIMEOUT);
             history =
                     caller.history().isKnown() ? named(caller.history(), report).toString() : "";
+            settings =
+                    report.rootLeader() == 0 || caller.history().equals(History.UNNAMED) ? List.of() : settings(caller);
         }
         if (json) {
-            Output.json(new Shown(report, history));
+            Map<String, String> values = new TreeMap<>();
+            settings.forEach(setting -> values.put(setting.key(), setting.value()));
+            Output.json(new Shown(report, history, values));
         } else {
-            print(report, history);
+            print(report, history, settings);
         }
         if (report.rootLeader() == 0) {
             throw new IOException("the root has no leader, so this is only what node " + report.answeredBy()
@@ -49,7 +62,35 @@ final class StatusCommand implements Callable<Integer> {
         return history.equals(History.UNNAMED) ? History.inherited(report.clusterId()) : history;
     }
 
-    private static void print(Status.Report report, String history) {
+    /** A cluster that has not finished its upgrade has none, and the rest of the status must still be shown. */
+    private List<ClusterSetting> settings(Caller caller) {
+        try {
+            return caller.askAny(server.servers(), new ListSettings(), TIMEOUT).settings();
+        } catch (IOException e) {
+            System.err.println("weft: the cluster's settings are not known. `weft admin settings` says why");
+            return List.of();
+        }
+    }
+
+    private static void printSettings(List<ClusterSetting> settings) {
+        List<ClusterSetting> shown = settings.stream()
+                .filter(setting -> setting.key().startsWith("retention.")
+                        || SharedSetting.find(setting.key())
+                                .filter(shared -> shared.setting().defaultText().equals(setting.value()))
+                                .isEmpty())
+                .toList();
+        if (!shown.isEmpty()) {
+            System.out.println(shown.stream()
+                    .map(setting -> setting.key() + "=" + setting.value())
+                    .collect(Collectors.joining(", ", "Settings: ", "")));
+        }
+        settings.stream()
+                .filter(setting -> !setting.byAdmin() && !setting.ignoredFiles().isEmpty())
+                .forEach(setting -> System.out.println("The files of nodes " + setting.ignoredFiles() + " give another "
+                        + setting.key() + ", which has no effect. See `weft admin settings`"));
+    }
+
+    private static void print(Status.Report report, String history, List<ClusterSetting> settings) {
         System.out.println("Cluster " + report.clusterId() + ", f = " + report.faults() + ": "
                 + (report.ready() ? "ready" : "not ready: " + report.waitingFor()));
         if (report.rootLeader() != 0) {
@@ -60,6 +101,7 @@ final class StatusCommand implements Callable<Integer> {
         if (!history.isEmpty()) {
             System.out.println("History " + history);
         }
+        printSettings(settings);
         System.out.println();
         Output.table(
                 "NODE STATE ADDRESS ROLES ROOT",

@@ -8,14 +8,21 @@ import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
+import io.weft.protocol.admin.SettingsMessages.ChangeSettings;
+import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
+import io.weft.protocol.admin.SettingsMessages.ListSettings;
+import io.weft.protocol.admin.SettingsMessages.SettingText;
+import io.weft.protocol.admin.SettingsMessages.SettingsList;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Watches and changes a cluster. Get it from {@link Weft#admin()}. No call blocks, each may be repeated safely, and a
- * future fails with a {@link WeftException}. All but {@link #status} need the admin right.
+ * future fails with a {@link WeftException}. All but {@link #status} and {@link #settings} need the admin right.
  */
 public final class Admin {
     private static final long TIMEOUT_NS = 10_000_000_000L;
@@ -33,6 +40,19 @@ public final class Admin {
     /** The state of the cluster. A cluster that has no leader answers too, and says what it waits for. */
     public CompletableFuture<Status.Report> status() {
         return ask(new Status(), STATUS_TIMEOUT_NS);
+    }
+
+    /** The settings that belong to the whole cluster, such as its retention. */
+    public CompletableFuture<List<ClusterSetting>> settings() {
+        return ask(new ListSettings(), TIMEOUT_NS).thenApply(SettingsList::settings);
+    }
+
+    /** Changes some of those at once, on every node and for good. Values are written as in a settings file. */
+    public CompletableFuture<List<ClusterSetting>> changeSettings(Map<String, String> changes) {
+        return change(new ChangeSettings(changes.entrySet().stream()
+                        .map(entry -> new SettingText(entry.getKey(), entry.getValue()))
+                        .toList()))
+                .thenApply(SettingsList::settings);
     }
 
     /** Deletes every message below a position, for good. The result is the first position that is kept. */

@@ -20,6 +20,7 @@ import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Setting;
+import io.weft.core.host.Settings;
 import io.weft.core.index.EpochLog;
 import io.weft.core.index.IndexServer;
 import io.weft.core.index.IndexSettings;
@@ -29,6 +30,9 @@ import io.weft.core.root.Root;
 import io.weft.core.segment.Pusher;
 import io.weft.core.segment.Store;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.settings.KafkaSettings;
+import io.weft.core.settings.SettingsAgent;
+import io.weft.core.settings.SettingsRegistry;
 import io.weft.core.shard.Checkpoints;
 import io.weft.core.shard.Sequencer;
 import io.weft.core.shard.ShardSettings;
@@ -51,6 +55,7 @@ public final class Node {
                     ShardSettings.ALL,
                     IndexSettings.ALL,
                     RelaySettings.ALL,
+                    KafkaSettings.ALL,
                     UserTable.ALL)
             .flatMap(List::stream)
             .toList();
@@ -58,12 +63,14 @@ public final class Node {
     private final Host host;
     private final NodeAgent agent;
     private final Front front;
+    private final SettingsAgent settings;
     private final Doorman doorman;
 
     public Node(Host host) {
         this.host = host;
         this.agent = new NodeAgent(host);
         this.front = new Front(host, agent);
+        this.settings = new SettingsAgent(host.settings(), agent, front);
         this.doorman = new Doorman(agent, front);
     }
 
@@ -104,6 +111,11 @@ public final class Node {
         KeyReporter.start(host, agent, front, own, onRevoked);
     }
 
+    /** The node's settings, with the cluster's in their place. It is the same object until they change. For any thread. */
+    public Settings settingsInForce() {
+        return settings.inForce();
+    }
+
     /** For the host's own requests, which it adds before {@link #start}. */
     public FrontRoutes front() {
         return front;
@@ -127,6 +139,7 @@ public final class Node {
         root.add(new TopicRegistry());
         root.add(new UserTable(host.settings()));
         root.add(new NodeKeys(root.state()));
+        root.add(new SettingsRegistry(root.state()));
         root.start(machine -> RaftConsensus.start(host, root.loop(), machine));
     }
 }

@@ -1,28 +1,25 @@
 package io.weft.node;
 
+import io.weft.core.Node;
 import io.weft.core.broker.BrokerSettings;
 import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.settings.KafkaSettings;
 import io.weft.kafka.KafkaListener;
 import io.weft.kafka.common.SharedSettings;
-import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.NettyLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 
 /** Starts the Kafka listener beside a node's own port: on the same interface, and behind the same TLS and gate. */
 final class KafkaRole {
-    static final Setting<Integer> PARTITIONS = Setting.number(
-            "kafka.partitions",
-            1,
-            1,
-            TopicTable.MAX_PARTITIONS,
-            "Kafka partitions of a topic that was not created with a number");
     static final Setting<Integer> THREADS = Setting.number(
             "kafka.threads",
             Math.max(1, Math.min(2, Runtime.getRuntime().availableProcessors() / 8)),
@@ -35,13 +32,7 @@ final class KafkaRole {
             1 << 20,
             1L << 40,
             "How much of the log a listener keeps for Kafka's consumers to share");
-    static final Setting<Long> GROUP_EXPIRY = Setting.duration(
-            "kafka.group.expiry", "7d", "How long a Kafka group with no members and no commits keeps its offsets");
-    static final Setting<Long> TIMESTAMP_LEAD = Setting.duration(
-            "kafka.timestamp.lead",
-            "unlimited",
-            "The most by which any timestamp is ahead of the cluster's clock. A bound shortens Kafka's searches by time");
-    static final List<Setting<?>> ALL = List.of(PARTITIONS, THREADS, CACHE_BYTES, GROUP_EXPIRY, TIMESTAMP_LEAD);
+    static final List<Setting<?>> ALL = List.of(THREADS, CACHE_BYTES);
 
     private KafkaRole() {}
 
@@ -53,13 +44,12 @@ final class KafkaRole {
     }
 
     /** Without {@code kafka.port} this starts no thread and loads none of Kafka's classes. */
-    static void startIfSet(ProcessHost host, Configuration configuration, Gate gate) throws IOException {
+    static void startIfSet(ProcessHost host, Configuration configuration, Gate gate, Node node) throws IOException {
         Settings settings = host.settings();
         int port = settings.get(ClusterSettings.KAFKA_PORT);
         if (port == 0) {
             return;
         }
-        SharedSettings shared = shared(settings);
         KafkaListener.Options options = new KafkaListener.Options(
                 settings.get(NodeSettings.CLUSTER_ID),
                 settings.get(NodeSettings.NODE_ID),
@@ -71,7 +61,7 @@ final class KafkaRole {
                 host.clients(),
                 host.memory(),
                 settings.get(CACHE_BYTES),
-                () -> shared);
+                new Shared(node));
         KafkaListener listener = new KafkaListener(options, name -> (NettyLoop) host.newLoop(name));
         host.metrics().gauge("weft.kafka.connections", listener, KafkaListener::connections);
     }
@@ -79,11 +69,37 @@ final class KafkaRole {
     private static SharedSettings shared(Settings settings) {
         return new SharedSettings(
                 settings.get(NodeSettings.FAULTS),
-                settings.get(PARTITIONS),
-                settings.get(GROUP_EXPIRY),
-                settings.get(TIMESTAMP_LEAD),
+                settings.get(KafkaSettings.PARTITIONS),
+                settings.get(KafkaSettings.GROUP_EXPIRY),
+                settings.get(KafkaSettings.TIMESTAMP_LEAD),
                 settings.get(StoreSettings.RETENTION_TIME),
                 settings.get(StoreSettings.RETENTION_BYTES),
                 settings.get(BrokerSettings.BATCH_MAX_BYTES));
+    }
+
+    /** Parses the settings once for each change. */
+    private static final class Shared implements Supplier<SharedSettings> {
+        private final Node node;
+        private volatile Map.Entry<Settings, SharedSettings> latest;
+
+        Shared(Node node) {
+            this.node = node;
+            this.latest = parse(node.settingsInForce());
+        }
+
+        @Override
+        public SharedSettings get() {
+            Settings now = node.settingsInForce();
+            Map.Entry<Settings, SharedSettings> known = latest;
+            if (!known.getKey().equals(now)) {
+                known = parse(now);
+                latest = known;
+            }
+            return known.getValue();
+        }
+
+        private static Map.Entry<Settings, SharedSettings> parse(Settings settings) {
+            return Map.entry(settings, shared(settings));
+        }
     }
 }

@@ -54,7 +54,7 @@ public final class NodeProcess {
                 ? new SecureGate(node.doorman(), RevokedKeys.start(host, configuration, node))
                 : Gate.OPEN;
         host.listen(gate);
-        KafkaRole.startIfSet(host, configuration, gate);
+        KafkaRole.startIfSet(host, configuration, gate, node);
         Site site = new Site(host, host.metrics(), node);
         host.serveHttp(new WebDoor(site, gate, exposure(configuration)));
         node.start();

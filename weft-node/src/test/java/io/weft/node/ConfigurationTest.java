@@ -76,8 +76,9 @@ class ConfigurationTest {
                 .map(ConfigurationTest::withoutMeaning)
                 .toList();
         assertThat(rows)
-                .as("docs/settings.md, whose table `weft settings --markdown` prints")
-                .isEqualTo(SettingsTable.markdownRows().stream()
+                .as("docs/settings.md, whose tables `weft settings --markdown` prints")
+                .isEqualTo(SettingsTable.markdownLines().stream()
+                        .filter(line -> line.startsWith("| `"))
                         .map(ConfigurationTest::withoutMeaning)
                         .toList());
     }

@@ -5,6 +5,7 @@ import static io.weft.protocol.wire.MalformedException.require;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.Member;
+import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
@@ -51,11 +52,11 @@ final class BrokerLane {
     private final ShardLinks shards;
     private final KnownTopics topics;
     private final LaneMetrics metrics;
-    private final long maxBatchBytes;
     private final BatchReader batch = new BatchReader();
     private final Records checksums = new Records();
     private final Function<Session, Client> newClient;
     private final Runnable tick = this::onTick;
+    private long maxBatchBytes;
     private boolean ticking;
     private long nextSampleNs = Long.MIN_VALUE;
     private int brokersDigest;
@@ -86,10 +87,13 @@ final class BrokerLane {
             }
         });
         this.shards = new ShardLinks(loop, ring, this::onAnswer);
-        this.topics = new KnownTopics(cluster, settings.get(BrokerSettings.TOPICS_MAX));
+        this.topics = new KnownTopics(cluster);
         this.metrics = new LaneMetrics(host.metrics(), number, ring);
-        this.maxBatchBytes = settings.get(BrokerSettings.BATCH_MAX_BYTES);
         this.newClient = session -> new Client(loop, session.connection(), this::writeReportsHeader);
+        SettingsInForce.follow(cluster, settings, inForce -> {
+            maxBatchBytes = inForce.get(BrokerSettings.BATCH_MAX_BYTES);
+            topics.setQuota(inForce.get(BrokerSettings.TOPICS_MAX));
+        });
         cluster.onChange(this::onView);
         onView();
     }

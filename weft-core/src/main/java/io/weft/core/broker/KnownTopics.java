@@ -19,15 +19,19 @@ final class KnownTopics {
     private static final long RETRY_NS = 500_000_000L;
 
     private final Cluster cluster;
-    private final int quota;
     private final Set<String> registered = new HashSet<>();
     private final Set<String> pending = new LinkedHashSet<>();
+    private int quota;
     private boolean registering;
     private boolean full;
 
-    KnownTopics(Cluster cluster, int quota) {
+    KnownTopics(Cluster cluster) {
         this.cluster = cluster;
-        this.quota = quota;
+    }
+
+    void setQuota(int topics) {
+        full &= topics <= quota;
+        quota = topics;
     }
 
     /** Notes a use of a topic, and returns whether it is allowed. */
@@ -44,9 +48,16 @@ final class KnownTopics {
 
     private void register() {
         List<String> topics = List.copyOf(pending);
+        int asked = quota;
         cluster.askRoot(
-                new TopicRegistry.RegisterTopics(topics, quota),
-                all -> onRegistered(topics, all),
+                new TopicRegistry.RegisterTopics(topics, asked),
+                all -> {
+                    if (asked == quota) {
+                        onRegistered(topics, all);
+                    } else {
+                        register();
+                    }
+                },
                 failure -> cluster.loop().schedule(RETRY_NS, this::register));
     }
 

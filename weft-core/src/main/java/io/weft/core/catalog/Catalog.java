@@ -183,7 +183,7 @@ public final class Catalog implements RootPart {
 
     @Override
     public void lead(Leadership leadership) {
-        retention.lead(leadership, settings);
+        new Trimmer(leadership, root, retention).start();
         Repairs.lead(leadership, settings, root, closed, this::lossMessage);
     }
 

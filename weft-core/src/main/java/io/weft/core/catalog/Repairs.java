@@ -3,6 +3,7 @@ package io.weft.core.catalog;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CatalogMessages.RetireSegments;
 import io.weft.core.cluster.Member;
+import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
@@ -45,7 +46,7 @@ final class Repairs {
     private final ClosedSegments closed;
     private final Supplier<String> lossMessage;
     private final Sessions sessions;
-    private final long delayNs;
+    private final SettingsInForce.Follower settings;
     private final long bytesPerSecond;
     /** Since when members have been down or draining. One that is only restarting is both, for a moment. */
     private final Map<Integer, Long> leavingSinceNs = new HashMap<>();
@@ -56,6 +57,7 @@ final class Repairs {
 
     private Map<Integer, Member> members = Map.of();
     private Placement placement = new Placement(List.of(), 1);
+    private long delayNs;
     private boolean lossReported;
 
     /** A group that lacks a copy, and those of its holders that will do. */
@@ -68,7 +70,8 @@ final class Repairs {
         this.closed = closed;
         this.lossMessage = loss;
         this.sessions = new Sessions(leadership.loop(), new Routes());
-        this.delayNs = settings.get(StoreSettings.REPAIR_DELAY);
+        this.settings =
+                new SettingsInForce.Follower(settings, inForce -> delayNs = inForce.get(StoreSettings.REPAIR_DELAY));
         this.bytesPerSecond = settings.get(StoreSettings.REPAIR_RATE);
     }
 
@@ -119,6 +122,7 @@ final class Repairs {
         if (!leadership.isActive()) {
             return;
         }
+        settings.onView(root.view());
         followMembers();
         if (closed.orphans() > 0 && !lossReported) {
             LOG.error("Data is missing: {}", lossMessage.get());

@@ -1,10 +1,10 @@
 package io.weft.core.catalog;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
-import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootState;
@@ -24,9 +24,11 @@ import java.util.function.BooleanSupplier;
  *
  * <p>Trimming by size happens in the step that closes a segment, so it cannot fall behind. Trimming by time uses no time
  * of day: the log has its own clock, which each leader advances by its monotonic clock. It stands still while there is
- * no leader, so a message may be trimmed late but never early.
+ * no leader, so a message may be trimmed late but never early. Both limits are the cluster's settings, and no node's.
  */
 final class Retention {
+    static final String BY_ADMIN = "an admin's request";
+
     /** The most marks that one period of retention holds. */
     private static final int MARKS = 256;
 
@@ -40,12 +42,20 @@ final class Retention {
     private final long[] floors = new long[Kind.values().length];
     private final Map<Integer, Long> limitBytes = new TreeMap<>();
     private final ArrayDeque<TimeMark> marks = new ArrayDeque<>();
+    private Settings inForce = new Settings(Map.of());
+    private final SettingsInForce.Follower settings = new SettingsInForce.Follower(inForce, now -> inForce = now);
+    private Observer observer = (cause, from, to) -> {};
     private long clockMs;
+
+    /** Hears that the trim point has moved. */
+    interface Observer {
+        void onTrimmed(String cause, long from, long to);
+    }
 
     /** Every position below {@code end} had been ordered when the log's clock showed this time. */
     private record TimeMark(long clockMs, long end) {}
 
-    /** The leader advances the log's clock. */
+    /** The leader advances the log's clock. Only format 1 heeds {@code retentionMs}. */
     record AgeLog(long clockMs, long end, long retentionMs) implements Request<Done> {}
 
     Retention(RootState root, ClosedSegments closed) {
@@ -66,6 +76,14 @@ final class Retention {
         return floors.clone();
     }
 
+    long clockMs() {
+        return clockMs;
+    }
+
+    void observe(Observer newObserver) {
+        observer = newObserver;
+    }
+
     void raiseFloor(Kind kind, long mark) {
         if (mark > floor(kind)) {
             floors[kind.ordinal()] = mark;
@@ -76,8 +94,11 @@ final class Retention {
         }
     }
 
+    /** In format 1 a broker's own file gives its limit. Those limits hold until the cluster has a setting of its own. */
     void setLimit(int node, long bytes) {
-        limitBytes.put(node, bytes);
+        if (!root.view().upgraded()) {
+            limitBytes.put(node, bytes);
+        }
         fit(node);
     }
 
@@ -87,15 +108,37 @@ final class Retention {
 
     /** Trims the log until a node is within its limit. */
     void fit(int node) {
-        long limit = limitBytes.getOrDefault(node, Setting.UNLIMITED);
-        trimWhile(() -> closed.batchBytesOn(node) > limit);
+        long limit = limitOf(node);
+        if (closed.batchBytesOn(node) > limit) {
+            long before = floor(Kind.BATCHES);
+            trimWhile(() -> closed.batchBytesOn(node) > limit);
+            tell("retention.bytes, which allows node " + node + " " + limit + " bytes", before);
+        }
+    }
+
+    boolean isOverLimit() {
+        return root.view().members().keySet().stream().anyMatch(node -> closed.batchBytesOn(node) > limitOf(node));
+    }
+
+    private long limitOf(int node) {
+        Settings now = inForce();
+        return now.has(StoreSettings.RETENTION_BYTES) || now.values().containsKey(StoreSettings.retentionBytesKey(node))
+                ? StoreSettings.retentionBytes(now, node)
+                : limitBytes.getOrDefault(node, Setting.UNLIMITED);
+    }
+
+    private Settings inForce() {
+        settings.onView(root.view());
+        return inForce;
     }
 
     /** Moves the trim point to a position, or part of the way, and returns whether it got there. */
-    private boolean trimTo(long position) {
+    private boolean trimTo(long position, String cause) {
+        long before = floor(Kind.BATCHES);
         if (trimWhile(() -> closed.lowestMark(Kind.BATCHES) < position)) {
             raiseFloor(Kind.BATCHES, position);
         }
+        tell(cause, before);
         return floor(Kind.BATCHES) >= position;
     }
 
@@ -109,19 +152,10 @@ final class Retention {
         return !needed.getAsBoolean();
     }
 
-    void lead(Leadership leadership, Settings settings) {
-        long retentionNs = settings.get(StoreSettings.RETENTION_TIME);
-        if (retentionNs == Setting.UNLIMITED) {
-            return;
+    private void tell(String cause, long startBefore) {
+        if (floor(Kind.BATCHES) > startBefore) {
+            observer.onTrimmed(cause, startBefore, floor(Kind.BATCHES));
         }
-        long firstClockMs = clockMs;
-        long firstNs = leadership.loop().nowNs();
-        leadership.every(Math.max(50 * NS_PER_MS, Math.min(retentionNs / 32, 10_000 * NS_PER_MS)), () -> {
-            if (root.end() > floor(Kind.BATCHES)) {
-                long nowMs = firstClockMs + (leadership.loop().nowNs() - firstNs) / NS_PER_MS;
-                leadership.submit(new AgeLog(nowMs, root.end(), retentionNs / NS_PER_MS));
-            }
-        });
     }
 
     void save(ByteBuf out) {
@@ -156,20 +190,28 @@ final class Retention {
                     "position " + command.position() + " is past the end of the log: trim at " + root.end()
                             + " or below");
         }
-        trimTo(command.position());
+        trimTo(command.position(), BY_ADMIN);
         return new AdminMessages.Trimmed(floor(Kind.BATCHES));
     }
 
+    /** A command that was on its way while the setting changed must not trim by the old one. */
     private Done age(AgeLog command) {
+        boolean upgraded = root.view().upgraded();
+        long retentionMs = upgraded ? inForce().get(StoreSettings.RETENTION_TIME) / NS_PER_MS : command.retentionMs;
         clockMs = Math.max(clockMs, command.clockMs);
         TimeMark last = marks.peekLast();
-        if (last == null || (command.end > last.end && clockMs - last.clockMs >= command.retentionMs / MARKS)) {
+        if (last == null || (command.end > last.end && clockMs - last.clockMs >= retentionMs / MARKS)) {
             marks.add(new TimeMark(clockMs, command.end));
         }
         while (!marks.isEmpty()
-                && clockMs - marks.getFirst().clockMs > command.retentionMs
-                && trimTo(marks.getFirst().end)) {
+                && clockMs - marks.getFirst().clockMs > retentionMs
+                && trimTo(
+                        marks.getFirst().end,
+                        "retention.time, which is " + inForce().text(StoreSettings.RETENTION_TIME))) {
             marks.removeFirst();
+        }
+        if (upgraded) {
+            root.view().members().keySet().forEach(this::fit);
         }
         return new Done();
     }

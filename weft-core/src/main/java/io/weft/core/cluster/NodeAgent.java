@@ -16,6 +16,7 @@ import io.weft.protocol.net.Service;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's membership of the cluster. It owns what the node knows (its incarnation, the view and the root's leader) and
@@ -26,7 +27,6 @@ public final class NodeAgent implements Agent {
     private final Host host;
     private final Loop loop;
     private final Loop controlLoop;
-    private final long timeoutNs;
     private final Routes routes = new Routes();
     private final OncePerTurn publish;
     private final ViewLog views;
@@ -39,6 +39,8 @@ public final class NodeAgent implements Agent {
     private final List<ClusterHandle> handles = new ArrayList<>();
     private final List<Runnable> waitingForJoin = new ArrayList<>();
     private volatile ClusterHandle.Knowledge knowledge;
+    private Loop.@Nullable Timer ticks;
+    private long tickNs;
     private boolean started;
 
     public NodeAgent(Host host) {
@@ -46,7 +48,7 @@ public final class NodeAgent implements Agent {
         this.host = host;
         this.loop = host.newLoop("agent");
         this.controlLoop = host.newLoop("control");
-        this.timeoutNs = settings.get(ClusterSettings.FAILURE_TIMEOUT);
+        long timeoutNs = settings.get(ClusterSettings.FAILURE_TIMEOUT);
         this.publish = new OncePerTurn(loop, this::publish);
         this.views = new ViewLog(publish::request);
         this.finder = new LeaderFinder(loop, settings.get(NodeSettings.SEEDS), timeoutNs, publish::request);
@@ -78,7 +80,8 @@ public final class NodeAgent implements Agent {
                 .register(host.metrics());
         loop.execute(() -> {
             started = true;
-            loop.every(timeoutNs / Pinger.TICKS, this::tick);
+            SettingsInForce.follow(
+                    own, host.settings(), inForce -> setTimeout(inForce.get(ClusterSettings.FAILURE_TIMEOUT)));
             publish.request();
         });
     }
@@ -152,6 +155,17 @@ public final class NodeAgent implements Agent {
 
     private long count(Predicate<Member> condition) {
         return knowledge.view().members().values().stream().filter(condition).count();
+    }
+
+    private void setTimeout(long timeoutNs) {
+        if (tickNs != timeoutNs / Pinger.TICKS) {
+            if (ticks != null) {
+                ticks.cancel();
+            }
+            tickNs = timeoutNs / Pinger.TICKS;
+            watcher.setTimeout(timeoutNs);
+            ticks = loop.every(tickNs, this::tick);
+        }
     }
 
     private void tick() {

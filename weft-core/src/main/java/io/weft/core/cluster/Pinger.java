@@ -33,10 +33,10 @@ public final class Pinger {
 
     private final Loop loop;
     private final int node;
-    private final long tickNs;
     private final Runnable onSilence;
     private final ObjLongConsumer<Member> onPong;
     private final Map<Long, Target> targets = new TreeMap<>();
+    private long tickNs;
     private long lastTickNs;
 
     /**
@@ -51,6 +51,11 @@ public final class Pinger {
         this.onSilence = onSilence;
         this.onPong = onPong;
         this.lastTickNs = loop.nowNs();
+    }
+
+    public void setTimeout(long timeoutNs) {
+        tickNs = timeoutNs / TICKS;
+        lastTickNs = loop.nowNs();
     }
 
     /** Watches these members and no others. */

@@ -17,7 +17,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -25,7 +26,7 @@ import java.util.function.Consumer;
  * voters say that they wait for. Requests that arrive during one inquiry share the next, so clients cannot load the root.
  */
 final class StatusDesk {
-    private static final long LEADER_NS = 1_000_000_000L;
+    private static final long LEADER_NS = 1_200_000_000L;
     private static final long VOTERS_NS = 300_000_000L;
 
     /** Beyond this, a request is refused as unavailable. */
@@ -69,7 +70,7 @@ final class StatusDesk {
                     .ask(
                             new AskReport(),
                             LEADER_NS,
-                            report -> addAbsentVoters(report, next -> addFullDisks(next, onReport)),
+                            report -> addAbsentVoters(report, next -> addBarredBrokers(next, onReport)),
                             failure -> askVoters(onReport));
         }
     }
@@ -94,8 +95,8 @@ final class StatusDesk {
                         .toList())));
     }
 
-    /** Only a broker knows its room. Asking f+1 is enough, unless one of them is full. */
-    private void addFullDisks(Status.Report report, Consumer<Status.Report> onReport) {
+    /** Only a broker knows whether it can store. Asking f+1 is enough, unless one of them cannot. */
+    private void addBarredBrokers(Status.Report report, Consumer<Status.Report> onReport) {
         if (!report.ready()) {
             onReport.accept(report);
             return;
@@ -103,39 +104,49 @@ final class StatusDesk {
         List<Member> brokers = cluster.view().members().values().stream()
                 .filter(member -> member.takes(Role.BROKER))
                 .toList();
-        Consumer<List<Integer>> judge = full -> onReport.accept(
-                full.isEmpty() || brokers.size() - full.size() > report.faults()
+        Consumer<SortedMap<Integer, Failure>> judge = barred -> onReport.accept(
+                barred.isEmpty() || brokers.size() - barred.size() > report.faults()
                         ? report
-                        : report.notReady("disk space: brokers " + full + " are full, so publishes are refused. Trim"
-                                + " the log, set retention.bytes or add brokers"));
-        findFull(brokers.subList(0, Math.min(brokers.size(), report.faults() + 1)), full -> {
-            if (full.isEmpty()) {
-                judge.accept(full);
+                        : report.notReady(describe(barred)));
+        findBarred(brokers.subList(0, Math.min(brokers.size(), report.faults() + 1)), barred -> {
+            if (barred.isEmpty()) {
+                judge.accept(barred);
             } else {
-                findFull(brokers, judge);
+                findBarred(brokers, judge);
             }
         });
     }
 
-    private void findFull(List<Member> brokers, Consumer<List<Integer>> onDone) {
-        Set<Integer> full = new TreeSet<>();
+    private static String describe(SortedMap<Integer, Failure> barred) {
+        return barred.entrySet().stream()
+                .filter(broker -> broker.getValue().code() != Failure.Code.FULL)
+                .findFirst()
+                .map(broker -> "brokers " + barred.keySet() + ", which can store nothing. Node " + broker.getKey()
+                        + " says: " + broker.getValue().message())
+                .orElse("disk space: brokers " + barred.keySet() + " are full, so publishes are refused. Trim the log,"
+                        + " set retention.bytes or add brokers");
+    }
+
+    /** A broker that does not answer this node is left to the root, which declares it dead if it is. */
+    private void findBarred(List<Member> brokers, Consumer<SortedMap<Integer, Failure>> onDone) {
+        SortedMap<Integer, Failure> barred = new TreeMap<>();
         Set<Member> unanswered = new HashSet<>(brokers);
         for (Member broker : brokers) {
             Runnable onEnded = () -> {
                 if (unanswered.remove(broker) && unanswered.isEmpty()) {
-                    onDone.accept(List.copyOf(full));
+                    onDone.accept(barred);
                 }
             };
             Endpoint store = new Endpoint(broker.address(), Service.STORE);
             OneCall.send(cluster.loop(), store, new AskRoom(), VOTERS_NS, room -> onEnded.run(), failure -> {
-                if (failure.code() == Failure.Code.FULL) {
-                    full.add(broker.id());
+                if (failure.code() != Failure.Code.UNREACHABLE) {
+                    barred.put(broker.id(), failure);
                 }
                 onEnded.run();
             });
         }
         if (brokers.isEmpty()) {
-            onDone.accept(List.of());
+            onDone.accept(barred);
         }
     }
 

@@ -29,6 +29,10 @@ final class Watcher {
         this.pinger = new Pinger(cluster.loop(), cluster.self().id(), timeoutNs, this::report, onPong);
     }
 
+    void setTimeout(long timeoutNs) {
+        pinger.setTimeout(timeoutNs);
+    }
+
     void tick() {
         if (cluster.view().members() != members) {
             members = cluster.view().members();

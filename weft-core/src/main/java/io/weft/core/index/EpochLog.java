@@ -81,10 +81,15 @@ public final class EpochLog implements RootPart {
 
     @Override
     public @Nullable Failure checkSlice(ShardInfo shard, Proposal slice) {
-        if (unarchived.bytes() > MOST_UNARCHIVED_BYTES) {
-            return new Failure(Failure.Code.UNAVAILABLE, "the epoch log cannot be written: check the brokers' disks");
-        }
-        return null;
+        String obstacle = waitingFor();
+        return obstacle.isEmpty() ? null : new Failure(Failure.Code.UNAVAILABLE, obstacle);
+    }
+
+    @Override
+    public String waitingFor() {
+        return unarchived.bytes() > MOST_UNARCHIVED_BYTES
+                ? "the epoch log cannot be written: check the brokers' disks"
+                : "";
     }
 
     @Override

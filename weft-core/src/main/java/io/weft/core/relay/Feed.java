@@ -10,6 +10,7 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.Member;
+import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.cluster.Tree;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
@@ -44,15 +45,19 @@ public final class Feed {
 
     private static final int SPARE_INDEX_SERVERS = 2;
 
-    private final Rings rings;
     private final Stripes stripes;
     private final Cluster cluster;
     private final ReadContext context;
     private final ChunkCache cache;
+    private final int stripePositions;
+    private Rings rings;
 
     private Feed(Host host, Cluster cluster, int loops) {
-        this.rings = rings(host.settings());
-        this.stripes = new Stripes(rings.stripePositions());
+        this.rings = rings(SettingsInForce.over(host.settings(), cluster.view()));
+        this.stripePositions = rings.stripePositions();
+        this.stripes = new Stripes(stripePositions);
+        cluster.loop()
+                .execute(() -> SettingsInForce.follow(cluster, host.settings(), inForce -> rings = rings(inForce)));
         this.cluster = cluster;
         this.context = ReadContext.ranked(cluster.loop(), this::indexServers);
         long cacheBytes = host.settings().get(RelaySettings.CACHE_BYTES) / loops;
@@ -64,10 +69,10 @@ public final class Feed {
 
     /** Has any node tell readers where to read, and a broker or a relay serve them once it has joined. */
     public static void start(Host host, Agent agent, FrontRoutes front) {
-        Rings rings = rings(host.settings());
         front.onRequest(PlanRead.class, (Cluster cluster, PlanRead request, Reply<ReadPlan> reply) -> {
             Principal reader = reply.session().connection().principal();
             if (reader.mayAny(Principal.Right.READ)) {
+                Rings rings = rings(SettingsInForce.over(host.settings(), cluster.view()));
                 reply.send(rings.plan(cluster.view(), request.reader(), reader.mayAll(Principal.Right.READ)));
             } else {
                 reply.fail(Failure.Code.DENIED, "these credentials may read no topic. Ask for some with --read");
@@ -135,9 +140,12 @@ public final class Feed {
                 .toList();
     }
 
-    /** Several stripes at once are asked only of the server that ranks first for them. */
+    /**
+     * Several stripes at once are asked only of the server that ranks first for them. A cache that was made for
+     * stripes of another size asks no relay, since two that rank each other differently could wait for each other.
+     */
     private ChunkSource openUpstream(long from, long to, int bufferBytes, ChunkSource.Listener listener) {
-        String relay = stripes.stretchOf(from, to) > 1
+        String relay = stripes.stretchOf(from, to) > 1 || stripePositions != rings.stripePositions()
                 ? null
                 : rings.upstream(cluster.view(), cluster.self(), from, context.feeds()::isUsable);
         return relay == null

@@ -22,13 +22,13 @@ public final class RelaySettings {
             4096,
             1,
             1 << 30,
-            "How many positions in a row one relay serves. The same on every node");
+            "How many positions in a row one relay serves. A relay follows a change fully at its next start");
     public static final Setting<Integer> RING_SIZE = Setting.number(
             "relay.ring.size",
             1024,
             1,
             1024,
-            "How many relays one reader spreads over. Twice as many form two rings, and so on. The same on every node");
+            "How many relays one reader spreads over. Twice as many form two rings, and so on");
     public static final List<Setting<?>> ALL = List.of(CACHE_BYTES, THREADS, STRIPE_POSITIONS, RING_SIZE);
 
     private RelaySettings() {}

@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +44,6 @@ final class Coroner {
     private final Loop loop;
     private final RootState state;
     private final Consensus consensus;
-    private final long timeoutNs;
     private final Counter deaths;
     private final Pinger pinger;
     private final OncePerTurn judge;
@@ -54,6 +54,8 @@ final class Coroner {
 
     private final Map<Long, Member> upByIncarnation = new HashMap<>();
     private SortedMap<Integer, Member> members = ClusterView.EMPTY.members();
+    private long timeoutNs;
+    private Loop.@Nullable Timer ticks;
     private boolean judging;
     private int loneTicks;
 
@@ -71,8 +73,30 @@ final class Coroner {
 
     void start() {
         relief.relieveLastLeader(consensus.leader());
-        leadership.every(timeoutNs / Pinger.TICKS, this::tick);
-        leadership.onEnd(() -> pinger.watch(List.of()));
+        restartTicks();
+        leadership.onEnd(() -> {
+            stopTicks();
+            pinger.watch(List.of());
+        });
+    }
+
+    void setTimeout(long newTimeoutNs) {
+        if (newTimeoutNs != timeoutNs) {
+            timeoutNs = newTimeoutNs;
+            pinger.setTimeout(timeoutNs);
+            restartTicks();
+        }
+    }
+
+    private void restartTicks() {
+        stopTicks();
+        ticks = loop.every(timeoutNs / Pinger.TICKS, this::tick);
+    }
+
+    private void stopTicks() {
+        if (ticks != null) {
+            ticks.cancel();
+        }
     }
 
     Heard hear(Accuse report) {

@@ -15,6 +15,7 @@ import io.weft.core.cluster.NodeAgent;
 import io.weft.core.cluster.PeerMessages.Leader;
 import io.weft.core.cluster.Pinger;
 import io.weft.core.cluster.Reports;
+import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.Consensus.Voter;
@@ -34,6 +35,7 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,6 +58,7 @@ public final class Root implements Requests {
     private final Shards shards = new Shards(machine);
     private final Histories histories = new Histories(machine, members);
     private final ViewFeed feed;
+    private final ShardProbe probe;
     private @Nullable Spell spell;
     private @Nullable Coroner coroner;
 
@@ -65,6 +68,7 @@ public final class Root implements Requests {
         this.loop = host.newLoop("root");
         this.node = host.settings().get(NodeSettings.NODE_ID);
         this.feed = new ViewFeed(loop, machine, agent);
+        this.probe = new ShardProbe(loop, machine);
         machine.observe(this::onApplied);
         add(members);
         add(shards);
@@ -167,7 +171,21 @@ public final class Root implements Requests {
                 leading.submit(new Members.Forget(remove.node()), reply::send, reply::fail);
             }
         });
-        query(AskReport.class, ask -> report(consensus));
+        onLeader(AskReport.class, (Spell leading, AskReport ask, Reply<Status.Report> reply) -> {
+            Consumer<String> answer = shardsWaitFor -> leading.barrier(passed -> {
+                if (passed) {
+                    reply.send(report(consensus, shardsWaitFor));
+                } else {
+                    reply.fail(Spell.NOT_LEADER);
+                }
+            });
+            String obstacle = waitingFor();
+            if (obstacle.isEmpty()) {
+                probe.check(answer);
+            } else {
+                answer.accept(obstacle);
+            }
+        });
         routes.onRequest(AskWaiting.class, (ask, reply) -> reply.send(new Waiting(node, consensus.waitingFor())));
         routes.onRequest(Recover.class, (recover, reply) -> {
             if (consensus.waitingFor().isEmpty()) {
@@ -190,13 +208,19 @@ public final class Root implements Requests {
         return consensus.voters().stream().anyMatch(voter -> voter.node() == node);
     }
 
-    private Status.Report report(Consensus consensus) {
-        ClusterView view = machine.view();
-        String waitingFor = machine.parts().stream()
+    /** What the root's own state shows to be in the way of publishers, or nothing. */
+    private String waitingFor() {
+        return machine.parts().stream()
                 .map(RootPart::waitingFor)
                 .filter(reason -> !reason.isEmpty())
                 .findFirst()
-                .orElseGet(() -> Reports.waitingFor(view, machine.faults()));
+                .orElseGet(() -> Reports.waitingFor(machine.view(), machine.faults()));
+    }
+
+    private Status.Report report(Consensus consensus, String foundEarlier) {
+        ClusterView view = machine.view();
+        String obstacle = waitingFor();
+        String waitingFor = obstacle.isEmpty() ? foundEarlier : obstacle;
         return new Status.Report(
                 members.clusterId(),
                 node,
@@ -243,18 +267,25 @@ public final class Root implements Requests {
     }
 
     private void lead(Consensus consensus) {
-        Settings settings = host.settings();
+        Settings settings = SettingsInForce.over(host.settings(), machine.view());
         Spell leading = new Spell(loop, consensus, machine, host.metrics().timer("weft.root.commit"));
         spell = leading;
         histories.onElected(consensus.era());
         announce(leading, consensus);
         long timeoutNs = settings.get(ClusterSettings.FAILURE_TIMEOUT);
-        coroner = new Coroner(
+        Coroner detector = new Coroner(
                 leading, machine, consensus, timeoutNs, host.metrics().counter("weft.root.deaths"));
-        coroner.start();
+        coroner = detector;
+        detector.start();
         new ShardPlanner(leading, machine, shards, consensus, settings.get(ClusterSettings.SHARDS)).start();
-        new VoterKeeper(leading, machine, members, consensus, settings.get(ClusterSettings.VOTER_REPLACE_AFTER))
-                .start();
+        VoterKeeper voters = new VoterKeeper(
+                leading, machine, members, consensus, settings.get(ClusterSettings.VOTER_REPLACE_AFTER));
+        voters.start();
+        SettingsInForce.Follower changes = new SettingsInForce.Follower(host.settings(), inForce -> {
+            detector.setTimeout(inForce.get(ClusterSettings.FAILURE_TIMEOUT));
+            voters.setReplaceAfter(inForce.get(ClusterSettings.VOTER_REPLACE_AFTER));
+        });
+        leading.onViewChange(() -> changes.onView(machine.view()));
         machine.parts().forEach(part -> part.lead(leading));
     }
 

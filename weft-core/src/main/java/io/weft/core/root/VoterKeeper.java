@@ -18,8 +18,8 @@ final class VoterKeeper {
     private final RootState state;
     private final Members members;
     private final Consensus consensus;
-    private final long replaceAfterNs;
     private final Map<Integer, Long> downSinceNs = new HashMap<>();
+    private long replaceAfterNs;
 
     VoterKeeper(Leadership leadership, RootState state, Members members, Consensus consensus, long replaceAfterNs) {
         this.leadership = leadership;
@@ -30,7 +30,11 @@ final class VoterKeeper {
     }
 
     void start() {
-        leadership.every(Math.min(TICK_NS, replaceAfterNs), this::tick);
+        leadership.every(TICK_NS, this::tick);
+    }
+
+    void setReplaceAfter(long delayNs) {
+        replaceAfterNs = delayNs;
     }
 
     private void tick() {

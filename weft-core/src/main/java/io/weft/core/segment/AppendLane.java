@@ -2,6 +2,7 @@ package io.weft.core.segment;
 
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
@@ -37,6 +38,7 @@ import org.slf4j.LoggerFactory;
 final class AppendLane {
     private static final Logger LOG = LoggerFactory.getLogger(AppendLane.class);
     private static final int DISK_LOOPS = 6;
+    private static final String TEST_FILE = "write-test";
 
     /** A session is not read while one of its segments has this much waiting for the disk, or any beyond the node's share. */
     private static final int MAX_WAITING_BYTES = 16 << 20;
@@ -47,17 +49,20 @@ final class AppendLane {
     private final Shelf shelf;
     private final Use use;
     private final MemoryShare memory;
+    private final Disk folder;
     private final DiskLoops disks;
     private final Timer syncTime;
     private final OncePerTurn commit;
     private final Long2ObjectLinkedOpenHashMap<Appender> appenders = new Long2ObjectLinkedOpenHashMap<>();
     private final List<Appender> due = new ArrayList<>();
+    private boolean hasFailed;
 
     AppendLane(Host host, Cluster cluster, Shelf shelf, Use use, String name) {
         this.cluster = cluster;
         this.shelf = shelf;
         this.use = use;
         this.memory = host.memory().share(MemoryUse.APPENDS);
+        this.folder = host.disk();
         this.disks = new DiskLoops(host, cluster.loop(), name + "-disk", DISK_LOOPS);
         this.syncTime = host.metrics().timer("weft.store.sync", "use", use == Use.BATCHES ? "batches" : "system");
         this.commit = new OncePerTurn(cluster.loop(), () -> {
@@ -105,13 +110,28 @@ final class AppendLane {
     }
 
     private void onAskRoom(StoreMessages.AskRoom request, Reply<Done> reply) {
+        boolean inDoubt = hasFailed;
         disks.submit(
                 () -> {
                     shelf.requireRoom(use);
+                    if (inDoubt) {
+                        tryWriting();
+                    }
                     return new Done();
                 },
-                reply::send,
+                done -> {
+                    hasFailed &= !inDoubt;
+                    reply.send(done);
+                },
                 cause -> reply.fail(failure(cause)));
+    }
+
+    /** A disk that has failed counts as having room only once it has synced a write again. */
+    private void tryWriting() throws IOException {
+        try (Disk.File file = folder.open(TEST_FILE)) {
+            file.write(0, Unpooled.wrappedBuffer(new byte[1]));
+            file.sync();
+        }
     }
 
     /** Readers go to a segment's first replica while it keeps up, so only that one spends memory on batches. */
@@ -215,6 +235,7 @@ final class AppendLane {
                 unpin();
             } else if (failure != null) {
                 LOG.warn("Refusing appends to segment {}: {}", segment, failure.getMessage());
+                hasFailed |= !(failure instanceof FreeFiles.FullException);
                 end(failure(failure));
             } else {
                 syncTime.record(cluster.loop().nowNs() - startedNs, TimeUnit.NANOSECONDS);

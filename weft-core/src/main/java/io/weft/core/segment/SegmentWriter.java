@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
@@ -58,9 +59,10 @@ public final class SegmentWriter {
     private final Loop.Timer reviews;
     private final Counter moves;
     private final Records records = new Records();
-    private final int segmentBytes;
-    private final int chunkBytes;
-    private final long maxAgeNs;
+    private final SettingsInForce.Follower retention;
+    private int segmentBytes;
+    private int chunkBytes;
+    private long maxAgeNs;
     /** How long a finished segment stays open, for the references to it that are still on their way to the root. */
     private final long lingerNs;
 
@@ -106,9 +108,12 @@ public final class SegmentWriter {
         this.cluster = cluster;
         this.loop = cluster.loop();
         this.listener = listener;
-        this.segmentBytes = segmentBytes(settings, kind);
-        this.chunkBytes = Math.min(MAX_CHUNK_BYTES, segmentBytes / 2);
-        this.maxAgeNs = Math.min(MAX_AGE_NS, settings.get(StoreSettings.RETENTION_TIME) / 4);
+        this.retention = new SettingsInForce.Follower(settings, inForce -> {
+            segmentBytes = segmentBytes(inForce, kind);
+            chunkBytes = Math.min(MAX_CHUNK_BYTES, segmentBytes / 2);
+            maxAgeNs = Math.min(MAX_AGE_NS, inForce.get(StoreSettings.RETENTION_TIME) / 4);
+        });
+        retention.onView(cluster.view());
         this.lingerNs = batches ? 200_000_000 : 1_000_000_000;
         this.moves =
                 host.metrics().counter("weft.store.moves", "kind", kind.name().toLowerCase(Locale.ROOT));
@@ -422,6 +427,7 @@ public final class SegmentWriter {
 
     private void review() {
         long nowNs = loop.nowNs();
+        retention.onView(cluster.view());
         peers.review(nowNs);
         if (current != null && (nowNs - current.lastAppendNs > IDLE_NS || nowNs - current.openedNs > maxAgeNs)) {
             finishCurrent();

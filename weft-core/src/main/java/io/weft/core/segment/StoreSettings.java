@@ -4,6 +4,8 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The settings of the replicated store. */
 public final class StoreSettings {
@@ -18,7 +20,7 @@ public final class StoreSettings {
             "unlimited",
             1,
             Setting.UNLIMITED,
-            "The oldest messages are trimmed once this broker holds more than this in closed segments");
+            "The oldest messages are trimmed once a broker holds more than this in closed segments");
     public static final Setting<Long> RETENTION_TIME = Setting.duration(
             "retention.time", "unlimited", "Messages are trimmed at this age, counted while the cluster runs");
     public static final Setting<Long> RESERVED_BYTES = Setting.bytes(
@@ -55,11 +57,32 @@ public final class StoreSettings {
             PUSH_READERS,
             ACCEPT_LOSS);
 
+    private static final Pattern ONE_BROKERS_LIMIT = Pattern.compile("retention\\.bytes\\.([1-9]\\d{0,4})");
+
     private StoreSettings() {}
+
+    /** The key under which the cluster keeps a limit for one broker, in place of {@code retention.bytes}. */
+    public static String retentionBytesKey(int node) {
+        return RETENTION_BYTES.key() + "." + node;
+    }
+
+    /** The node in such a key, or 0 for any other key. */
+    public static int nodeOfRetentionKey(String key) {
+        Matcher matcher = ONE_BROKERS_LIMIT.matcher(key);
+        return matcher.matches() ? Integer.parseInt(matcher.group(1)) : 0;
+    }
+
+    /** A broker's own limit if it has one, and otherwise that of all. */
+    public static long retentionBytes(Settings settings, int node) {
+        String own = settings.values().get(retentionBytesKey(node));
+        return own == null
+                ? settings.get(RETENTION_BYTES)
+                : RETENTION_BYTES.parser().apply(own);
+    }
 
     /** A broker holds about f+1 open segments for each lane, and they may take an eighth of its retention. */
     static long mostSegmentBytes(Settings settings) {
-        return settings.get(RETENTION_BYTES)
+        return retentionBytes(settings, settings.get(NodeSettings.NODE_ID))
                 / 8
                 / ((settings.get(NodeSettings.FAULTS) + 1L) * settings.get(NodeSettings.LANES));
     }

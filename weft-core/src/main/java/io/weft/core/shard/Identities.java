@@ -21,7 +21,7 @@ final class Identities {
     private static final long GRACE_MS = 30 * 24 * Stamps.HOUR_MS;
 
     private final Loop loop;
-    private final ShardSettings settings;
+    private final SequencerContext context;
     private final BucketRange buckets;
     private final Publishers table;
     private final Slices slices;
@@ -32,7 +32,7 @@ final class Identities {
 
     Identities(SequencerContext context, BucketRange buckets, Slices slices, long startNs) {
         this.loop = context.loop();
-        this.settings = context.settings();
+        this.context = context;
         this.buckets = buckets;
         this.table = buckets.publishers;
         this.slices = slices;
@@ -64,9 +64,9 @@ final class Identities {
         } else if (named && request.replaces() != current) {
             slices.reply(reply, () -> new OpenPublisher.Conflict(current));
         } else if (name == null
-                && (publishers >= settings.maxPublishers() || table.size(bucket.number) == Publishers.MAX_SLOTS)) {
+                && (publishers >= settings().maxPublishers() || table.size(bucket.number) == Publishers.MAX_SLOTS)) {
             refuse(reply, Failure.Code.FULL, "too many publishers: close some, add shards or raise shard.publishers");
-        } else if (name == null && named && (names >= settings.maxNames() || bucket.names() == MAX_NAMES_IN_BUCKET)) {
+        } else if (name == null && named && (names >= settings().maxNames() || bucket.names() == MAX_NAMES_IN_BUCKET)) {
             refuse(reply, Failure.Code.FULL, "too many publisher names: delete some, add shards or raise shard.names");
         } else {
             long id = table.newId(request.bucket(), name == null ? -1 : bucket.row(name), firstId);
@@ -75,7 +75,8 @@ final class Identities {
             table.setActiveNs(table.require(id), loop.nowNs() - startNs);
             Bucket.Name opened = bucket.name(request.name());
             if (opened == null) {
-                slices.reply(reply, () -> new OpenPublisher.Opened(id, settings.expiryNs(), 0, List.of(), false));
+                slices.reply(
+                        reply, () -> new OpenPublisher.Opened(id, settings().expiryNs(), 0, List.of(), false));
             } else {
                 replyOpened(bucket, opened, reply);
             }
@@ -116,11 +117,11 @@ final class Identities {
 
     /** Ends the publishers without a name, and deletes the temporary names, that this generation has long not heard from. */
     void expireIdle(Bucket bucket) {
-        long idleBeforeNs = loop.nowNs() - startNs - settings.expiryNs();
+        long idleBeforeNs = loop.nowNs() - startNs - settings().expiryNs();
         table.forEach(bucket.number, row -> {
             if (table.activeNs(row) < idleBeforeNs && !table.has(row, Publishers.NAMED)) {
                 change(new Change.PublisherEnded(table.id(row), 0));
-            } else if (table.activeNs(row) < loop.nowNs() - startNs - settings.nameExpiryNs()) {
+            } else if (table.activeNs(row) < loop.nowNs() - startNs - settings().nameExpiryNs()) {
                 Bucket.Name name = bucket.name(row);
                 if (name != null && name.term() > 0 && mayForget(bucket, name.stamp())) {
                     change(new Change.NameDeleted(name.text()));
@@ -135,25 +136,29 @@ final class Identities {
      * such refusals, or keep a name for longer, and nothing worse.
      */
     private boolean mayForget(Bucket bucket, int stamp) {
-        boolean roomWanted = names > settings.maxNames() / 10 || bucket.names() > MAX_NAMES_IN_BUCKET / 4;
-        double taken = Math.max((double) names / settings.maxNames(), (double) bucket.names() / MAX_NAMES_IN_BUCKET);
+        boolean roomWanted = names > settings().maxNames() / 10 || bucket.names() > MAX_NAMES_IN_BUCKET / 4;
+        double taken = Math.max((double) names / settings().maxNames(), (double) bucket.names() / MAX_NAMES_IN_BUCKET);
         long graceMs = (long) (GRACE_MS * Math.max(0, 1 - 2 * taken));
         return stamp == Stamps.NONE || (roomWanted && isPast(stamp, graceMs));
     }
 
     private boolean isPast(int stamp, long graceMs) {
-        return stamp + 1 < (loop.wallMs() - graceMs - settings.nameExpiryNs() / 1_000_000) / Stamps.HOUR_MS;
+        return stamp + 1 < (loop.wallMs() - graceMs - settings().nameExpiryNs() / 1_000_000) / Stamps.HOUR_MS;
     }
 
     private void replyOpened(Bucket bucket, Bucket.Name name, Reply<OpenPublisher.Result> reply) {
         long id = table.id(bucket.row(name));
-        long expiryNs = name.term() > 0 ? settings.nameExpiryNs() : settings.expiryNs();
+        long expiryNs = name.term() > 0 ? settings().nameExpiryNs() : settings().expiryNs();
         List<OpenPublisher.Outcome> earlier = bucket.earlierOutcomes(name);
         boolean mayHaveExpired = bucket.mayHaveBeenDeleted(name);
         slices.reply(
                 reply,
                 () -> new OpenPublisher.Opened(
                         id, expiryNs, name.orderedBefore(), slices.grants().resolve(earlier), mayHaveExpired));
+    }
+
+    private ShardSettings settings() {
+        return context.settings();
     }
 
     private void refuse(Reply<?> reply, Failure.Code code, String message) {

@@ -2,6 +2,7 @@ package io.weft.core.shard;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Agent;
+import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.host.Host;
 import io.weft.core.root.AskWarm;
@@ -33,10 +34,12 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
     private final Descriptor stray = new Descriptor();
     private final SessionNumbers brokers = new SessionNumbers();
     private final AnswerFrames strays = new AnswerFrames(brokers);
+    private ShardSettings settings;
     /** Null until the node has joined. */
     private @Nullable Placements placements;
 
-    private Sequencer(Loop loop) {
+    private Sequencer(Loop loop, ShardSettings settings) {
+        this.settings = settings;
         this.loop = loop;
     }
 
@@ -47,13 +50,15 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
         List<Host.Lane> lanes = new ArrayList<>();
         for (int i = 0; i < settings.loops(); i++) {
             int lane = i;
-            Sequencer<S> sequencer = new Sequencer<>(host.newLoop("shard-" + lane));
+            Sequencer<S> sequencer = new Sequencer<>(host.newLoop("shard-" + lane), settings);
             Routes routes = sequencer.routes();
             tenant.addRoutes(routes, sequencer);
             lanes.add(new Host.Lane(sequencer.loop, routes));
             agent.onJoined(sequencer.loop, cluster -> {
-                SequencerContext context =
-                        new SequencerContext(host, cluster, epochs, tenant, settings, metrics, sequencer.brokers);
+                SettingsInForce.follow(
+                        cluster, host.settings(), inForce -> sequencer.settings = ShardSettings.of(inForce));
+                SequencerContext context = new SequencerContext(
+                        host, cluster, epochs, tenant, () -> sequencer.settings, metrics, sequencer.brokers);
                 sequencer.placements = new Placements(context, shard -> shard % settings.loops() == lane);
                 sequencer.placements.reconcile();
             });

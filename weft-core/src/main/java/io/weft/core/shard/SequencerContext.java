@@ -6,6 +6,7 @@ import io.weft.core.epoch.EpochSource;
 import io.weft.core.host.Host;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
+import java.util.function.Supplier;
 
 /** What all the shards and followers of one sequencer loop work with. */
 record SequencerContext(
@@ -13,13 +14,18 @@ record SequencerContext(
         Cluster cluster,
         EpochSource epochs,
         Tenant<?> tenant,
-        ShardSettings settings,
+        Supplier<ShardSettings> settingsInForce,
         ShardMetrics metrics,
         SessionNumbers brokers) {
     /** The lowest identity of this history. A new history gives every shard a new generation. */
     long firstIdentity() {
         Lineage lineage = cluster.view().fact(Lineage.class);
         return lineage == null ? 0 : Buckets.publisher(0, lineage.firstSerial() << Buckets.SLOT_BITS);
+    }
+
+    /** The limits and expiry times among these can change. */
+    ShardSettings settings() {
+        return settingsInForce.get();
     }
 
     Loop loop() {

@@ -9,7 +9,7 @@ public record Status() implements Request<Status.Report> {
      * @param answeredBy the leader, or without one the node that was asked
      * @param rootLeader 0 if no leader answered. Then the rest is what the node last knew, and {@code end} is -1
      * @param end the next position
-     * @param ready whether there is a leader, every shard has a live owner, and f+1 brokers are up and have room
+     * @param ready whether there is a leader, every shard commits, and f+1 brokers are up and can store
      * @param waitingFor what the cluster waits for, if it is not ready
      * @param wantedShards differs from the number of shards while the cluster reshards
      * @param absentVoters those that are down or still catching up. Stop no voter until there are none

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
+import io.weft.cli.local.LocalNode;
+import io.weft.client.GroupInfo.Offset;
+import io.weft.client.Weft;
 import io.weft.protocol.front.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +52,46 @@ class AdminCommandsTest {
         weft.feed(LINES, "publish").expect(0);
         assertThat(weft.run("admin trim 2").expect(0).lines()).containsExactly("2");
         assertThat(weft.run("read").expect(0).out()).isEqualTo("c\n" + LINES);
+    }
+
+    @Test
+    void aTrimNamesTheGroupsThatLoseUnreadMessagesAndIsLogged() throws IOException {
+        weft.run("read --group slow --count 1").expect(0);
+        weft.run("read --group done").expect(0);
+        try (Weft client = cluster.connect()) {
+            client.groups().commitOffsets("kafka", 1, Map.of("#idle", new Offset(0, ""), "t/0", new Offset(2, "")));
+            client.groups().commitOffsets("counters", 1, Map.of("any", new Offset(0, "")));
+        }
+        assertThat(weft.run("admin trim 3 --dry-run").expect(0).err())
+                .contains("slow is at 1, and would lose up to 2 unread", "kafka is at 2")
+                .doesNotContain("done", "counters");
+        assertThat(cluster.status().start()).isZero();
+
+        assertThat(weft.run("admin trim 2").expect(0).err())
+                .contains("slow is at 1, and loses up to 1 unread")
+                .doesNotContain("kafka");
+        assertThat(logs()).contains("Trimmed 2 messages, up to position 2, because of an admin's request");
+    }
+
+    @Test
+    void retentionIsChangedLiveAndShown() throws Exception {
+        assertThat(weft.run("status").expect(0).out()).contains("retention.time=unlimited");
+        assertThat(weft.run("admin settings retention.time=1").expect(2).err()).contains("expected a duration");
+        assertThat(weft.run("admin settings retention.time=1s").expect(0).out())
+                .containsPattern("retention.time +1s +admin");
+        assertThat(weft.run("status --json").expect(0).out()).contains("\"retention.time\":\"1s\"", "\"root_leader\":");
+        for (int tries = 0; tries < 300 && !logs().contains("Trimmed"); tries++) {
+            Thread.sleep(100);
+        }
+        assertThat(logs()).contains("Trimmed 3 messages, up to position 3, because of retention.time, which is 1s");
+    }
+
+    private String logs() throws IOException {
+        StringBuilder all = new StringBuilder();
+        for (LocalNode node : cluster.nodes()) {
+            all.append(Files.readString(node.log()));
+        }
+        return all.toString();
     }
 
     @Test

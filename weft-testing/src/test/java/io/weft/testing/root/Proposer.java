@@ -7,14 +7,17 @@ import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.SliceBody;
 import io.weft.core.host.Host;
 import io.weft.core.root.AskWarm;
+import io.weft.core.segment.StoreMessages;
+import io.weft.core.shard.ShardRequests;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.wire.Done;
 import io.weft.testing.sim.SimWorld;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Stands in for a sequencer: it proposes a slice for each shard of its node every few milliseconds, and is always warm. */
+/** Stands in for a sequencer: it proposes a slice for each shard of its node every few milliseconds, and is always warm. To the status it also stands in for a store with room. */
 final class Proposer {
     private static final long PERIOD_NS = 10_000_000L;
 
@@ -31,8 +34,12 @@ final class Proposer {
 
     static void start(Host host, Cluster cluster, SimWorld world, GrantBook grants) {
         Proposer proposer = new Proposer(cluster, world, grants);
-        Routes routes = new Routes().onRequest(AskWarm.class, (ask, reply) -> reply.send(new AskWarm.Warm(true)));
+        Routes routes = new Routes()
+                .onRequest(AskWarm.class, (ask, reply) -> reply.send(new AskWarm.Warm(true)))
+                .onRequest(ShardRequests.Close.class, (probe, reply) -> reply.send(new Done()));
         host.serve(Service.SHARD, List.of(new Host.Lane(cluster.loop(), routes)));
+        Routes store = new Routes().onRequest(StoreMessages.AskRoom.class, (ask, reply) -> reply.send(new Done()));
+        host.serve(Service.STORE, List.of(new Host.Lane(cluster.loop(), store)));
         cluster.onChange(proposer::takeShards);
         proposer.takeShards();
     }

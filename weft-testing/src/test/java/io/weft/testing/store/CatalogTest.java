@@ -156,8 +156,9 @@ class CatalogTest {
             segments.add(closed(1000));
         }
         assertThat(root.ask(new Trim(9000)).start()).isEqualTo(2048);
+        root.putInForce(Map.of("retention.bytes", "10MB"));
         for (int turn = 2; turn < 8; turn++) {
-            root.ask(new Inventoried(new Turn(two, turn), 10_000_000));
+            root.ask(new Inventoried(new Turn(two, turn), Setting.UNLIMITED));
         }
         ByteBuf snapshot = root.reload();
         assertThat(root.reload()).isEqualTo(snapshot);

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Member;
+import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.epoch.Epoch;
@@ -14,6 +15,7 @@ import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Replica;
+import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Request;
@@ -36,6 +38,14 @@ final class LoneCatalog implements RootState, Requests {
         this.catalog = new Catalog(this, settings);
         catalog.register(this);
         change(ViewChange.FactSet.of(new Upgrade.Finished(2)));
+        putInForce(settings.values());
+    }
+
+    void putInForce(Map<String, String> values) {
+        change(ViewChange.FactSet.of(new SettingsInForce(values.entrySet().stream()
+                .filter(value -> value.getKey().startsWith("retention."))
+                .map(value -> new SettingText(value.getKey(), value.getValue()))
+                .toList())));
     }
 
     Catalog catalog() {

@@ -1,0 +1,110 @@
+package io.weft.cli;
+
+import io.weft.client.GroupInfo;
+import io.weft.client.Weft;
+import io.weft.client.WeftException;
+import io.weft.protocol.front.Status;
+import io.weft.protocol.wire.Failure;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "trim",
+        description = {
+            "Deletes every message below a position, for good, and prints the first position kept.",
+            "It first names the groups that have not read that far."
+        })
+final class TrimCommand implements Runnable {
+    private static final int GROUPS_AT_ONCE = 64;
+
+    /** Only Kafka's groups have such a name among their offsets, and their other offsets are positions. */
+    private static final List<String> KAFKA_MARKS = List.of("#members", "#idle");
+
+    @Mixin
+    private ServerOptions server = new ServerOptions();
+
+    @Parameters(paramLabel = "POSITION")
+    private long position;
+
+    @Option(names = "--dry-run", description = "Only names those groups, and deletes nothing.")
+    private boolean dryRun;
+
+    @Override
+    public void run() {
+        UsageException.require(position >= 0, "a position is 0 or more");
+        try (Weft weft = server.connect()) {
+            Status.Report status = weft.admin().status().join();
+            if (dryRun) {
+                if (status.rootLeader() == 0 || position > status.end()) {
+                    throw new IllegalStateException(
+                            status.rootLeader() == 0
+                                    ? "the cluster waits for " + status.waitingFor()
+                                    : "position " + position + " is past the end of the log, which is " + status.end());
+                }
+                nameGroups(weft, status.start());
+                System.err.println("This would delete " + Math.max(0, position - status.start()) + " messages.");
+                return;
+            }
+            if (position <= status.end()) {
+                try {
+                    nameGroups(weft, status.start());
+                } catch (WeftException | CompletionException e) {
+                    // A trim may be the very thing that the shards, which keep the groups, are waiting for.
+                    System.err.println("weft: cannot tell which groups lose unread messages: " + Main.describe(e));
+                }
+            }
+            System.out.println(weft.admin().trim(position).join());
+        }
+    }
+
+    private void nameGroups(Weft weft, long start) {
+        List<String> names = position > start ? weft.groups().list() : List.of();
+        for (int from = 0; from < names.size(); from += GROUPS_AT_ONCE) {
+            names.subList(from, Math.min(names.size(), from + GROUPS_AT_ONCE)).stream()
+                    .map(weft.groups()::describeAsync)
+                    .toList()
+                    .forEach(group -> name(unlessDeleted(group), start));
+        }
+    }
+
+    private static @Nullable GroupInfo unlessDeleted(CompletableFuture<GroupInfo> group) {
+        try {
+            return group.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof WeftException cause && cause.code() == Failure.Code.NOT_FOUND) {
+                return null;
+            }
+            throw e;
+        }
+    }
+
+    private void name(@Nullable GroupInfo group, long start) {
+        if (group != null) {
+            lowestCommit(group).stream()
+                    .filter(committed -> committed < position)
+                    .forEach(committed -> System.err.printf(
+                            "Group %s is at %d, and %s up to %d unread messages%n",
+                            group.name(),
+                            committed,
+                            dryRun ? "would lose" : "loses",
+                            position - Math.max(start, committed)));
+        }
+    }
+
+    private static OptionalLong lowestCommit(GroupInfo group) {
+        LongStream partitions = KAFKA_MARKS.stream().anyMatch(group.offsets()::containsKey)
+                ? group.offsets().entrySet().stream()
+                        .filter(offset -> !offset.getKey().startsWith("#"))
+                        .mapToLong(offset -> offset.getValue().offset())
+                : LongStream.empty();
+        return LongStream.concat(group.position().stream(), partitions).min();
+    }
+}

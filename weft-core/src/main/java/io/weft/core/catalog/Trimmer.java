@@ -1,0 +1,100 @@
+package io.weft.core.catalog;
+
+import io.weft.core.catalog.Retention.AgeLog;
+import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.host.Setting;
+import io.weft.core.host.Settings;
+import io.weft.core.root.Leadership;
+import io.weft.core.root.RootState;
+import io.weft.core.segment.StoreSettings;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's work on {@link Retention}: it advances the log's clock, has a lowered limit applied, and logs what was
+ * trimmed and why. It reads the cluster's settings alone, never this node's.
+ */
+final class Trimmer {
+    private static final Logger LOG = LoggerFactory.getLogger(Trimmer.class);
+    private static final long NS_PER_MS = 1_000_000;
+    private static final long TICK_NS = 50 * NS_PER_MS;
+    private static final long LONGEST_PERIOD_NS = 10_000 * NS_PER_MS;
+
+    /** A busy log is trimmed many times a second, so one line tells of all that retention took in this long. */
+    private static final long LOG_PERIOD_NS = 10_000 * NS_PER_MS;
+
+    private final Leadership leadership;
+    private final RootState root;
+    private final Retention retention;
+    private final long firstClockMs;
+    private final long firstNs;
+    private final Map<String, Trimmed> unlogged = new LinkedHashMap<>();
+    private long retentionNs = Setting.UNLIMITED;
+    private boolean mayBeOverLimit;
+    private long agedNs;
+    private long loggedNs;
+
+    private record Trimmed(long messages, long start) {}
+
+    Trimmer(Leadership leadership, RootState root, Retention retention) {
+        this.leadership = leadership;
+        this.root = root;
+        this.retention = retention;
+        this.firstClockMs = retention.clockMs();
+        this.firstNs = leadership.loop().nowNs();
+        this.agedNs = firstNs;
+        this.loggedNs = firstNs - LOG_PERIOD_NS;
+    }
+
+    void start() {
+        SettingsInForce.Follower settings = new SettingsInForce.Follower(new Settings(Map.of()), inForce -> {
+            retentionNs = inForce.get(StoreSettings.RETENTION_TIME);
+            mayBeOverLimit = root.view().upgraded();
+        });
+        leadership.every(TICK_NS, () -> {
+            settings.onView(root.view());
+            tick();
+        });
+        retention.observe(this::onTrimmed);
+        leadership.onEnd(() -> {
+            retention.observe((cause, from, to) -> {});
+            log();
+        });
+    }
+
+    private void tick() {
+        long nowNs = leadership.loop().nowNs();
+        mayBeOverLimit = mayBeOverLimit && retention.isOverLimit();
+        boolean ages = retentionNs != Setting.UNLIMITED
+                && root.end() > root.view().start()
+                && nowNs - agedNs >= Math.min(retentionNs / 32, LONGEST_PERIOD_NS);
+        if (ages || mayBeOverLimit) {
+            agedNs = nowNs;
+            leadership.submit(
+                    new AgeLog(firstClockMs + (nowNs - firstNs) / NS_PER_MS, root.end(), retentionNs / NS_PER_MS));
+        }
+        if (nowNs - loggedNs >= LOG_PERIOD_NS) {
+            log();
+        }
+    }
+
+    private void onTrimmed(String cause, long from, long to) {
+        unlogged.merge(
+                cause,
+                new Trimmed(to - from, to),
+                (earlier, later) -> new Trimmed(earlier.messages + later.messages, to));
+        if (cause.equals(Retention.BY_ADMIN) || leadership.loop().nowNs() - loggedNs >= LOG_PERIOD_NS) {
+            log();
+        }
+    }
+
+    private void log() {
+        unlogged.forEach((cause, trimmed) -> {
+            loggedNs = leadership.loop().nowNs();
+            LOG.info("Trimmed {} messages, up to position {}, because of {}", trimmed.messages, trimmed.start, cause);
+        });
+        unlogged.clear();
+    }
+}

@@ -1,0 +1,64 @@
+package io.weft.core.cluster;
+
+import io.weft.core.host.Settings;
+import io.weft.protocol.admin.SettingsMessages.SettingText;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The fact in the view that gives the values of the settings that belong to the whole cluster. */
+public record SettingsInForce(List<SettingText> values) {
+    private static final Settings NONE = new Settings(Map.of());
+
+    /** Only those that the cluster has a value for. This decodes them, so keep it off the path of batches. */
+    public static Settings of(ClusterView view) {
+        return over(NONE, view);
+    }
+
+    /** A node's own settings, with the cluster's in their place wherever it has a value. */
+    public static Settings over(Settings own, ClusterView view) {
+        SettingsInForce fact = view.fact(SettingsInForce.class);
+        if (fact == null) {
+            return own;
+        }
+        Map<String, String> values = new HashMap<>(own.values());
+        fact.values.forEach(value -> values.put(value.key(), value.value()));
+        return new Settings(values);
+    }
+
+    /** Gives a listener the settings in force, now and after each change. It stays for as long as the loop does. */
+    public static void follow(Cluster cluster, Settings own, Consumer<Settings> listener) {
+        Follower follower = new Follower(own, listener);
+        follower.onView(cluster.view());
+        cluster.onChange(() -> follower.onView(cluster.view()));
+    }
+
+    /** Gives a listener the settings in force at the first view, and at each later one in which they have changed. */
+    public static final class Follower {
+        private final Settings own;
+        private final Consumer<Settings> listener;
+        private Object facts = List.of();
+        private Settings latest = NONE;
+        private boolean started;
+
+        public Follower(Settings own, Consumer<Settings> listener) {
+            this.own = own;
+            this.listener = listener;
+        }
+
+        /** This is cheap unless the view's facts have changed. */
+        public void onView(ClusterView view) {
+            if (view.facts() == facts) {
+                return;
+            }
+            facts = view.facts();
+            Settings now = over(own, view);
+            if (!started || !now.equals(latest)) {
+                started = true;
+                latest = now;
+                listener.accept(now);
+            }
+        }
+    }
+}

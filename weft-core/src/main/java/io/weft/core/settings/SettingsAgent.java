@@ -1,0 +1,157 @@
+package io.weft.core.settings;
+
+import io.weft.core.cluster.Agent;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.FrontRoutes;
+import io.weft.core.cluster.Member;
+import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.cluster.Turnstile;
+import io.weft.core.cluster.Upgrade;
+import io.weft.core.host.NodeSettings;
+import io.weft.core.host.Setting;
+import io.weft.core.host.Settings;
+import io.weft.core.segment.StoreSettings;
+import io.weft.core.settings.SettingsRegistry.FileValue;
+import io.weft.core.settings.SettingsRegistry.ReportFile;
+import io.weft.core.settings.SettingsRegistry.SetValues;
+import io.weft.core.settings.SettingsRegistry.Value;
+import io.weft.protocol.admin.SettingsMessages.ChangeSettings;
+import io.weft.protocol.admin.SettingsMessages.ListSettings;
+import io.weft.protocol.admin.SettingsMessages.SettingText;
+import io.weft.protocol.admin.SettingsMessages.SettingsList;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.wire.Failure;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's part in the cluster's settings: it reports its file to the root, logs what is in force, and serves admins. */
+public final class SettingsAgent {
+    private static final Logger LOG = LoggerFactory.getLogger(SettingsAgent.class);
+    private static final long RETRY_NS = 200_000_000;
+
+    /** Every node's view holds the texts. */
+    private static final int MAX_TEXT = 32;
+
+    private final Settings own;
+    private volatile Settings inForce;
+    private boolean reporting;
+    private boolean reported;
+
+    public SettingsAgent(Settings own, Agent agent, FrontRoutes front) {
+        this.own = own;
+        this.inForce = own;
+        front.onRequest(ListSettings.class, new Turnstile<>(4, SettingsAgent::list));
+        front.onRequest(ChangeSettings.class, SettingsAgent::change);
+        agent.onJoined(front.loop(), cluster -> {
+            SettingsInForce.follow(cluster, own, this::onChange);
+            cluster.onChange(() -> report(cluster));
+            report(cluster);
+        });
+    }
+
+    /** This node's settings, with the cluster's in their place. It is the same object until they change. For any thread. */
+    public Settings inForce() {
+        return inForce;
+    }
+
+    /** Checks a key and its value, or throws {@link IllegalArgumentException} with what is wrong. */
+    public static void check(SettingText change) {
+        parse(change);
+    }
+
+    private static Value parse(SettingText change) {
+        int node = StoreSettings.nodeOfRetentionKey(change.key());
+        Setting<? extends Number> setting = SharedSetting.find(
+                        node == 0 ? change.key() : StoreSettings.RETENTION_BYTES.key())
+                .orElseThrow(() ->
+                        new IllegalArgumentException("'" + change.key() + "' is not one of the cluster's settings: "
+                                + SharedSetting.ALL.stream()
+                                        .map(SharedSetting::key)
+                                        .sorted()
+                                        .collect(Collectors.joining(", "))))
+                .setting();
+        String text = change.value().strip();
+        if (text.length() > MAX_TEXT) {
+            throw new IllegalArgumentException(change.key() + " is longer than " + MAX_TEXT + " characters");
+        }
+        return new Value(
+                change.key(),
+                text,
+                new Settings(Map.of(setting.key(), text)).get(setting).longValue());
+    }
+
+    private static void list(Cluster cluster, ListSettings request, Reply<SettingsList> reply) {
+        if (cluster.view().upgraded()) {
+            cluster.askRoot(request, reply::send, reply::fail);
+        } else {
+            reply.fail(Upgrade.UNFINISHED);
+        }
+    }
+
+    private static void change(Cluster cluster, ChangeSettings request, Reply<SettingsList> reply) {
+        if (!FrontRoutes.isAdmin(reply)) {
+            return;
+        }
+        List<Value> values;
+        try {
+            values = request.changes().stream().map(SettingsAgent::parse).toList();
+        } catch (IllegalArgumentException e) {
+            reply.fail(Failure.Code.INVALID, String.valueOf(e.getMessage()));
+            return;
+        }
+        if (cluster.view().upgraded()) {
+            cluster.askRoot(new SetValues(values), reply::send, reply::fail);
+        } else {
+            reply.fail(Upgrade.UNFINISHED);
+        }
+    }
+
+    private void report(Cluster cluster) {
+        Member self = cluster.self();
+        if (reported || reporting || !self.up() || !cluster.view().upgraded()) {
+            return;
+        }
+        reporting = true;
+        List<FileValue> file = SharedSetting.ALL.stream()
+                .filter(shared -> shared.usedBy().test(self))
+                .map(SharedSetting::setting)
+                .map(setting -> new FileValue(
+                        new Value(
+                                setting.key(),
+                                own.text(setting),
+                                own.get(setting).longValue()),
+                        own.has(setting)))
+                .toList();
+        boolean founder = self.id() <= own.get(NodeSettings.SEEDS).size();
+        cluster.askRoot(
+                new ReportFile(self.id(), self.incarnation(), founder, file),
+                done -> reported = true,
+                failure -> cluster.loop().schedule(RETRY_NS, () -> {
+                    reporting = false;
+                    report(cluster);
+                }));
+    }
+
+    private void onChange(Settings now) {
+        Settings before = inForce;
+        inForce = now;
+        for (SharedSetting shared : SharedSetting.ALL) {
+            Setting<? extends Number> setting = shared.setting();
+            if (now.get(setting).equals(before.get(setting))) {
+                continue;
+            }
+            if (own.has(setting) && !own.get(setting).equals(now.get(setting))) {
+                LOG.warn(
+                        "The cluster's {} is {}, and this node's file says {}. See `weft admin settings`",
+                        setting.key(),
+                        now.text(setting),
+                        own.text(setting));
+            } else {
+                LOG.info("The cluster's {} is {}", setting.key(), now.text(setting));
+            }
+        }
+    }
+}

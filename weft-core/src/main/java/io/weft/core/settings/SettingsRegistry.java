@@ -1,0 +1,251 @@
+package io.weft.core.settings;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.Member;
+import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.cluster.Upgrade;
+import io.weft.core.cluster.ViewChange;
+import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.root.Refusal;
+import io.weft.core.root.Requests;
+import io.weft.core.root.RootPart;
+import io.weft.core.root.RootState;
+import io.weft.core.segment.StoreSettings;
+import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
+import io.weft.protocol.admin.SettingsMessages.ListSettings;
+import io.weft.protocol.admin.SettingsMessages.SettingText;
+import io.weft.protocol.admin.SettingsMessages.SettingsList;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.MalformedException;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Wire;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The root's values of the {@link SharedSetting}s, and what each node's file says of them. It keeps true that no single
+ * file lowers a value while other nodes use it, and that once the log has a message none raises it either.
+ *
+ * <ul>
+ *   <li>A value begins as the largest in the files of the nodes that use it. If the log has messages already, as after an
+ *       upgrade, it waits until every member has reported its file.
+ *   <li>While the log is empty, nodes that join can still raise it.
+ *   <li>It changes when the files of all those nodes state the same other value.
+ *   <li>An admin can set it, and then no file counts any more.
+ * </ul>
+ *
+ * <p>Values arrive parsed, so voters of different releases cannot read them differently.
+ */
+public final class SettingsRegistry implements RootPart {
+    private static final int VERSION = 1;
+    private static final String RETENTION_BYTES = StoreSettings.RETENTION_BYTES.key();
+
+    private final RootState root;
+    private final SortedMap<String, Value> values = new TreeMap<>();
+    private final SortedSet<String> setByAdmin = new TreeSet<>();
+    /** Most nodes have the same file, so a large cluster costs little. */
+    private final Map<List<FileValue>, SortedSet<Integer>> nodesByFile = new LinkedHashMap<>();
+
+    record Value(String key, String text, long number) {}
+
+    /** {@code stated} is false for a default. */
+    record FileValue(Value value, boolean stated) {}
+
+    /** What a node's file gives for the keys that the node uses. A founder is one of the first voters. */
+    record ReportFile(int node, long incarnation, boolean founder, List<FileValue> file)
+            implements Request<Done>, Upgrade.Required {}
+
+    record SetValues(List<Value> values) implements Request<SettingsList>, Upgrade.Required {}
+
+    private record SavedFile(List<FileValue> file, List<Integer> nodes) {}
+
+    private record SavedSettings(List<Value> values, List<String> setByAdmin, List<SavedFile> files) {}
+
+    /** What some nodes' files give for one key. */
+    private record Vote(Value value, boolean stated, SortedSet<Integer> nodes) {}
+
+    public SettingsRegistry(RootState root) {
+        this.root = root;
+    }
+
+    @Override
+    public String name() {
+        return "settings";
+    }
+
+    @Override
+    public void register(Requests requests) {
+        requests.command(ReportFile.class, this::onFile);
+        requests.command(SetValues.class, this::set);
+        requests.query(ListSettings.class, request -> list());
+    }
+
+    @Override
+    public void onMemberRemoved(int node) {
+        if (root.view().upgraded()) {
+            forgetFile(node);
+            values.remove(StoreSettings.retentionBytesKey(node));
+            followFiles();
+        }
+    }
+
+    private Done onFile(ReportFile report) {
+        if (!root.view().isUp(report.node, report.incarnation)) {
+            throw new Refusal(Failure.Code.FENCED, "this incarnation of the node has ended");
+        }
+        if (!nodesByFile.getOrDefault(report.file, Collections.emptySortedSet()).contains(report.node)) {
+            forgetFile(report.node);
+            nodesByFile.computeIfAbsent(report.file, file -> new TreeSet<>()).add(report.node);
+            if (root.end() == 0) {
+                report.file.stream()
+                        .filter(given -> given.stated || report.founder)
+                        .forEach(given -> raise(given.value));
+            }
+            followFiles();
+        }
+        return new Done();
+    }
+
+    private void forgetFile(int node) {
+        nodesByFile.values().removeIf(nodes -> nodes.remove(node) && nodes.isEmpty());
+    }
+
+    private void raise(Value value) {
+        Value before = values.get(value.key);
+        if (before != null && value.number > before.number && !setByAdmin.contains(value.key)) {
+            put(value);
+        }
+    }
+
+    private void followFiles() {
+        boolean isEmpty = root.end() == 0;
+        boolean allReported =
+                nodesByFile.values().stream().mapToInt(SortedSet::size).sum()
+                        == root.view().members().size();
+        votes().forEach((key, votes) -> {
+            Value largest = Collections.max(votes, Comparator.comparingLong(vote -> vote.value.number)).value;
+            boolean allStated = votes.stream().allMatch(Vote::stated);
+            boolean allSame = votes.stream().allMatch(vote -> vote.value.number == largest.number);
+            boolean adopts = values.containsKey(key)
+                    ? allStated && (isEmpty || (allReported && allSame))
+                    : isEmpty || allReported;
+            if (adopts && !setByAdmin.contains(key)) {
+                put(largest);
+                if (key.equals(RETENTION_BYTES) && (allStated || !isEmpty)) {
+                    keepLimitsBelow(largest, votes);
+                }
+            }
+        });
+        publish();
+    }
+
+    /** Brokers with disks of different sizes were given different limits on purpose. */
+    private void keepLimitsBelow(Value largest, List<Vote> votes) {
+        for (Vote vote : votes) {
+            if (vote.value.number < largest.number) {
+                vote.nodes.forEach(node ->
+                        put(new Value(StoreSettings.retentionBytesKey(node), vote.value.text, vote.value.number)));
+            }
+        }
+    }
+
+    private SortedMap<String, List<Vote>> votes() {
+        SortedMap<String, List<Vote>> votes = new TreeMap<>();
+        nodesByFile.forEach(
+                (file, nodes) -> file.forEach(given -> votes.computeIfAbsent(given.value.key, key -> new ArrayList<>())
+                        .add(new Vote(given.value, given.stated, nodes))));
+        return votes;
+    }
+
+    private SettingsList set(SetValues command) {
+        for (Value value : command.values) {
+            int node = StoreSettings.nodeOfRetentionKey(value.key);
+            Member member = root.view().members().get(node);
+            if (node != 0 && (member == null || !member.has(Role.BROKER))) {
+                throw new Refusal(Failure.Code.NOT_FOUND, "there is no broker " + node + ": see `weft status`");
+            }
+        }
+        // In this order, a limit for all brokers comes before those for single ones.
+        command.values.stream().sorted(Comparator.comparing(Value::key)).forEach(value -> {
+            put(value);
+            setByAdmin.add(family(value.key));
+        });
+        publish();
+        return list();
+    }
+
+    /** A limit for all brokers ends those for single ones. */
+    private void put(Value value) {
+        if (value.key.equals(RETENTION_BYTES)) {
+            values.keySet().removeIf(key -> family(key).equals(RETENTION_BYTES));
+        }
+        values.put(value.key, value);
+    }
+
+    private static String family(String key) {
+        return StoreSettings.nodeOfRetentionKey(key) == 0 ? key : RETENTION_BYTES;
+    }
+
+    private void publish() {
+        SettingsInForce now = new SettingsInForce(values.values().stream()
+                .map(value -> new SettingText(value.key, value.text))
+                .toList());
+        if (!now.equals(root.view().fact(SettingsInForce.class))) {
+            root.change(ViewChange.FactSet.of(now));
+        }
+    }
+
+    private SettingsList list() {
+        SortedMap<String, List<Vote>> votes = votes();
+        return new SettingsList(values.values().stream()
+                .map(value -> new ClusterSetting(
+                        value.key,
+                        value.text,
+                        setByAdmin.contains(family(value.key)),
+                        votes.getOrDefault(value.key, List.of()).stream()
+                                .filter(Vote::stated)
+                                .flatMap(vote -> vote.nodes.stream()
+                                        .filter(node -> vote.value.number != valueFor(node, value).number))
+                                .sorted()
+                                .toList()))
+                .toList());
+    }
+
+    private Value valueFor(int node, Value common) {
+        return common.key.equals(RETENTION_BYTES)
+                ? values.getOrDefault(StoreSettings.retentionBytesKey(node), common)
+                : common;
+    }
+
+    @Override
+    public void save(ByteBuf out) {
+        List<SavedFile> files = nodesByFile.entrySet().stream()
+                .map(entry -> new SavedFile(entry.getKey(), List.copyOf(entry.getValue())))
+                .toList();
+        Wire.write(
+                out.writeByte(VERSION),
+                SavedSettings.class,
+                new SavedSettings(List.copyOf(values.values()), List.copyOf(setByAdmin), files));
+    }
+
+    @Override
+    public void load(ByteBuf in) {
+        MalformedException.require(in.readByte() == VERSION, "unknown version of the cluster's settings");
+        SavedSettings saved = Wire.read(in, SavedSettings.class);
+        values.clear();
+        saved.values.forEach(value -> values.put(value.key, value));
+        setByAdmin.clear();
+        setByAdmin.addAll(saved.setByAdmin);
+        nodesByFile.clear();
+        saved.files.forEach(file -> nodesByFile.put(file.file, new TreeSet<>(file.nodes)));
+    }
+}

@@ -1,0 +1,59 @@
+package io.weft.core.settings;
+
+import io.weft.core.broker.BrokerSettings;
+import io.weft.core.cluster.ClusterSettings;
+import io.weft.core.cluster.Member;
+import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.host.Setting;
+import io.weft.core.relay.RelaySettings;
+import io.weft.core.segment.StoreSettings;
+import io.weft.core.shard.ShardSettings;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * A setting that belongs to the whole cluster, because what is deleted, kept or refused would otherwise depend on which
+ * node leads, owns a shard or gets a request. For each of them, a larger value keeps or accepts more.
+ *
+ * @param usedBy the nodes whose files have a say in it
+ */
+public record SharedSetting(Setting<? extends Number> setting, Predicate<Member> usedBy) {
+    public static final List<SharedSetting> ALL = List.of(
+            of(StoreSettings.RETENTION_TIME, Role.ROOT),
+            of(StoreSettings.RETENTION_BYTES, Role.BROKER),
+            of(StoreSettings.REPAIR_DELAY, Role.ROOT),
+            of(ClusterSettings.VOTER_REPLACE_AFTER, Role.ROOT),
+            of(ClusterSettings.FAILURE_TIMEOUT, Role.ROOT),
+            of(BrokerSettings.BATCH_MAX_BYTES, Role.BROKER),
+            of(BrokerSettings.TOPICS_MAX, Role.BROKER),
+            of(ShardSettings.EXPIRY, Role.SEQUENCER),
+            of(ShardSettings.NAME_EXPIRY, Role.SEQUENCER),
+            of(ShardSettings.MAX_PUBLISHERS, Role.SEQUENCER),
+            of(ShardSettings.MAX_NAMES, Role.SEQUENCER),
+            new SharedSetting(RelaySettings.STRIPE_POSITIONS, SharedSetting::servesReaders),
+            new SharedSetting(RelaySettings.RING_SIZE, SharedSetting::servesReaders),
+            new SharedSetting(KafkaSettings.PARTITIONS, SharedSetting::servesKafka),
+            new SharedSetting(KafkaSettings.GROUP_EXPIRY, SharedSetting::servesKafka),
+            new SharedSetting(KafkaSettings.TIMESTAMP_LEAD, SharedSetting::servesKafka));
+
+    public static Optional<SharedSetting> find(String key) {
+        return ALL.stream().filter(shared -> shared.key().equals(key)).findAny();
+    }
+
+    public String key() {
+        return setting.key();
+    }
+
+    private static SharedSetting of(Setting<? extends Number> setting, Role role) {
+        return new SharedSetting(setting, member -> member.has(role));
+    }
+
+    private static boolean servesReaders(Member member) {
+        return member.has(Role.BROKER) || member.has(Role.RELAY);
+    }
+
+    private static boolean servesKafka(Member member) {
+        return !member.kafkaAddress().isEmpty();
+    }
+}
