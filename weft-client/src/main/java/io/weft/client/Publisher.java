@@ -1,5 +1,6 @@
 package io.weft.client;
 
+import io.weft.client.context.ClientContext;
 import io.weft.client.publish.Options;
 import io.weft.client.publish.Outbox;
 import io.weft.client.publish.Pipeline;
@@ -9,11 +10,14 @@ import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Header;
 import io.weft.protocol.batch.Routing;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +32,16 @@ public final class Publisher implements AutoCloseable {
     /** In place of a routing number: use the hash of the key, as Kafka's default partitioner does. */
     public static final int BY_KEY = -1;
 
+    public static final int MAX_NOTE_BYTES = NameNote.MAX_BYTES;
+
     private final Weft weft;
     private final Loop loop;
     private final Options options;
     private final Pipeline pipeline;
     /** Kept here so that callers stay off the pipeline, which its loop keeps writing to. */
     private final Outbox outbox;
+
+    private long notes;
 
     Publisher(Weft weft, Loop loop, Options options, Pipeline pipeline) {
         this.weft = weft;
@@ -66,6 +74,29 @@ public final class Publisher implements AutoCloseable {
     /** The outcomes that earlier publishers of this name may not have seen, oldest first. */
     public List<OpenPublisher.Outcome> unconfirmedBefore() {
         return pipeline.opened().unconfirmed();
+    }
+
+    /** What a publisher of this name last gave to {@link #keepNote}. */
+    public Optional<byte[]> note() {
+        return weft.await(noteAsync());
+    }
+
+    public CompletableFuture<Optional<byte[]>> noteAsync() {
+        return ask(new NameNote(id(), 0, null));
+    }
+
+    /**
+     * Keeps up to {@link #MAX_NOTE_BYTES} with the name, for as long as its count, such as which input it is publishing.
+     * Returns false if the cluster keeps no notes, as while some node runs release 0.1.
+     *
+     * @throws WeftException as {@code FENCED} if another publisher has opened the name
+     */
+    public boolean keepNote(byte[] note) {
+        return weft.await(keepNoteAsync(note));
+    }
+
+    public synchronized CompletableFuture<Boolean> keepNoteAsync(byte[] note) {
+        return ask(new NameNote(id(), ++notes, note.clone())).thenApply(Optional::isPresent);
     }
 
     /** Publishes a message without a key. */
@@ -175,6 +206,26 @@ public final class Publisher implements AutoCloseable {
                     + options.maxMessageBytes() + ": split it, or raise the publisher's maxMessageBytes");
         }
         return (int) bytes + BatchBuilder.overheadBytes(topic);
+    }
+
+    private CompletableFuture<Optional<byte[]>> ask(NameNote request) {
+        if (options.name().isEmpty()) {
+            throw new IllegalStateException("only a publisher with a name has a note: open it with name(name)");
+        }
+        ClientContext context = weft.contexts().get(0);
+        return Weft.start(
+                context.loop(),
+                (onReply, onFailure) -> context.ask(
+                        request,
+                        options.deliveryTimeoutNs(),
+                        kept -> onReply.accept(Optional.ofNullable(kept.bytes())),
+                        failure -> {
+                            if (failure.equals(Request.TOO_NEW)) {
+                                onReply.accept(Optional.empty());
+                            } else {
+                                onFailure.accept(failure);
+                            }
+                        }));
     }
 
     private boolean offer(MessageBatch batch, BatchCallback callback, boolean wait) {

@@ -2,64 +2,74 @@ package io.weft.cli.pipe;
 
 import io.weft.client.MessageBatch;
 import io.weft.client.Publisher;
-import java.util.Arrays;
+import io.weft.client.WeftException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Turns lines into batches. Every line that is not skipped gets a receipt. */
 final class LineSender implements Lines.Sink {
     private final Publisher publisher;
-    private final MessageBatch batch;
     private final Receipts receipts;
     private final Format format;
-    private long toSkip;
+    private final @Nullable Progress progress;
+    private final List<MessageBatch> finished = new ArrayList<>();
+    private @Nullable Resumption resumption;
+    private MessageBatch batch;
     private boolean refusing;
 
-    /**
-     * @param separator what ends a line's key, or empty if lines have none
-     * @param stopsAtLoss whether a refused line ends the input, so that a count of ordered lines says where to resume
-     */
-    record Format(String topic, byte[] separator, int maxBytes, boolean stopsAtLoss) {}
+    /** @param separator what ends a line's key, or empty if lines have none */
+    record Format(String topic, byte[] separator, int maxBytes) {}
 
-    LineSender(Publisher publisher, Receipts receipts, Format format, long toSkip) {
+    /** With {@code progress}, which a name has, a refused line ends the input, so that a count says where to resume. */
+    LineSender(Publisher publisher, Receipts receipts, Format format, @Nullable Progress progress) {
         this.publisher = publisher;
         this.batch = publisher.newBatch().divisible();
         this.receipts = receipts;
         this.format = format;
-        this.toSkip = toSkip;
+        this.progress = progress;
+    }
+
+    /** Has the first lines checked instead of sent. */
+    void resume(Resumption skipping) {
+        resumption = skipping;
     }
 
     @Override
     public void onLine(byte[] bytes, int offset, int length) {
-        int keyEnd = findSeparator(bytes, offset, offset + length);
-        int messageBytes = keyEnd < 0 ? length : length - format.separator.length;
-        if (messageBytes > format.maxBytes) {
-            onTooLong(messageBytes);
-        } else if (toSkip > 0) {
-            toSkip--;
+        Line line = Line.parse(bytes, offset, length, format.separator);
+        if (resumption != null) {
+            resumption.onLine(line);
+            if (!resumption.wantsMore()) {
+                endResumption();
+            }
+        } else if (line.messageBytes() > format.maxBytes) {
+            onTooLong(line.messageBytes());
         } else if (hasStopped()) {
             refuse("the publisher had stopped");
         } else {
-            int valueStart = keyEnd < 0 ? offset : keyEnd + format.separator.length;
-            byte[] key = keyEnd < 0 ? null : Arrays.copyOfRange(bytes, offset, keyEnd);
-            if (batch.add(format.topic, key, bytes, valueStart, offset + length - valueStart)
-                    .isFull()) {
-                send();
+            batch.add(format.topic, line.key(), bytes, line.valueOffset(), line.valueLength());
+            if (progress != null) {
+                progress.onLine(line);
+            }
+            if (batch.isFull()) {
+                finishBatch();
+                if (progress == null || finished.size() == Progress.BATCHES_IN_GROUP) {
+                    send();
+                }
             }
         }
     }
 
     @Override
     public void onTooLong(long length) {
-        if (toSkip > 0) {
-            toSkip--;
-            return;
+        if (resumption != null) {
+            throw Resumption.refusal("a line that would be skipped is too large to have been published");
         }
         refuse("it is too large, with " + length + " bytes where the limit is " + format.maxBytes
                 + ". Split it, or raise --max-bytes");
-        refusing |= format.stopsAtLoss;
-    }
-
-    long leftToSkip() {
-        return toSkip;
+        refusing |= progress != null;
     }
 
     boolean hasStopped() {
@@ -68,26 +78,43 @@ final class LineSender implements Lines.Sink {
 
     /** Sends the lines that have been gathered. */
     void send() {
+        finishBatch();
+        try {
+            if (progress != null && !finished.isEmpty()) {
+                progress.store(receipts);
+            }
+        } catch (WeftException e) {
+            refusing = true;
+            for (MessageBatch unsent : finished) {
+                receipts.expect(unsent.messages()).refuse(String.valueOf(e.getMessage()));
+                unsent.clear();
+            }
+            finished.clear();
+        }
+        finished.forEach(each -> publisher.publish(each, receipts.expect(each.messages())));
+        finished.clear();
+    }
+
+    /** Throws if the skipped lines are too few, or not the name's. */
+    void endResumption() {
+        if (resumption != null) {
+            Objects.requireNonNull(progress).resume(resumption.check());
+            resumption = null;
+        }
+    }
+
+    private void finishBatch() {
         if (batch.messages() > 0) {
-            publisher.publish(batch, receipts.expect(batch.messages()));
+            finished.add(batch);
+            batch = publisher.newBatch(batch.bytes()).divisible();
+            if (progress != null) {
+                progress.onBatchEnd();
+            }
         }
     }
 
     private void refuse(String why) {
         send();
         receipts.expect(1).refuse(why);
-    }
-
-    private int findSeparator(byte[] bytes, int from, int to) {
-        byte[] separator = format.separator;
-        if (separator.length == 0) {
-            return -1;
-        }
-        int end = to - separator.length + 1;
-        int at = Lines.find(bytes, separator[0], from, end);
-        while (at >= 0 && !Arrays.equals(bytes, at, at + separator.length, separator, 0, separator.length)) {
-            at = Lines.find(bytes, separator[0], at + 1, end);
-        }
-        return at;
     }
 }

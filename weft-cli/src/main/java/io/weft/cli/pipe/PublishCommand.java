@@ -7,6 +7,7 @@ import io.weft.cli.UsageException;
 import io.weft.client.Publisher;
 import io.weft.client.PublisherBuilder;
 import io.weft.client.Weft;
+import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Topics;
 import java.io.FileDescriptor;
@@ -15,6 +16,9 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -26,6 +30,8 @@ import picocli.CommandLine.Option;
 public final class PublishCommand implements Callable<Integer> {
     private static final Duration INPUT_PATIENCE = Duration.ofMillis(200);
     private static final int BATCH_BYTES = 256 << 10;
+    /** Whatever --max-bytes is now, an earlier run may have published a line this long. */
+    private static final int LONGEST_LINE_BYTES = Batches.MAX_BYTES / 2;
 
     @Mixin
     private ServerOptions server = new ServerOptions();
@@ -39,7 +45,7 @@ public final class PublishCommand implements Callable<Integer> {
             description = "Fences any earlier publisher of this name, and stops at the first loss.")
     private @Nullable String name;
 
-    @Option(names = "--resume", description = "Skips as many lines as the name has had ordered.")
+    @Option(names = "--resume", description = "Skips the lines that the name has had ordered, and fails if they differ.")
     private boolean resume;
 
     @Option(
@@ -68,17 +74,11 @@ public final class PublishCommand implements Callable<Integer> {
         try (Weft weft = server.connect();
                 Publisher publisher =
                         UsageException.checked(() -> builder(weft)).open()) {
-            long skipped = resume ? publisher.orderedBefore() : 0;
+            long count = publisher.orderedBefore();
             PrintWriter out = acks ? new PrintWriter(new FileOutputStream(FileDescriptor.out), false, UTF_8) : null;
-            Receipts receipts = new Receipts(out, name != null, skipped);
-            LineSender.Format format = new LineSender.Format(topic, separator.getBytes(UTF_8), maxBytes, name != null);
-            LineSender sender = new LineSender(publisher, receipts, format, skipped);
-            boolean readAll = pump(sender, format);
-            if (sender.leftToSkip() > 0) {
-                System.err.println("weft: nothing was published: the name has had " + skipped
-                        + " lines ordered, and the input has only " + (skipped - sender.leftToSkip())
-                        + ". Give other input a name of its own");
-            }
+            Receipts receipts = new Receipts(out, name != null, resume ? count : 0, count);
+            LineSender.Format format = new LineSender.Format(topic, separator.getBytes(UTF_8), maxBytes);
+            boolean readAll = pump(sender(weft, publisher, receipts, format), format);
             String failure = receipts.finish();
             if (failure != null) {
                 throw new IOException(failure + (readAll ? "" : ". The rest of the input was not read"));
@@ -97,10 +97,27 @@ public final class PublishCommand implements Callable<Integer> {
         return name == null ? builder : builder.name(name);
     }
 
+    private LineSender sender(Weft weft, Publisher publisher, Receipts receipts, LineSender.Format format) {
+        long count = publisher.orderedBefore();
+        Optional<Fingerprint> stored = count == 0 ? Optional.empty() : Progress.stored(publisher);
+        Fingerprint before = stored.filter(last -> last.to() == count).orElse(Fingerprint.emptyAt(count));
+        LineSender sender =
+                new LineSender(publisher, receipts, format, name == null ? null : new Progress(publisher, topic, before));
+        if (resume && count > 0) {
+            List<Fingerprint> known = new ArrayList<>(stored.stream().toList());
+            long knownTo = stored.filter(last -> last.from() == 0).map(Fingerprint::to).orElse(0L);
+            if (knownTo < count) {
+                known.addAll(new LogSearch(weft, publisher, topic, Duration.ofSeconds(timeoutSeconds)).backTo(knownTo));
+            }
+            sender.resume(new Resumption(count, known, topic));
+        }
+        return sender;
+    }
+
     /** Returns whether it came to the end of the input. After a stop, it reads on only to answer lines that are there. */
     private boolean pump(LineSender sender, LineSender.Format format) throws IOException, InterruptedException {
         Input input = new Input(new FileInputStream(FileDescriptor.in));
-        Lines lines = new Lines(maxBytes + format.separator().length, sender);
+        Lines lines = new Lines(LONGEST_LINE_BYTES + format.separator().length, sender);
         while (!input.hasEnded()) {
             Input.Chunk chunk = input.next(INPUT_PATIENCE);
             lines.feed(chunk.bytes(), chunk.length());
@@ -113,6 +130,7 @@ public final class PublishCommand implements Callable<Integer> {
             }
         }
         lines.finish();
+        sender.endResumption();
         sender.send();
         return true;
     }

@@ -26,6 +26,9 @@ final class Receipts {
     private final boolean stopsAtLoss;
     private final Thread thread = new Thread(this::run, "receipts");
     private volatile boolean stopped;
+    /** The name's count, or how many lines were acknowledged. */
+    private volatile long ordered;
+
     private long lines;
     private long failedLines;
     private String firstFailure = "";
@@ -69,7 +72,8 @@ final class Receipts {
     }
 
     /** {@code skipped} lines come before the first receipt's. */
-    Receipts(@Nullable PrintWriter out, boolean stopsAtLoss, long skipped) {
+    Receipts(@Nullable PrintWriter out, boolean stopsAtLoss, long skipped, long orderedBefore) {
+        this.ordered = orderedBefore;
         this.out = out;
         this.stopsAtLoss = stopsAtLoss;
         this.lines = skipped;
@@ -88,6 +92,22 @@ final class Receipts {
         return stopped;
     }
 
+    long ordered() {
+        return ordered;
+    }
+
+    /** Returns false if it has stopped instead. */
+    synchronized boolean awaitOrdered(long count) {
+        try {
+            while (ordered < count && !stopped) {
+                wait();
+            }
+            return !stopped;
+        } catch (InterruptedException e) {
+            throw interrupted(e);
+        }
+    }
+
     /** Waits for every outcome, and returns what went wrong, or null if all lines were acknowledged. */
     @Nullable
     String finish() throws InterruptedException {
@@ -103,9 +123,13 @@ final class Receipts {
         try {
             open.put(receipt);
         } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new IllegalStateException("interrupted", e);
+            throw interrupted(e);
         }
+    }
+
+    private static IllegalStateException interrupted(InterruptedException cause) {
+        Thread.currentThread().interrupt();
+        return new IllegalStateException("interrupted", cause);
     }
 
     private void run() {
@@ -122,6 +146,12 @@ final class Receipts {
         }
     }
 
+    private synchronized void count(Outcome outcome) {
+        ordered += outcome.position < 0 ? 0 : outcome.lines;
+        stopped |= outcome.position == UNKNOWN || (stopsAtLoss && outcome.position == LOST);
+        notifyAll();
+    }
+
     private void report(Outcome outcome) {
         long position = outcome.position;
         if (position < 0) {
@@ -129,8 +159,8 @@ final class Receipts {
                 firstFailure = "Line " + (lines + 1) + ": " + outcome.cause;
             }
             failedLines += outcome.lines;
-            stopped |= stopsAtLoss || position == UNKNOWN;
         }
+        count(outcome);
         lines += outcome.lines;
         for (int i = 0; out != null && i < outcome.lines; i++) {
             out.println(position == LOST ? "lost" : position == UNKNOWN ? "unknown" : Long.toString(position + i));

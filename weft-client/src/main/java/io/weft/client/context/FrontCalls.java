@@ -1,5 +1,6 @@
 package io.weft.client.context;
 
+import io.weft.protocol.front.Describe;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
@@ -140,10 +141,19 @@ final class FrontCalls {
             Session used = session();
             long attemptNs = Math.min(firstAttemptNs << Math.min(timeouts, 3), deadlineNs - sentNs);
             attempts++;
-            used.call(request, attemptNs, this::succeed, failure -> {
+            Consumer<Failure> onAttemptFailed = failure -> {
                 timeouts += loop.nowNs() - sentNs >= attemptNs ? 1 : 0;
                 failed(used, sentNs, failure);
-            });
+            };
+            int release = used.connection().peerRelease();
+            if (request.release() <= Math.max(1, release)) {
+                used.call(request, attemptNs, this::succeed, onAttemptFailed);
+            } else if (release == 0) {
+                // A node drops the connection at a request that it does not know, so its release must be known first.
+                used.call(new Describe(), attemptNs, described -> attempt(), onAttemptFailed);
+            } else {
+                loop.execute(() -> fail(Request.TOO_NEW));
+            }
         }
 
         private void succeed(R reply) {

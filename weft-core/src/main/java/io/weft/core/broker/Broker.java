@@ -18,6 +18,7 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.ListTopics;
+import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
@@ -57,6 +58,7 @@ public final class Broker {
         front.onRequest(OpenPublisher.class, broker::open);
         front.onRequest(ClosePublisher.class, broker::close);
         front.onRequest(DeleteName.class, broker::delete);
+        front.onRequest(NameNote.class, broker::note);
         front.onRequest(ListTopics.class, new Turnstile<>(1, Broker::listTopics));
     }
 
@@ -82,6 +84,14 @@ public final class Broker {
                 request.bucket(),
                 new ShardRequests.Delete(sender.id(), sender.mayAll(Right.ADMIN), request),
                 reply);
+    }
+
+    private void note(Cluster cluster, NameNote request, Reply<NameNote.Kept> reply) {
+        if (cluster.view().upgraded()) {
+            forward(cluster, request.bucket(), new ShardRequests.Note(sender(reply).id(), request), reply);
+        } else {
+            reply.fail(Request.TOO_NEW);
+        }
     }
 
     private static void listTopics(Cluster cluster, ListTopics request, Reply<ListTopics.Names> reply) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Bucket {
     final int number;
+    final Notes notes = new Notes();
 
     private final Publishers publishers;
     private final Tenant<?> tenant;
@@ -139,6 +140,7 @@ final class Bucket {
                 throw new IllegalStateException("a record deletes the unknown name " + deleted.name());
             }
             history.onDeleted(name.text, name.term, name.stamp());
+            notes.drop(name.firstId);
             namesBySlot.remove(Buckets.slot(name.firstId));
             publishers.remove(row(name));
         } else {
@@ -155,6 +157,7 @@ final class Bucket {
         if (tenantState != null) {
             tenantState.save(out);
         }
+        notes.save(out);
     }
 
     void load(ByteBuf in) {
@@ -166,6 +169,7 @@ final class Bucket {
         if (in.readBoolean()) {
             tenantState().load(in);
         }
+        notes.load(in);
     }
 
     private void open(Change.PublisherOpened opened) {
@@ -179,6 +183,7 @@ final class Bucket {
                 put(new Name(old.text, old.firstId, opened.nonce(), 0, 0, opened.term()));
                 publishers.keepNewest(row(old), 0);
                 history.dropOutcomes(old.text);
+                notes.drop(old.firstId);
             } else {
                 long ordered = ordered(old);
                 if (old.term > 0) {

@@ -3,6 +3,7 @@ package io.weft.core.shard;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.publish.DeleteName;
+import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.Stamps;
 import io.weft.protocol.wire.Done;
@@ -113,6 +114,23 @@ final class Identities {
             change(new Change.NameDeleted(name.text()));
         }
         slices.reply(reply, () -> new DeleteName.Remaining(meant ? 0 : current));
+    }
+
+    void note(long principal, NameNote request, Reply<NameNote.Kept> reply) {
+        Bucket bucket = buckets.get(request.bucket());
+        int row = table.find(request.publisher());
+        if (row < 0 || table.has(row, Publishers.CLOSED) || !table.has(row, Publishers.NAMED)) {
+            refuse(reply, Failure.Code.FENCED, "this publisher no longer has its name: stop it, or open a new one");
+        } else if (table.principal(row) != principal) {
+            refuse(reply, Failure.Code.DENIED, "publisher " + request.publisher() + " belongs to another principal");
+        } else {
+            if (bucket.notes.isNews(request)) {
+                bucket.notes.put(request);
+                slices.record(request);
+            }
+            NameNote.Kept kept = bucket.notes.get(request.publisher());
+            slices.reply(reply, () -> kept);
+        }
     }
 
     /** Ends the publishers without a name, and deletes the temporary names, that this generation has long not heard from. */

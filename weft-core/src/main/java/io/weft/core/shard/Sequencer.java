@@ -15,6 +15,7 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.DeleteName;
+import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.MalformedException;
@@ -100,6 +101,7 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
                 .onRequest(ShardRequests.Open.class, this::onOpen)
                 .onRequest(ShardRequests.Close.class, this::onClose)
                 .onRequest(ShardRequests.Delete.class, this::onDelete)
+                .onRequest(ShardRequests.Note.class, this::onNote)
                 .onRequest(AskWarm.class, this::onAskWarm);
     }
 
@@ -135,6 +137,10 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
 
     private void onDelete(ShardRequests.Delete delete, Reply<DeleteName.Remaining> reply) {
         withOwner(delete.request().bucket(), reply, owner -> owner.delete(delete, reply));
+    }
+
+    private void onNote(ShardRequests.Note note, Reply<NameNote.Kept> reply) {
+        withOwner(note.request().bucket(), reply, owner -> owner.note(note.principal(), note.request(), reply));
     }
 
     private void onAskWarm(AskWarm ask, Reply<AskWarm.Warm> reply) {

@@ -2,6 +2,7 @@ package io.weft.core.shard;
 
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.DeleteName;
+import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
@@ -16,6 +17,8 @@ public final class ShardRequests {
     public record Open(long principal, OpenPublisher request) implements Request<OpenPublisher.Result> {}
 
     public record Close(long principal, ClosePublisher request) implements Request<Done> {}
+
+    public record Note(long principal, NameNote request) implements Request<NameNote.Kept> {}
 
     public record Delete(long principal, boolean admin, DeleteName request) implements Request<DeleteName.Remaining> {}
 }

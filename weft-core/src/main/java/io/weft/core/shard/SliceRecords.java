@@ -5,6 +5,7 @@ import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Slice;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.index.Entries;
+import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
 import java.util.function.IntPredicate;
@@ -20,6 +21,7 @@ final class SliceRecords {
     private static final int ORDER = 0;
     private static final int SKIP = 1;
     private static final int CHANGE = 2;
+    private static final int NOTE = 3;
     private static final int ORDER_BYTES = 11;
 
     private SliceRecords() {}
@@ -34,6 +36,10 @@ final class SliceRecords {
 
     static void writeChange(ByteBuf out, Change change) {
         Wire.write(out.writeByte(CHANGE), Change.class, change);
+    }
+
+    static void writeNote(ByteBuf out, NameNote note) {
+        Wire.write(out.writeByte(NOTE), NameNote.class, note);
     }
 
     /** Applies a granted slice to the buckets that are wanted and do not have it already. */
@@ -53,6 +59,13 @@ final class SliceRecords {
                 Change change = Wire.read(in, Change.class);
                 if (lacks.test(change.bucket())) {
                     buckets.get(change.bucket()).apply(change);
+                }
+                continue;
+            }
+            if (type == NOTE) {
+                NameNote note = Wire.read(in, NameNote.class);
+                if (lacks.test(note.bucket())) {
+                    buckets.get(note.bucket()).notes.put(note);
                 }
                 continue;
             }

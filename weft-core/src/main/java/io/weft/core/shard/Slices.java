@@ -11,6 +11,7 @@ import io.weft.protocol.index.Entries;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.wire.Failure;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
@@ -100,6 +101,11 @@ final class Slices {
 
     void record(Change change) {
         SliceRecords.writeChange(records, change);
+        want();
+    }
+
+    void record(NameNote note) {
+        SliceRecords.writeNote(records, note);
         want();
     }
 

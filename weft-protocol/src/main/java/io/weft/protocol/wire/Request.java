@@ -5,4 +5,12 @@ package io.weft.protocol.wire;
  *
  * @param <R> the reply. The request's record must name it directly, in its {@code implements} clause
  */
-public interface Request<R> {}
+public interface Request<R> {
+    /** The answer to a request that needs a later release than some node runs. */
+    Failure TOO_NEW = new Failure(Failure.Code.INVALID, "some nodes run an older release of Weft: upgrade them first");
+
+    /** The first release that knows it. A client sends it to no node of an earlier one. */
+    default int release() {
+        return 1;
+    }
+}

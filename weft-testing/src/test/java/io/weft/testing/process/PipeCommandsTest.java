@@ -73,7 +73,7 @@ class PipeCommandsTest {
         assertThat(weft.feed(text, publish).expect(1).lines()).hasSize(3).endsWith("lost", "lost");
         assertThat(weft.feed("a\nx\nb\n", publish).expect(0).lines()).hasSize(2);
         assertThat(weft.feed("a\nx\nb\n", publish).expect(0).lines()).isEmpty();
-        assertThat(weft.feed("other\n", publish).expect(0).err()).contains("nothing was published", "only 1");
+        assertThat(weft.feed("other\n", publish).expect(1).err()).contains("Nothing was published", "only 1");
         assertThat(weft.run("read --topic resumed").expect(0).out()).isEqualTo("a\nx\nb\n");
     }
 

@@ -192,6 +192,27 @@ class PublisherTest {
     }
 
     @Test
+    void aNoteOutlivesItsPublisherAndEveryNodeAndGoesWithTheCount() {
+        Publisher first = open(weft.publisher().name("n").term(1));
+        assertThat(cluster.await(first.noteAsync())).isEmpty();
+        assertThat(cluster.await(first.keepNoteAsync(new byte[] {1}))).isTrue();
+        cluster.world().run(ofSeconds(3));
+        Publisher other = open(weft.publisher().name("other"));
+        cluster.await(other.keepNoteAsync(VALUE));
+
+        cluster.machines().forEach(machine -> machine.cutPower());
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        Publisher second = open(weft.publisher().name("n").term(1));
+
+        assertThatThrownBy(() -> cluster.await(first.keepNoteAsync(VALUE))).hasMessageContaining("no longer has");
+        assertThat(cluster.await(second.noteAsync())).contains(new byte[] {1});
+        assertThat(cluster.await(other.noteAsync())).contains(VALUE);
+        assertThat(cluster.await(open(weft.publisher().name("n").term(2)).noteAsync())).isEmpty();
+        assertThatThrownBy(() -> other.keepNoteAsync(new byte[513])).hasMessageContaining("at most 512");
+    }
+
+    @Test
     void aFencedPublisherIsToldSo() {
         Sender first = Sender.open(cluster, weft.publisher().name("n"));
         open(cluster.client("other").publisher().name("n"));

@@ -1,0 +1,90 @@
+package io.weft.cli.pipe;
+
+import io.weft.client.Bounds;
+import io.weft.client.Message;
+import io.weft.client.Publisher;
+import io.weft.client.Reader;
+import io.weft.client.Weft;
+import io.weft.client.WeftException;
+import io.weft.protocol.front.Buckets;
+import io.weft.protocol.wire.Failure;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Finds in the log what a name has published, where its note does not tell: release 0.1 and other programs keep none.
+ * The identities of a name share a slot, which others can have had only before it. So the newest messages from that slot
+ * are the name's, and the search goes backwards from the end.
+ */
+final class LogSearch {
+    private static final int FIRST_POSITIONS = 1 << 10;
+    private static final int MOST_POSITIONS = 1 << 22;
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
+    private final Weft weft;
+    private final Publisher publisher;
+    private final String topic;
+    private final long deadlineNs;
+
+    LogSearch(Weft weft, Publisher publisher, String topic, Duration patience) {
+        this.weft = weft;
+        this.publisher = publisher;
+        this.topic = topic;
+        this.deadlineNs = System.nanoTime() + patience.toNanos();
+    }
+
+    /** Goes back to a count, or as far as the log, the right to read and the time allow. */
+    List<Fingerprint> backTo(long count) {
+        List<Fingerprint> found = new ArrayList<>();
+        long unfound = publisher.orderedBefore();
+        Bounds bounds = weft.log().bounds();
+        long end = bounds.end();
+        try {
+            for (int step = FIRST_POSITIONS; unfound > count && end > bounds.start(); step += step) {
+                step = Math.min(step, MOST_POSITIONS);
+                long start = Math.max(bounds.start(), end - step);
+                LongList hashes = new LongArrayList();
+                if (!read(start, end, hashes)) {
+                    return found;
+                }
+                int own = (int) Math.min(unfound, hashes.size());
+                unfound -= own;
+                Fingerprint part = Fingerprint.emptyAt(unfound);
+                for (int i = hashes.size() - own; i < hashes.size(); i++) {
+                    part = part.plus(hashes.getLong(i));
+                }
+                found.add(part);
+                end = start;
+            }
+        } catch (WeftException e) {
+            if (e.code() != Failure.Code.DENIED && e.code() != Failure.Code.TRIMMED) {
+                throw e;
+            }
+        }
+        if (end == 0 && unfound > count) {
+            throw Resumption.refusal("the name has published to other topics than " + topic);
+        }
+        return found;
+    }
+
+    /** Returns false if the time ran out. */
+    private boolean read(long start, long end, LongList hashes) {
+        long topicHash = Fingerprint.hash(topic);
+        try (Reader reader = weft.reader().topics(topic).from(start).until(end).open()) {
+            while (!reader.isFinished() && System.nanoTime() - deadlineNs < 0) {
+                reader.poll(POLL_TIMEOUT, view -> {
+                    if (Buckets.shareSlot(view.publisher(), publisher.id())) {
+                        Message message = view.toMessage();
+                        byte[] value = Objects.requireNonNullElse(message.value(), new byte[0]);
+                        hashes.add(Fingerprint.hash(topicHash, message.key(), value, 0, value.length));
+                    }
+                });
+            }
+            return reader.isFinished();
+        }
+    }
+}

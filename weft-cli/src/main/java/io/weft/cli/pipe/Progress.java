@@ -1,0 +1,84 @@
+package io.weft.cli.pipe;
+
+import io.weft.client.Publisher;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Optional;
+
+/**
+ * Keeps in a name's note what has been published under it, so that a later run can tell whether it has the same input.
+ * A run may be killed at any moment, with its count at the end of any batch that it has sent. So the note has a
+ * fingerprint for each batch on its way, and is stored before they are sent.
+ *
+ * <p>A note is a version (1), the count at which its fingerprints begin (8), and each one's end (8) and sum (8).
+ */
+final class Progress {
+    private static final byte VERSION = 1;
+    private static final int HEADER_BYTES = 1 + Long.BYTES;
+    private static final int FINGERPRINT_BYTES = 2 * Long.BYTES;
+    private static final int MAX_FINGERPRINTS = (Publisher.MAX_NOTE_BYTES - HEADER_BYTES) / FINGERPRINT_BYTES;
+
+    /** So many batches may share one storing of the note. Two more such groups can be on their way meanwhile. */
+    static final int BATCHES_IN_GROUP = (MAX_FINGERPRINTS - 1) / 3;
+
+    private final Publisher publisher;
+    private final long topicHash;
+    private final ArrayDeque<Fingerprint> batchEnds = new ArrayDeque<>();
+    private Fingerprint current;
+
+    /** {@code before} ends at the name's count. */
+    Progress(Publisher publisher, String topic, Fingerprint before) {
+        this.publisher = publisher;
+        this.topicHash = Fingerprint.hash(topic);
+        this.current = before;
+        batchEnds.add(before);
+    }
+
+    /** Goes on from the skipped lines, once they have been checked. */
+    void resume(Fingerprint skipped) {
+        current = skipped;
+        batchEnds.clear();
+        batchEnds.add(skipped);
+    }
+
+    /** The fingerprint in the name's note that ends at its count, or else the last before that. */
+    static Optional<Fingerprint> stored(Publisher publisher) {
+        ByteBuffer note = ByteBuffer.wrap(publisher.note().orElse(new byte[0]));
+        Optional<Fingerprint> last = Optional.empty();
+        if (note.remaining() % FINGERPRINT_BYTES == HEADER_BYTES && note.get() == VERSION) {
+            for (long from = note.getLong(); note.hasRemaining(); ) {
+                Fingerprint next = new Fingerprint(from, note.getLong(), note.getLong());
+                last = next.to() <= publisher.orderedBefore() ? Optional.of(next) : last;
+            }
+        }
+        return last;
+    }
+
+    void onLine(Line line) {
+        current = current.plus(line.hash(topicHash));
+    }
+
+    void onBatchEnd() {
+        batchEnds.add(current);
+    }
+
+    /** Call this before the batches that have ended are sent. It waits for earlier ones if the note would be too long. */
+    void store(Receipts receipts) {
+        long mustEndBy = batchEnds.stream()
+                .skip(Math.max(0, batchEnds.size() - MAX_FINGERPRINTS))
+                .findFirst()
+                .orElseThrow()
+                .to();
+        if (batchEnds.size() > MAX_FINGERPRINTS && !receipts.awaitOrdered(mustEndBy)) {
+            return; // The publisher has ended, so these batches will be lost.
+        }
+        long ordered = receipts.ordered();
+        while (batchEnds.stream().skip(1).limit(1).anyMatch(second -> second.to() <= ordered)) {
+            batchEnds.remove();
+        }
+        ByteBuffer note = ByteBuffer.allocate(HEADER_BYTES + FINGERPRINT_BYTES * batchEnds.size());
+        note.put(VERSION).putLong(current.from());
+        batchEnds.forEach(end -> note.putLong(end.to()).putLong(end.sum()));
+        publisher.keepNote(note.array());
+    }
+}
