@@ -1,6 +1,8 @@
 package io.weft.client;
 
 import io.weft.protocol.batch.Header;
+import io.weft.protocol.batch.Routing;
+import io.weft.protocol.feed.Slots;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,16 @@ public record Message(
         long timestamp,
         long publisher,
         int routing) {
+    /** The slot, from 0 to 255, of the messages with this key that were given no routing number of their own. */
+    public static int slotOf(byte[] key) {
+        return Slots.ofRouting(Routing.ofKey(key));
+    }
+
+    /** Which of the 256 slots it falls into. A group gives each slot to one member. */
+    public int slot() {
+        return Slots.ofRouting(routing);
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof Message message

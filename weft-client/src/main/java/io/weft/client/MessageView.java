@@ -1,6 +1,7 @@
 package io.weft.client;
 
 import io.weft.protocol.batch.Header;
+import io.weft.protocol.feed.Slots;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,10 @@ public interface MessageView {
     long sequence();
 
     int routing();
+
+    default int slot() {
+        return Slots.ofRouting(routing());
+    }
 
     /** A copy that stays valid. */
     Message toMessage();

@@ -1,5 +1,6 @@
 package io.weft.client;
 
+import io.weft.client.context.Call;
 import io.weft.client.read.Chunk;
 import io.weft.client.read.Ending;
 import io.weft.client.read.Inbox;
@@ -9,13 +10,17 @@ import io.weft.client.read.ReadOptions;
 import io.weft.client.read.Share;
 import io.weft.client.read.Subscription;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.Progress;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -42,6 +47,7 @@ public final class Reader implements AutoCloseable {
     private final Inbox inbox = new Inbox();
     private final Cursor cursor = new Cursor();
     private final Share share;
+    private final Announcer announcer;
     private final @Nullable Membership membership;
     private @Nullable Subscription subscription;
 
@@ -51,19 +57,21 @@ public final class Reader implements AutoCloseable {
     private boolean polling;
     private boolean closed;
 
-    private Reader(Weft weft, ReadLoop home, ReadOptions options, long until) {
+    private Reader(Weft weft, ReadLoop home, ReadOptions options, GroupListener listener, long until) {
         this.weft = weft;
         this.home = home;
         this.options = options;
         this.until = until;
         this.share = new Share(options.slots());
+        this.announcer = new Announcer(this, listener);
         this.membership = options.group().isEmpty() ? null : new Membership(home, options, inbox);
     }
 
-    static CompletableFuture<Reader> open(Weft weft, ReadLoop home, ReadOptions options, long from, long until) {
-        Reader reader = new Reader(weft, home, options, until);
+    static CompletableFuture<Reader> open(
+            Weft weft, ReadLoop home, ReadOptions options, GroupListener listener, long from, long until) {
+        Reader reader = new Reader(weft, home, options, listener, until);
         if (reader.membership == null) {
-            reader.restart(from, false);
+            reader.restart(options.slots(), from, false);
             return CompletableFuture.completedFuture(reader);
         }
         return Weft.start(home.loop(), reader.membership.join(from)).thenApply(joined -> {
@@ -110,6 +118,8 @@ public final class Reader implements AutoCloseable {
         try {
             while (true) {
                 adoptAssignment();
+                announcer.hold(share.slots());
+                announcer.rethrow();
                 boolean held = membership != null && !membership.hasLease();
                 int count = held ? 0 : deliver(maxMessages, handler);
                 if (count > 0 || isFinished()) {
@@ -142,19 +152,26 @@ public final class Reader implements AutoCloseable {
         return !share.slots().isEmpty();
     }
 
+    /** The slots that it reads now: see {@link Message#slot}. They change only during a poll. */
+    public Set<Integer> slots() {
+        return Announcer.toSet(share.slots());
+    }
+
     /**
      * Goes on from another position. If that lies outside the log, the next polls throw. In a group this moves the keys
      * that the reader has now, and the next commit stores that.
      */
     public void seek(long position) {
-        checkIdle();
-        if (position < 0) {
-            throw new IllegalArgumentException("position " + position + " is negative");
+        seek(share.slots(), position);
+    }
+
+    /** The same for some of its slots, as for positions that the application stores itself. The others stay where they are. */
+    public void seek(Set<Integer> slots, long position) {
+        Slots moved = Slots.where(slot -> slots.contains(slot) && share.slots().has(slot));
+        if (moved.size() != slots.size()) {
+            throw new IllegalArgumentException("this reader does not have all of those slots: see slots()");
         }
-        if (isActive()) {
-            soughtPosition = position;
-            restart(position, true);
-        }
+        seek(moved, position);
     }
 
     /** Goes on from the first message that was ordered at or after a time. */
@@ -174,16 +191,33 @@ public final class Reader implements AutoCloseable {
 
     /** Commits take effect in the order in which they were asked for. */
     public CompletableFuture<Void> commitAsync() {
-        checkOpen();
-        Assignment assignment = share.assignment();
-        if (membership == null || assignment == null) {
-            throw new IllegalStateException("only a reader in a group can commit: open it with group(name)");
-        }
-        List<Progress> progress = share.progress(position());
+        checkInGroup();
+        List<Progress> progress = share.finishAll(position());
+        return progress.isEmpty() ? CompletableFuture.completedFuture(null) : store(progress);
+    }
+
+    /**
+     * Stores that the messages which were returned before the reader got to a position have been dealt with. After a
+     * message, that is its position plus one. Give positions in the order in which they were reached, which is not always
+     * rising: a member goes back for the keys that it gains. A position from before that does not count for those keys.
+     * No key's position moves back, which takes a seek.
+     *
+     * @throws IllegalArgumentException if the reader has not got that far
+     * @throws WeftException as {@link #commit()} does, and as {@code FENCED} if none of the keys that it had then is left
+     */
+    public void commit(long position) {
+        weft.await(commitAsync(position));
+    }
+
+    public CompletableFuture<Void> commitAsync(long position) {
+        checkInGroup();
+        List<Progress> progress = share.finishUpTo(checkPosition(position), position());
         return progress.isEmpty()
-                ? CompletableFuture.completedFuture(null)
-                : Weft.start(home.loop(), membership.commit(assignment, progress, position() <= soughtPosition))
-                        .thenAccept(done -> {});
+                ? CompletableFuture.failedFuture(new WeftException(
+                        Failure.Code.FENCED,
+                        "the keys that this reader had at position " + position
+                                + " have gone to another member: drop the work on them"))
+                : store(progress);
     }
 
     /** Makes the poll that is waiting, or else the next one that would wait, return. Any thread may call it. */
@@ -191,7 +225,7 @@ public final class Reader implements AutoCloseable {
         inbox.wakeup();
     }
 
-    /** Frees its buffers and leaves its group. It commits nothing. */
+    /** Frees its buffers and leaves its group. It commits nothing, but its listener hears that its keys are revoked. */
     @Override
     public void close() {
         weft.awaitIfAllowed(closeAsync());
@@ -199,15 +233,37 @@ public final class Reader implements AutoCloseable {
 
     /** If the group cannot be told, this completes all the same, and the group drops the reader after its timeout. */
     public CompletableFuture<Void> closeAsync() {
-        if (!closed) {
-            checkNotPolling();
-            closed = true;
-            stop(position());
-            if (membership != null && !weft.isClosed()) {
-                return Weft.start(home.loop(), membership.leave()).handle((done, failure) -> null);
-            }
+        if (closed) {
+            return CompletableFuture.completedFuture(null);
         }
-        return CompletableFuture.completedFuture(null);
+        checkNotPolling();
+        if (!weft.isClosed()) {
+            announcer.revoke(share.slots());
+        }
+        closed = true;
+        stop(position());
+        CompletableFuture<?> left = membership == null || weft.isClosed()
+                ? CompletableFuture.completedFuture(null)
+                : Weft.start(home.loop(), membership.leave());
+        return left.handle((done, failure) -> true).thenRun(announcer::rethrow);
+    }
+
+    private void seek(Slots moved, long position) {
+        checkOpen();
+        if (!announcer.isCalling()) {
+            checkNotPolling();
+        }
+        checkPosition(position);
+        if (!moved.isEmpty()) {
+            soughtPosition = moved.equals(share.slots()) ? position : Math.max(soughtPosition, position);
+            restart(moved, position, true);
+        }
+    }
+
+    private CompletableFuture<Void> store(List<Progress> progress) {
+        Call<Done> commit = Objects.requireNonNull(membership)
+                .commit(Objects.requireNonNull(share.assignment()), progress, position() <= soughtPosition);
+        return Weft.start(home.loop(), commit).thenAccept(done -> {});
     }
 
     private int deliver(int maxMessages, Consumer<MessageView> handler) {
@@ -237,17 +293,21 @@ public final class Reader implements AutoCloseable {
         if (membership == null || next == null) {
             return;
         }
+        Slots lost = share.lostBy(next);
+        announcer.lose(lost);
+        share.disown(lost);
+        announcer.revoke(share.revokedBy(next));
         if (share.adopt(next, position())) {
-            subscribe(share.lowest(), share.lowest() == soughtPosition);
+            subscribe(share.lowest(), share.lowest() <= soughtPosition);
         }
         if (!next.revoked().isEmpty()) {
             Weft.start(home.loop(), membership.release(next));
         }
     }
 
-    private void restart(long position, boolean check) {
-        share.seek(position);
-        subscribe(position, check);
+    private void restart(Slots moved, long position, boolean check) {
+        share.seek(moved, position, position());
+        subscribe(share.lowest(), check);
     }
 
     private void subscribe(long position, boolean check) {
@@ -292,13 +352,27 @@ public final class Reader implements AutoCloseable {
         return leftNs < 0 ? options.stallTimeoutNs() : leftNs;
     }
 
+    private void checkInGroup() {
+        checkOpen();
+        if (membership == null) {
+            throw new IllegalStateException("only a reader in a group can commit: open it with group(name)");
+        }
+    }
+
+    private static long checkPosition(long position) {
+        if (position < 0) {
+            throw new IllegalArgumentException("position " + position + " is negative");
+        }
+        return position;
+    }
+
     private void checkIdle() {
         checkOpen();
         checkNotPolling();
     }
 
     private void checkNotPolling() {
-        if (polling) {
+        if (polling || announcer.isCalling()) {
             throw new IllegalStateException("the reader is in a poll: wait until that has returned");
         }
     }

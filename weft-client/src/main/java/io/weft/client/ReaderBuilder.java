@@ -8,9 +8,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The settings of a {@link Reader}. One builder can open any number of them. */
 public final class ReaderBuilder {
@@ -22,6 +24,7 @@ public final class ReaderBuilder {
     private Slots slots = Slots.ALL;
     private String group = "";
     private boolean shared;
+    private @Nullable GroupListener listener;
     private int sessionTimeoutMs = 5_000;
     private boolean useRelays = true;
     private int bufferBytes = 64 << 20;
@@ -59,6 +62,12 @@ public final class ReaderBuilder {
     /** Has the group's members divide the keys among them. Each sees its keys in the one order. */
     public ReaderBuilder sharedByKey() {
         this.shared = true;
+        return this;
+    }
+
+    /** Tells a listener when the group gives the reader keys, or takes them away. */
+    public ReaderBuilder listener(GroupListener groupListener) {
+        this.listener = Objects.requireNonNull(groupListener);
         return this;
     }
 
@@ -136,16 +145,19 @@ public final class ReaderBuilder {
 
     public CompletableFuture<Reader> openAsync() {
         check(!shared || !group.isEmpty(), "sharedByKey needs a group");
+        check(listener == null || !group.isEmpty(), "a listener needs a group");
         check(group.isEmpty() || slots.equals(Slots.ALL), "a group divides the keys itself: use sharedByKey");
         ReadOptions options =
                 new ReadOptions(topics, slots, group, shared, sessionTimeoutMs, useRelays, bufferBytes, stallTimeoutNs);
         Start first = from;
+        GroupListener told = listener == null ? new GroupListener() {} : listener;
         ToLongFunction<Bounds> end = until;
         ReadLoop home = weft.nextReadLoop();
         Log log = new Log(weft, home);
         return log.boundsAsync()
                 .thenCompose(bounds -> first.find(log, bounds, options.group())
-                        .thenCompose(position -> Reader.open(weft, home, options, position, end.applyAsLong(bounds))));
+                        .thenCompose(
+                                position -> Reader.open(weft, home, options, told, position, end.applyAsLong(bounds))));
     }
 
     private CompletableFuture<Long> checkStart(String groupName, Bounds bounds, long position) {

@@ -45,7 +45,9 @@ public final class PublishCommand implements Callable<Integer> {
             description = "Fences any earlier publisher of this name, and stops at the first loss.")
     private @Nullable String name;
 
-    @Option(names = "--resume", description = "Skips the lines that the name has had ordered, and fails if they differ.")
+    @Option(
+            names = "--resume",
+            description = "Skips the lines that the name has had ordered, and fails if they differ.")
     private boolean resume;
 
     @Option(
@@ -101,11 +103,12 @@ public final class PublishCommand implements Callable<Integer> {
         long count = publisher.orderedBefore();
         Optional<Fingerprint> stored = count == 0 ? Optional.empty() : Progress.stored(publisher);
         Fingerprint before = stored.filter(last -> last.to() == count).orElse(Fingerprint.emptyAt(count));
-        LineSender sender =
-                new LineSender(publisher, receipts, format, name == null ? null : new Progress(publisher, topic, before));
+        LineSender sender = new LineSender(
+                publisher, receipts, format, name == null ? null : new Progress(publisher, topic, before));
         if (resume && count > 0) {
             List<Fingerprint> known = new ArrayList<>(stored.stream().toList());
-            long knownTo = stored.filter(last -> last.from() == 0).map(Fingerprint::to).orElse(0L);
+            long knownTo =
+                    stored.filter(last -> last.from() == 0).map(Fingerprint::to).orElse(0L);
             if (knownTo < count) {
                 known.addAll(new LogSearch(weft, publisher, topic, Duration.ofSeconds(timeoutSeconds)).backTo(knownTo));
             }

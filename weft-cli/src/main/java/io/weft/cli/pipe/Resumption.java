@@ -65,8 +65,9 @@ final class Resumption {
             coveredTo = Math.max(coveredTo, part.to());
         }
         if (covered < count) {
-            System.err.println("weft: " + (count - covered) + " of the " + count + " skipped lines could not be checked:"
-                    + " their publisher kept no fingerprint, and they were not found in the log");
+            System.err.println(
+                    "weft: " + (count - covered) + " of the " + count + " skipped lines could not be checked:"
+                            + " their publisher kept no fingerprint, and they were not found in the log");
         }
         return input;
     }

@@ -88,7 +88,11 @@ public final class Broker {
 
     private void note(Cluster cluster, NameNote request, Reply<NameNote.Kept> reply) {
         if (cluster.view().upgraded()) {
-            forward(cluster, request.bucket(), new ShardRequests.Note(sender(reply).id(), request), reply);
+            forward(
+                    cluster,
+                    request.bucket(),
+                    new ShardRequests.Note(sender(reply).id(), request),
+                    reply);
         } else {
             reply.fail(Request.TOO_NEW);
         }

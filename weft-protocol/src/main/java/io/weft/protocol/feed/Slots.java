@@ -31,6 +31,10 @@ public record Slots(long[] words) {
         return (words[slot / Long.SIZE] & 1L << slot) != 0;
     }
 
+    public Slots without(Slots others) {
+        return where(slot -> has(slot) && !others.has(slot));
+    }
+
     public int size() {
         return Arrays.stream(words).mapToInt(Long::bitCount).sum();
     }

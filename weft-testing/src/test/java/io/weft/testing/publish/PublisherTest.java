@@ -208,7 +208,8 @@ class PublisherTest {
         assertThatThrownBy(() -> cluster.await(first.keepNoteAsync(VALUE))).hasMessageContaining("no longer has");
         assertThat(cluster.await(second.noteAsync())).contains(new byte[] {1});
         assertThat(cluster.await(other.noteAsync())).contains(VALUE);
-        assertThat(cluster.await(open(weft.publisher().name("n").term(2)).noteAsync())).isEmpty();
+        assertThat(cluster.await(open(weft.publisher().name("n").term(2)).noteAsync()))
+                .isEmpty();
         assertThatThrownBy(() -> other.keepNoteAsync(new byte[513])).hasMessageContaining("at most 512");
     }
 
