@@ -82,7 +82,7 @@ public final class Publisher implements AutoCloseable {
     }
 
     public CompletableFuture<Optional<byte[]>> noteAsync() {
-        return ask(new NameNote(id(), 0, null));
+        return ask(NameNote.read(id()));
     }
 
     /**

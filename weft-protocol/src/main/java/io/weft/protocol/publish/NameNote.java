@@ -20,6 +20,10 @@ public record NameNote(long publisher, long serial, byte @Nullable [] bytes) imp
         }
     }
 
+    public static NameNote read(long publisher) {
+        return new NameNote(publisher, 0, null);
+    }
+
     public int bucket() {
         return Buckets.ofPublisher(publisher);
     }
