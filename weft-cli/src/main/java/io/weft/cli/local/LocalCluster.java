@@ -273,10 +273,14 @@ public final class LocalCluster implements AutoCloseable {
         if (!report.clusterId().equals(node.configuration().settings().get(NodeSettings.CLUSTER_ID))) {
             return "a node of another cluster listens on " + node.address();
         }
-        if (!report.ready()) {
+        // Waiting frees no space, and the nodes have to be up for a trim.
+        if (!report.ready() && !report.waitingFor().startsWith("disk space")) {
             return report.waitingFor();
         }
         boolean joined = report.nodes().stream().anyMatch(member -> member.id() == node.id() && member.up());
+        if (joined && !report.ready()) {
+            System.err.println("weft: node " + node.id() + " is up, and waits for " + report.waitingFor());
+        }
         return joined ? null : "node " + node.id() + " has not joined";
     }
 }

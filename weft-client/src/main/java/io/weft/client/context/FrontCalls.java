@@ -118,6 +118,7 @@ final class FrontCalls {
         private int timeouts;
 
         private Failure lastFailure = LATE;
+        private @Nullable Failure refusal;
 
         Call(Request<R> request, long deadlineNs, long attemptNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
             this.request = request;
@@ -169,7 +170,10 @@ final class FrontCalls {
                 fail(failure);
                 return;
             }
-            lastFailure = failure;
+            refusal = failure.code() == Failure.Code.UNAVAILABLE ? failure : refusal;
+            lastFailure = refusal == null || refusal == failure
+                    ? failure
+                    : new Failure(failure.code(), failure.message() + ". The last answer was: " + refusal.message());
             long nowNs = loop.nowNs();
             boolean silent = failure.code() == Failure.Code.UNREACHABLE && lastHeardNs < sentNs;
             if (used == session && (silent || !used.isOpen() || nowNs - lastSuccessNs > REFUSING_NS)) {
@@ -180,7 +184,7 @@ final class FrontCalls {
             long pauseNs = Math.min(FIRST_PAUSE_NS << Math.min(attempts, 16), MAX_PAUSE_NS);
             // The last attempt gets time to fail for a reason of its own, which is the one that the caller is told.
             if (nowNs + 2 * pauseNs >= deadlineNs) {
-                fail(failure);
+                fail(lastFailure);
             } else {
                 loop.schedule(pauseNs / 2 + loop.random().nextLong(pauseNs / 2), this::attempt);
             }

@@ -4,6 +4,7 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
+import io.weft.core.segment.Shortage;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
@@ -63,7 +64,7 @@ public final class ShardRouter {
     private <R> void attempt(
             int bucket, Request<R> request, long deadlineNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
         Consumer<Failure> retry = failure -> {
-            if (!failure.isPassing()) {
+            if (!failure.isPassing() || failure.equals(Shortage.REFUSAL)) {
                 onFailure.accept(failure);
             } else if (cluster.loop().nowNs() + PAUSE_NS < deadlineNs) {
                 cluster.loop().schedule(PAUSE_NS, () -> attempt(bucket, request, deadlineNs, onReply, onFailure));

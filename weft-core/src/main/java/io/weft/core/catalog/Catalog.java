@@ -8,6 +8,7 @@ import io.weft.core.catalog.CatalogMessages.RegisterSegment;
 import io.weft.core.catalog.CatalogMessages.RetireSegments;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
+import io.weft.core.cluster.ViewChange;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
@@ -21,6 +22,7 @@ import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
+import io.weft.core.segment.Shortage;
 import io.weft.protocol.segment.Locate;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Done;
@@ -102,6 +104,10 @@ public final class Catalog implements RootPart {
             }
             return new Done();
         });
+        requests.command(Shortage.Declare.class, request -> {
+            root.change(ViewChange.FactSet.of(request.shortage()));
+            return new Done();
+        });
         requests.query(Locate.class, this::locate);
         requests.query(AskFates.class, this::fates);
         copies.register(requests);
@@ -178,7 +184,7 @@ public final class Catalog implements RootPart {
 
     @Override
     public String waitingFor() {
-        return closed.orphans() > 0 ? lossMessage() : "";
+        return closed.orphans() > 0 ? lossMessage() : Shortage.in(root.view()).waitingFor();
     }
 
     @Override

@@ -1,15 +1,20 @@
 package io.weft.core.consensus;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
+import io.weft.core.host.StoredRecords;
 import io.weft.protocol.segment.Records;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A voter's log on disk: a header, an image, and then one record of changes for each sync. Every call blocks.
@@ -17,9 +22,15 @@ import org.jspecify.annotations.Nullable;
  * <p>A file is written as {@code spare} and gets its name, {@code log-N}, only once it is synced. The highest N counts,
  * and the file that it replaces becomes the next spare, since overwriting syncs faster than growing. Records carry the
  * file's random salt, so leftovers never pass. Only the last record can be torn: any other bad one is damage.
+ *
+ * <p>The log is kept {@link #HEADROOM_BYTES} longer than its records, and the spare as long as the log. So a voter owns
+ * the space to go on and to start again, whoever fills the disk.
  */
 final class LogFile {
+    static final int HEADROOM_BYTES = 4 << 20;
+
     private static final int VERSION = 1;
+    private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
     private static final String PREFIX = "log-";
     private static final String SPARE = "spare";
     private static final int GROWTH_BYTES = 256 << 10;
@@ -27,6 +38,15 @@ final class LogFile {
 
     /** What a folder held. A damaged log gives the part before the damage, if that is an image at all. */
     record Found(@Nullable Image image, boolean damaged) {}
+
+    /** The file could not grow. What it held is unharmed, and the call can be made again. */
+    static final class NoRoomException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        NoRoomException(IOException cause) {
+            super(cause.getMessage(), cause);
+        }
+    }
 
     /** All before {@code syncedEnd} was synced before the file got its name. */
     private record Header(int version, long salt, long syncedEnd, String cluster) {}
@@ -39,24 +59,33 @@ final class LogFile {
     private final long salt;
     private final Records records = new Records();
     private final ByteBuf buffer = Unpooled.buffer();
-    private long end;
-    private long size;
+    private final long imageEnd;
+    private volatile long end;
+    private volatile long size;
 
-    /** Writes an image to the spare, and fills it with zeros up to {@code leastBytes}. {@link #publish} follows. */
-    LogFile(Disk folder, String cluster, long salt, Image image, long leastBytes) throws IOException {
+    /** Writes an image to the spare, and {@code roomBytes} of zeros after it if they fit. {@link #publish} follows. */
+    LogFile(Disk folder, String cluster, long salt, Image image, long roomBytes) throws IOException {
         this.folder = folder;
         this.cluster = cluster;
         this.salt = salt;
+        reclaimOlder(folder);
         this.file = folder.open(SPARE);
-        end = writeHeader();
-        writePages(image.changes());
-        size = file.size();
-        fillTo(leastBytes);
+        try {
+            size = file.size();
+            end = writeHeader();
+            writePages(image.changes());
+        } catch (NoRoomException e) {
+            file.close();
+            throw e;
+        }
+        imageEnd = end;
+        size = fill(file, roomBytes == 0 ? 0 : stepAfter(end + roomBytes));
         file.sync();
     }
 
     /** Adds the changes made since the image was taken, and makes this the folder's log. */
     void publish(List<Change> changes) throws IOException {
+        end = imageEnd;
         writePages(changes);
         writeHeader();
         file.sync();
@@ -64,27 +93,79 @@ final class LogFile {
         long number = older.isEmpty() ? 0 : Long.parseLong(last(older).substring(PREFIX.length()));
         folder.rename(
                 SPARE, PREFIX + String.valueOf(1_000_000_000_000L + number + 1).substring(1));
-        folder.syncFolder();
-        for (String name : older) {
-            folder.rename(name, SPARE);
+        reclaimOlder(folder);
+    }
+
+    /** Makes the log before the latest the spare, also if a crash came between the two renames. */
+    private static void reclaimOlder(Disk folder) throws IOException {
+        List<String> logs = logs(folder);
+        if (!logs.isEmpty()) {
+            folder.syncFolder();
+            for (String name : logs.subList(0, logs.size() - 1)) {
+                folder.rename(name, SPARE);
+            }
         }
     }
 
     void append(List<Change> changes) throws IOException {
         end += write(salt, end, new Page(salt, changes));
-        if (end > size) {
-            size = end;
-            fillTo(end + Math.min(end / 8, GROWTH_BYTES));
+        if (size - end < HEADROOM_BYTES) {
+            size = fill(file, stepAfter(end + HEADROOM_BYTES));
         }
         file.sync();
     }
 
     /** A sync that grows the file must also commit the file system's own records, so it grows seldom. */
-    private void fillTo(long leastBytes) throws IOException {
-        while (size < leastBytes) {
-            int length = (int) Math.min(ZEROS.length, leastBytes - size);
-            file.write(size, Unpooled.wrappedBuffer(ZEROS, 0, length));
-            size += length;
+    private static long stepAfter(long bytes) {
+        return (bytes / GROWTH_BYTES + 1) * GROWTH_BYTES;
+    }
+
+    long size() {
+        return size;
+    }
+
+    /** Whether the file cannot grow, and appends have used half of the room that the image left. */
+    boolean isCramped() {
+        return size - end < Math.min(HEADROOM_BYTES, end - imageEnd);
+    }
+
+    /** Lengthens the spare as far as the disk allows, and returns its size. No image may be on its way. */
+    static long growSpare(Disk folder, long bytes) throws IOException {
+        try (Disk.File spare = folder.open(SPARE)) {
+            long before = spare.size();
+            long after = fill(spare, bytes);
+            if (after > before) {
+                spare.sync();
+            }
+            return after;
+        }
+    }
+
+    /** Adds zeros up to a size, as far as the disk allows, and returns the size. */
+    private static long fill(Disk.File file, long bytes) throws IOException {
+        try {
+            for (long at = file.size(); at < bytes; at += ZEROS.length) {
+                file.write(at, Unpooled.wrappedBuffer(ZEROS, 0, (int) Math.min(ZEROS.length, bytes - at)));
+            }
+        } catch (IOException e) {
+            LOG.debug("The root's log cannot grow: {}", e.getMessage());
+        }
+        return file.size();
+    }
+
+    /** Whether the medium still has the records of the folder's log, which this must be. Appends may go on meanwhile. */
+    boolean isIntact(ByteBufAllocator allocator) throws IOException {
+        int length = (int) end;
+        List<String> logs = logs(folder);
+        if (logs.isEmpty()) {
+            return false;
+        }
+        try (Disk.Reader stored = folder.openUncached(last(logs))) {
+            int run = StoredRecords.intactRun(stored, allocator, 0, 0, 0, length);
+            for (int offset = run; run > 0 && offset < length; offset += run) {
+                run = StoredRecords.intactRun(stored, allocator, 0, salt, offset, length);
+            }
+            return run > 0;
         }
     }
 
@@ -108,7 +189,13 @@ final class LogFile {
         Wire.write(buffer.clear().writeZero(Records.HEADER_BYTES), record.getClass(), record);
         int length = buffer.readableBytes() - Records.HEADER_BYTES;
         Records.setHeader(buffer, 0, key, (int) offset, length, records.crc(buffer, Records.HEADER_BYTES, length));
-        file.write(offset, buffer);
+        long reached = offset + buffer.readableBytes();
+        try {
+            file.write(offset, buffer);
+        } catch (IOException e) {
+            throw reached > size ? new NoRoomException(e) : e;
+        }
+        size = Math.max(size, reached);
         return buffer.readableBytes();
     }
 
@@ -158,11 +245,23 @@ final class LogFile {
             return new Found(null, true);
         }
         boolean damaged = false;
-        for (int at = offset + 1; !damaged && at + Records.HEADER_BYTES + Long.BYTES <= bytes.writerIndex(); at++) {
+        int searchEnd = Math.min(zerosFrom(bytes), bytes.writerIndex() - Records.HEADER_BYTES - Long.BYTES + 1);
+        for (int at = offset + 1; !damaged && at < searchEnd; at++) {
             damaged = bytes.getLong(at + Records.HEADER_BYTES) == header.salt
                     && isRecord(records, bytes, at, header.salt);
         }
         return new Found(Image.of(changes), damaged);
+    }
+
+    /** An offset from which there are only zeros, where no record starts. */
+    private static int zerosFrom(ByteBuf bytes) {
+        ByteBuffer zeros = ByteBuffer.wrap(ZEROS);
+        int from = bytes.writerIndex();
+        while (from >= ZEROS.length
+                && bytes.nioBuffer(from - ZEROS.length, ZEROS.length).equals(zeros)) {
+            from -= ZEROS.length;
+        }
+        return from;
     }
 
     private static boolean isRecord(Records records, ByteBuf bytes, int offset, long key) {

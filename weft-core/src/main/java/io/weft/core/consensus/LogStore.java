@@ -13,14 +13,22 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the {@link LogFile} up to date without making the root's loop wait. Changes become durable in order, all that
  * gathered during one sync going into the next. An image is written on a second thread while appends go on in the old
- * file. What waits here is bounded by the log in memory. A disk error stops the node.
+ * file. What waits here is bounded by the log in memory. A write that finds no room waits for it, and any other disk
+ * error stops the node. The second thread also keeps the spare long enough, and reads a log back once it is old.
  */
 final class LogStore {
     static final String FOLDER = "raft";
+
+    private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
+    private static final long RETRY_NS = 100_000_000;
+    private static final long NO_ROOM = -1;
+    private static final long SCRUB_NS = 10_000_000_000L;
 
     private final Host host;
     private final Loop loop;
@@ -43,6 +51,14 @@ final class LogStore {
     private @Nullable Runnable nextRewrite;
     private @Nullable LogFile current;
     private @Nullable LogFile prepared;
+    /** The log that was current at the last scrub. */
+    private @Nullable LogFile aged;
+    /** A log that is damaged, or had no room for an append. */
+    private @Nullable LogFile unfit;
+
+    private long spareBytes;
+    private boolean growingSpare;
+    private volatile long nextWarningNs;
 
     LogStore(Host host, Loop loop, long fileBytes) {
         this.host = host;
@@ -53,6 +69,13 @@ final class LogStore {
         this.cluster = host.settings().get(NodeSettings.CLUSTER_ID);
         this.syncs = host.metrics().timer("weft.root.sync");
         this.flush = new OncePerTurn(loop, this::flush);
+        this.nextWarningNs = loop.nowNs();
+        loop.every(SCRUB_NS, this::scrub);
+    }
+
+    /** Whether a snapshot should be taken now, to get a new file. */
+    boolean needsImage() {
+        return !rewriting && current != null && (current == unfit || current.isCramped());
     }
 
     void read(Consumer<LogFile.Found> onFound) {
@@ -94,10 +117,11 @@ final class LogStore {
         rewriting = true;
         sinceImage = new ArrayList<>();
         long salt = loop.random().nextLong() ^ loop.wallMs();
-        run(imager, () -> new LogFile(folder(), cluster, salt, image, fileBytes), file -> {
+        run(imager, () -> new LogFile(folder(), cluster, salt, image, fileBytes + LogFile.HEADROOM_BYTES), file -> {
             prepared = file;
             waiting.add(() -> {
                 rewriting = false;
+                spareBytes = 0;
                 onDone.run();
                 Runnable next = nextRewrite;
                 nextRewrite = null;
@@ -127,19 +151,78 @@ final class LogStore {
         waiting = new ArrayList<>();
         unwritten = new ArrayList<>();
         run(appender, () -> write(old, file, changes), tookNs -> {
-            syncs.record(tookNs, TimeUnit.NANOSECONDS);
-            for (int i = 0; i < tasks.size(); i++) {
-                tasks.get(i).run();
+            if (tookNs == NO_ROOM) {
+                putBack(changes, tasks);
+            } else {
+                onWritten(tasks, tookNs);
             }
-            writing = null;
-            flush.request();
         });
+    }
+
+    private void onWritten(List<Runnable> tasks, long tookNs) {
+        syncs.record(tookNs, TimeUnit.NANOSECONDS);
+        for (int i = 0; i < tasks.size(); i++) {
+            tasks.get(i).run();
+        }
+        writing = null;
+        flush.request();
+        growSpare();
+    }
+
+    /** The changes go into the next file, unless there is room in this one first. */
+    private void putBack(List<Change> changes, List<Runnable> tasks) {
+        unwritten.addAll(0, changes);
+        waiting.addAll(0, tasks);
+        writing = null;
+        unfit = current;
+        loop.schedule(RETRY_NS, this::flush);
+    }
+
+    private void growSpare() {
+        long wanted = current == null ? 0 : current.size();
+        if (spareBytes < wanted && !rewriting && !growingSpare) {
+            growingSpare = true;
+            LogFile log = current;
+            run(imager, () -> LogFile.growSpare(folder(), wanted), bytes -> {
+                spareBytes = log == current ? bytes : 0;
+                loop.schedule(RETRY_NS, () -> growingSpare = false);
+            });
+        }
+    }
+
+    /** A busy log is replaced before its turn comes. */
+    private void scrub() {
+        LogFile log = current;
+        if (log != null && log == aged && log != unfit && !rewriting) {
+            run(imager, () -> isDamaged(log), damaged -> {
+                if (damaged && log != unfit) {
+                    LOG.warn("The root's log is damaged on the disk, and will be written again from memory");
+                    host.metrics().counter("weft.root.damaged.logs").increment();
+                    unfit = log;
+                }
+            });
+        }
+        aged = log;
+    }
+
+    private boolean isDamaged(LogFile log) {
+        try {
+            return !log.isIntact(imager.allocator());
+        } catch (IOException e) {
+            LOG.warn("Cannot open the root's log to check it: {}", e.getMessage());
+            return false;
+        }
     }
 
     private long write(@Nullable LogFile old, LogFile file, List<Change> changes) throws IOException {
         long startNs = appender.nowNs();
         if (file == old) {
-            file.append(changes);
+            try {
+                file.append(changes);
+            } catch (LogFile.NoRoomException e) {
+                warn(e);
+                return NO_ROOM;
+            }
         } else {
             file.publish(changes);
             if (old != null) {
@@ -158,10 +241,20 @@ final class LogStore {
             try {
                 T result = work.run();
                 loop.execute(() -> onDone.accept(result));
+            } catch (LogFile.NoRoomException e) {
+                warn(e);
+                thread.schedule(RETRY_NS, () -> run(thread, work, onDone));
             } catch (IOException e) {
                 host.halt("cannot use the root's log: " + e.getMessage());
             }
         });
+    }
+
+    private void warn(LogFile.NoRoomException cause) {
+        if (loop.nowNs() - nextWarningNs >= 0) {
+            nextWarningNs = loop.nowNs() + SCRUB_NS;
+            LOG.warn("The root's log waits for disk space: {}", cause.getMessage());
+        }
     }
 
     private interface Work<T> {

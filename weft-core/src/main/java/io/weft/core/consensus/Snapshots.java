@@ -7,7 +7,7 @@ import io.weft.core.consensus.Change.Base;
 
 /**
  * When one instance of the library takes snapshots: by itself at each multiple of a period, and here when large entries
- * add up sooner.
+ * add up sooner or the log's file has to be replaced.
  *
  * <p>The library keeps a tenth of a period behind its snapshots, even if that moves the head of its log back over entries
  * that it no longer has. So the head is never let past the point that its next snapshot will keep.
@@ -17,12 +17,14 @@ final class Snapshots {
     private static final long BYTES_AN_ENTRY = 8192;
 
     private final Applier applier;
+    private final LogStore store;
     private final int period;
     private final long mostBytes;
     private long bytes;
 
     /** Voters' periods differ, so that they seldom write an image together. */
     Snapshots(Parts parts, int node, long base) {
+        this.store = parts.store();
         this.applier = parts.applier();
         this.mostBytes = parts.snapshotEntries() * BYTES_AN_ENTRY;
         int tried = parts.snapshotEntries() + node % 8 * (parts.snapshotEntries() / 32);
@@ -53,7 +55,7 @@ final class Snapshots {
     boolean takeIfLarge(RaftState state) {
         RaftLog log = state.log();
         long index = state.lastApplied();
-        if (bytes < mostBytes || index <= log.snapshotIndex() || index < applier.applied()) {
+        if ((bytes < mostBytes && !store.needsImage()) || index <= log.snapshotIndex() || index < applier.applied()) {
             return false;
         }
         long dropped = index;

@@ -1,6 +1,7 @@
 package io.weft.core.group;
 
 import io.weft.core.root.Refusal;
+import io.weft.core.segment.Shortage;
 import io.weft.core.shard.Tenant;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.front.Buckets;
@@ -77,8 +78,9 @@ public final class Coordinator implements Tenant<GroupTable> {
             Routes routes, Lane<GroupTable> lane, Class<Q> type, BiFunction<Owned<GroupTable>, Q, R> handler) {
         routes.onRequest(type, (Q request, Reply<R> reply) -> {
             Owned<GroupTable> bucket = lane.bucket(Buckets.ofName(request.group()));
-            if (bucket == null) {
-                refuseForNow(reply);
+            boolean commits = request instanceof CommitSlots || request instanceof CommitOffsets;
+            if (bucket == null || (commits && lane.isShortOfSpace())) {
+                refuseForNow(lane, reply);
                 return;
             }
             try {
@@ -209,7 +211,7 @@ public final class Coordinator implements Tenant<GroupTable> {
             names.addAll(bucket.state().names());
         }
         if (bucket == null) {
-            refuseForNow(reply);
+            refuseForNow(lane, reply);
         } else {
             bucket.reply(reply, new GroupNames(names, request.endBucket()));
         }
@@ -270,7 +272,11 @@ public final class Coordinator implements Tenant<GroupTable> {
         }
     }
 
-    private static void refuseForNow(Reply<?> reply) {
-        reply.fail(Failure.Code.UNAVAILABLE, "the group's shard is not ready on this node");
+    private static void refuseForNow(Lane<GroupTable> lane, Reply<?> reply) {
+        if (lane.isShortOfSpace()) {
+            reply.fail(Shortage.REFUSAL);
+        } else {
+            reply.fail(Failure.Code.UNAVAILABLE, "the group's shard is not ready on this node");
+        }
     }
 }

@@ -10,6 +10,7 @@ import io.weft.core.index.EpochMessages.TrimEpochs;
 import io.weft.core.root.Leadership;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentWriter;
+import io.weft.core.segment.Shortage;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Failure;
@@ -28,6 +29,7 @@ final class Archiver {
     private static final long PERIOD_NS = 500_000_000;
     private static final int BLOCK_BYTES = 512 << 10;
 
+    private final Cluster cluster;
     private final Leadership leadership;
     private final EpochLog log;
     private final int pageSpans;
@@ -38,6 +40,7 @@ final class Archiver {
     private @Nullable ArchiveRecord underWay;
 
     Archiver(Host host, Cluster cluster, Leadership leadership, EpochLog log) {
+        this.cluster = cluster;
         this.leadership = leadership;
         this.log = log;
         this.pageSpans = host.settings().get(IndexSettings.PAGE_SPANS);
@@ -50,6 +53,11 @@ final class Archiver {
         leadership.every(PERIOD_NS, () -> {
             store(1);
             trim();
+            if (writer.isFull()) {
+                declare(Shortage.in(cluster.view()).next(bytes(log.unarchived(Long.MAX_VALUE))));
+            } else if (underWay == null) {
+                declare(Shortage.NONE);
+            }
         });
         leadership.onEnd(() -> {
             writer.close();
@@ -64,10 +72,21 @@ final class Archiver {
         }
         List<Span> run = fullRun(log.directory().spans());
         List<Epoch> epochs = log.unarchived(BLOCK_BYTES);
-        if (!run.isEmpty() || epochs.stream().mapToLong(EpochWindow::bytes).sum() >= leastBytes) {
+        if (!run.isEmpty() || bytes(epochs) >= leastBytes) {
             underWay = run.isEmpty() ? ArchiveRecord.block(epochs) : ArchiveRecord.page(run);
             Wire.write(encoded.clear(), ArchiveRecord.class, underWay);
             writer.append(encoded, 0);
+        }
+    }
+
+    private static long bytes(List<Epoch> epochs) {
+        return epochs.stream().mapToLong(EpochWindow::bytes).sum();
+    }
+
+    /** A new leader's writer has met no full disk yet, so a shortage ends only when a record is stored, or none waits. */
+    private void declare(Shortage shortage) {
+        if (!shortage.equals(Shortage.in(cluster.view())) && cluster.view().upgraded()) {
+            leadership.submit(new Shortage.Declare(shortage));
         }
     }
 
@@ -81,6 +100,7 @@ final class Archiver {
     }
 
     private void onStored(long token, long segment, int offset, int length) {
+        declare(Shortage.NONE);
         Span span = Objects.requireNonNull(underWay).storedAt(new RecordRef(segment, offset, length));
         leadership.submit(
                 new AddSpan(span),

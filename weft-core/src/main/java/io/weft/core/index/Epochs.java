@@ -6,6 +6,7 @@ import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Granted;
 import io.weft.core.index.EpochMessages.AskDirectory;
 import io.weft.core.index.EpochMessages.Directory;
+import io.weft.core.segment.Shortage;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
 import java.util.List;
@@ -43,9 +44,9 @@ final class Epochs {
         this.slices = new RecordCache<>(fetcher, cacheBytes, this::keep, ByteBuf::release, onProgress);
     }
 
-    /** Drops the oldest quarter of the window once it is full. */
+    /** Drops the oldest quarter of the window once it is full, unless there is no archive to find them in. */
     void shrinkWindow() {
-        if (window.bytes() > cacheBytes) {
+        if (window.bytes() > cacheBytes && Shortage.in(cluster.view()).level() == Shortage.Level.NONE) {
             List<Epoch> oldest = window.from(0, window.bytes() - cacheBytes * 3 / 4);
             window.dropBelow(oldest.get(oldest.size() - 1).number() + 1);
         }

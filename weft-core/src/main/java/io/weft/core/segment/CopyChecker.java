@@ -1,10 +1,9 @@
 package io.weft.core.segment;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.host.Disk;
-import io.weft.protocol.segment.Records;
+import io.weft.core.host.StoredRecords;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 
@@ -15,8 +14,6 @@ import java.io.IOException;
 final class CopyChecker {
     /** What {@link #check} returns for a copy that is missing, short, unreadable or damaged. */
     static final int BAD = -1;
-
-    private static final int STEP_BYTES = 1 << 20;
 
     private final Shelf shelf;
     private final ByteBufAllocator allocator;
@@ -53,25 +50,15 @@ final class CopyChecker {
     }
 
     private int check(Disk.Reader file, long segment, int length, int offset) {
-        int left = length - offset;
-        ByteBuf bytes = allocator.directBuffer(Math.min(left, STEP_BYTES));
         try {
             if (offset == 0 && SegmentFiles.readHeader(file) != segment) {
                 return BAD;
             }
-            long at = (long) SegmentFiles.HEADER_BYTES + offset;
-            int read = file.read(at, bytes, Math.min(left, STEP_BYTES));
-            int first = read < Records.HEADER_BYTES ? 0 : Records.claimedLength(bytes, 0);
-            if (first > read && first <= Math.min(left, Records.MAX_BYTES)) {
-                file.read(at + read, bytes.ensureWritable(first - read), first - read);
-            }
-            int intact = new Records().intactPrefix(bytes, segment, offset);
-            return intact == 0 ? BAD : offset + intact;
         } catch (IOException e) {
             return BAD;
-        } finally {
-            bytes.release();
         }
+        int intact = StoredRecords.intactRun(file, allocator, SegmentFiles.HEADER_BYTES, segment, offset, length);
+        return intact == 0 ? BAD : offset + intact;
     }
 
     boolean isIntact(Closed segment) throws IOException {

@@ -43,7 +43,7 @@ final class FreeFiles {
     /** An open file that no segment uses. */
     record Free(String name, Disk.File file, long bytes, boolean cached, long sinceNs) {}
 
-    /** Who wants space. Batches leave all of the reserve, repair leaves half, and the rest may use it all. */
+    /** Who wants space. Batches leave all of the reserve, repair leaves half, and the rest a quarter, for the root's log. */
     enum Use {
         BATCHES,
         REPAIR,
@@ -135,7 +135,7 @@ final class FreeFiles {
             }
             wantedBytes = Math.max(bytes, awaitedBytes[use.ordinal()]);
         }
-        long keptBytes = use == Use.BATCHES ? reservedBytes : use == Use.REPAIR ? reservedBytes / 2 : 0;
+        long keptBytes = use == Use.BATCHES ? reservedBytes : use == Use.REPAIR ? reservedBytes / 2 : reservedBytes / 4;
         long freeBytes = disk.freeBytes();
         while (freeBytes - wantedBytes < keptBytes) {
             Free spare = pollUsed();

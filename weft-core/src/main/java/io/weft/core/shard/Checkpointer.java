@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Goes round a shard's buckets, a few at a time, idle or not. At each step it expires idle publishers, resolves
+ * Goes round a shard's buckets, a few at a time, idle or not, unless there is no disk space. At each step it expires idle publishers, resolves
  * provisional positions and writes a checkpoint.
  *
  * <p>A checkpoint is stored only after the slice that it ends with has been granted, so it holds nothing uncommitted. One
@@ -81,6 +81,10 @@ final class Checkpointer {
     }
 
     private void step() {
+        if (slices.isShortOfSpace()) {
+            timer = stepAfter(Math.min(MAX_BUCKETS_IN_STEP, buckets.size()));
+            return;
+        }
         Step step = new Step();
         int limit = Math.min(buckets.end(), cursor + MAX_BUCKETS_IN_STEP);
         while (step.end < limit && step.record.size() < STEP_BYTES) {

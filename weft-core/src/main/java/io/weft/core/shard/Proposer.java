@@ -88,14 +88,24 @@ final class Proposer {
         Pending added = new Pending(slice);
         pending.add(added);
         int savedBytes = context.settings().inlineBytes() - slice.bytes().readableBytes();
-        if (creditBytes + savedBytes >= 0) {
-            creditBytes = Math.min(mostCreditBytes, creditBytes + savedBytes);
+        if (creditBytes + savedBytes >= 0 || (writer != null && writer.isFull())) {
+            creditBytes = Math.max(0, Math.min(mostCreditBytes, creditBytes + savedBytes));
             context.metrics().inlineSlices().increment();
             added.body = new SliceBody.Inline(slice.bytes());
             propose();
         } else {
             context.metrics().storedSlices().increment();
             store(added);
+        }
+    }
+
+    /** A slice that waited for disk space would hold up those behind it, which close the segments that a trim deletes. */
+    void inlineIfFull() {
+        if (writer != null && writer.isFull()) {
+            for (Pending large : pending) {
+                large.body = large.body == null ? new SliceBody.Inline(large.slice.bytes()) : large.body;
+            }
+            propose();
         }
     }
 
@@ -139,7 +149,7 @@ final class Proposer {
 
     private void onStored(long number, long segment, int offset, int length) {
         long index = pending.isEmpty() ? -1 : number - pending.get(0).slice.number();
-        if (index >= 0) {
+        if (index >= 0 && pending.get((int) index).body == null) {
             pending.get((int) index).body = new SliceBody.Stored(new RecordRef(segment, offset, length));
             propose();
         }

@@ -6,6 +6,7 @@ import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.host.Host;
 import io.weft.core.root.AskWarm;
+import io.weft.core.segment.Shortage;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -95,6 +96,11 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
         return null;
     }
 
+    @Override
+    public boolean isShortOfSpace() {
+        return placements != null && placements.shards().stream().anyMatch(Shard::isShortOfSpace);
+    }
+
     private Routes routes() {
         return new Routes()
                 .onFrame(FrameType.DESCRIPTORS, this::onDescriptors)
@@ -150,7 +156,7 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
     private void withOwner(int bucket, Reply<?> reply, Consumer<Identities> action) {
         Shard shard = ownerOf(bucket);
         if (shard == null || shard.isFull()) {
-            reply.fail(Slices.NOT_OWNER);
+            reply.fail(isShortOfSpace() ? Shortage.REFUSAL : Slices.NOT_OWNER);
         } else {
             action.accept(shard.identities);
         }

@@ -42,7 +42,7 @@ final class Shard {
         this.orderer = new Orderer(context, buckets, slices, segments, startNs);
         this.identities = new Identities(context, buckets, slices, startNs);
         this.checkpointer = new Checkpointer(context, info, buckets, slices, identities, follower.stalestBucket());
-        this.ticks = context.loop().every(TICK_NS, this::tickTenants);
+        this.ticks = context.loop().every(TICK_NS, this::onTick);
         this.gauges = List.of(gauge("holds", orderer::holds), gauge("publishers", identities::publishers));
         // Segments may have begun to close since the generation began.
         slices.want();
@@ -50,6 +50,10 @@ final class Shard {
 
     boolean isFull() {
         return slices.isFull();
+    }
+
+    boolean isShortOfSpace() {
+        return slices.isShortOfSpace();
     }
 
     void onClusterChange() {
@@ -72,7 +76,8 @@ final class Shard {
         return new OwnedBucket<>(bucket);
     }
 
-    private void tickTenants() {
+    private void onTick() {
+        slices.onTick();
         for (int bucket = buckets.first(); bucket < buckets.end() && !isFull(); bucket++) {
             if (buckets.get(bucket).hasTenantState()) {
                 tick(buckets.get(bucket).tenantState(), bucket);

@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.Slice;
+import io.weft.core.segment.Shortage;
 import io.weft.protocol.index.Entries;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
@@ -37,6 +39,7 @@ final class Slices {
     private static final int MAX_SEALED = 2 * Propose.MAX_IN_FLIGHT;
 
     private final Loop loop;
+    private final Cluster cluster;
     private final ShardMetrics metrics;
     private final OpenSegments segments;
     private final Proposer proposer;
@@ -55,9 +58,12 @@ final class Slices {
     private long nextNumber;
     private long nextOffset;
     private boolean stopped;
+    private Shortage.Level shortage;
 
     Slices(SequencerContext context, ShardInfo shard, OpenSegments segments) {
         this.loop = context.loop();
+        this.cluster = context.cluster();
+        this.shortage = Shortage.in(cluster.view()).level();
         this.metrics = context.metrics();
         this.answers = new AnswerFrames(context.brokers());
         this.segments = segments;
@@ -70,7 +76,11 @@ final class Slices {
     }
 
     boolean isFull() {
-        return proposer.waiting() >= MAX_SEALED;
+        return proposer.waiting() >= MAX_SEALED || shortage == Shortage.Level.EVERYTHING;
+    }
+
+    boolean isShortOfSpace() {
+        return shortage != Shortage.Level.NONE;
     }
 
     /** Releases a batch and answers its descriptor. Returns its provisional position. */
@@ -138,7 +148,12 @@ final class Slices {
     }
 
     void onClusterChange() {
+        shortage = Shortage.in(cluster.view()).level();
         proposer.followLeader();
+    }
+
+    void onTick() {
+        proposer.inlineIfFull();
     }
 
     /** Gives up on all that has no grant. The next owner finds out which of it has committed. */

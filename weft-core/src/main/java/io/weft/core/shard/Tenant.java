@@ -49,6 +49,9 @@ public interface Tenant<S extends Tenant.State<S>> {
         /** The buckets that a shard has a state for, perhaps with an empty one among them, or null as above. */
         @Nullable
         List<Owned<S>> bucketsOf(int shard);
+
+        /** Whether records can no longer be stored. Refuse those that can wait, so that there is room for the others. */
+        boolean isShortOfSpace();
     }
 
     /** A bucket under its owner. Once the owner is deposed, records are dropped and replies fail as unavailable. */

@@ -19,6 +19,8 @@ public final class SimDisk {
     private long changesUntilPowerCut = -1;
     private int syncsToFail;
     private boolean failed;
+    private boolean cutsRewrite;
+    private boolean greedy;
     private boolean garbles;
 
     SimDisk(SimWorld world, Runnable cutPower) {
@@ -38,9 +40,20 @@ public final class SimDisk {
         capacityBytes = bytes;
     }
 
+    /** Starts a program that takes every byte as soon as it is free, or stops it. What it took stays taken. */
+    public void takeAllFreeSpace(boolean taking) {
+        capacityBytes = taking || greedy ? usedBytes() : capacityBytes;
+        greedy = taking;
+    }
+
     /** Cuts the power in the middle of a task, just before a later write, sync or change of names. -1 calls it off. */
     public void cutPowerAfter(int changes) {
         changesUntilPowerCut = changes;
+    }
+
+    /** Cuts the power in the next append that rewrites a block, before its sync. */
+    public void cutPowerInNextRewrite() {
+        cutsRewrite = true;
     }
 
     /** Makes it a disk that Weft's guarantees exclude: a power cut destroys the synced bytes of blocks being rewritten. */
@@ -120,11 +133,15 @@ public final class SimDisk {
     }
 
     long freeBytes() {
+        if (greedy) {
+            return 0;
+        }
         return capacityBytes == Long.MAX_VALUE ? 1L << 40 : Math.max(0, capacityBytes - usedBytes());
     }
 
     void losePower() {
         changesUntilPowerCut = -1;
+        cutsRewrite = false;
         folders.values().forEach(folder -> folder.losePower(world.random(), garbles));
     }
 
@@ -133,6 +150,10 @@ public final class SimDisk {
             cutPower.run();
             throw new SimHost.Stopped();
         }
+    }
+
+    void afterRewrite() {
+        changesUntilPowerCut = cutsRewrite ? 0 : changesUntilPowerCut;
     }
 
     void beforeWrite(int bytes, long growthBytes) throws IOException {

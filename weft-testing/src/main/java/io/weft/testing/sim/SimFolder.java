@@ -144,11 +144,15 @@ final class SimFolder implements Disk {
 
         @Override
         public void appendAndSync(List<ByteBuf> pieces) throws IOException {
+            boolean rewrites = appendedBytes % BLOCK_BYTES != 0;
             for (ByteBuf piece : pieces) {
                 write(appendedBytes, piece);
                 appendedBytes += piece.readableBytes();
             }
             file().write(appendedBytes, Unpooled.wrappedBuffer(PADDING, 0, (int) -appendedBytes & (BLOCK_BYTES - 1)));
+            if (rewrites) {
+                disk.afterRewrite();
+            }
             sync();
         }
 

@@ -164,8 +164,8 @@ class LeadershipTest {
         Group group = Group.running(1, 3, 0);
         group.setEntryBytes(100_000);
         group.world.run(Duration.ofSeconds(2));
-        // Two files of 64 such entries would take 12.8 MB.
-        assertThat(group.leader().machine.disk().usedBytes()).isLessThan(4_000_000);
+        // Two files of 64 such entries would take 12.8 MB, besides the 4 MiB of headroom in each.
+        assertThat(group.leader().machine.disk().usedBytes() - (8 << 20)).isLessThan(4_000_000);
     }
 
     @Test

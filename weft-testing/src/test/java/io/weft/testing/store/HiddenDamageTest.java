@@ -100,12 +100,19 @@ class HiddenDamageTest {
         poor.forEach(machine -> machine.disk().garbleTornBlocks());
         SimLoad load = new SimLoad(cluster);
         double repairedBytes = 0;
-        for (int round = 0; round < 8; round++) {
+        for (int round = 0; round < 12; round++) {
             cluster.world().run(ofMillis(500));
-            cluster.machines()
-                    .forEach(machine -> machine.disk()
-                            .cutPowerAfter(cluster.world().random().nextInt(8)));
-            cluster.world().run(ofMillis(20));
+            if (round < 8) {
+                cluster.machines()
+                        .forEach(machine -> machine.disk()
+                                .cutPowerAfter(cluster.world().random().nextInt(8)));
+                cluster.world().run(ofMillis(20));
+            } else {
+                // Chance alone may never hit a segment's block.
+                poor.forEach(machine -> machine.disk().cutPowerInNextRewrite());
+                cluster.world()
+                        .runUntil("the cuts", ofSeconds(10), () -> poor.stream().noneMatch(SimMachine::isRunning));
+            }
             cluster.machines().forEach(SimMachine::cutPower);
             cluster.ids().forEach(cluster::start);
             cluster.awaitHealthy();
@@ -113,6 +120,26 @@ class HiddenDamageTest {
         }
         load.finish();
         assertThat(repairedBytes).as("copies that lost synced bytes").isPositive();
+    }
+
+    /** A quiet log is not replaced for minutes. */
+    @Test
+    void damageUnderTheCacheInEveryVotersLogIsRepairedBeforeThePowerIsCut() {
+        SimCluster cluster =
+                new SimCluster(1, 1).set("root.snapshot.entries", "65536").start();
+        // Until then appends rewrite the first block, which would mend it.
+        cluster.world().run(ofSeconds(2));
+        for (SimMachine machine : cluster.machines()) {
+            machine.disk().paths().stream()
+                    .filter(path -> path.contains("/log-"))
+                    .forEach(path -> machine.disk().flipBitUnderCache(path, 100));
+        }
+        cluster.world().run(ofSeconds(21));
+        assertThat(cluster.metric("weft.root.damaged.logs")).isEqualTo(3);
+
+        cluster.machines().forEach(SimMachine::cutPower);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
     }
 
     private static List<String> files(SimDisk disk, String suffix) {
