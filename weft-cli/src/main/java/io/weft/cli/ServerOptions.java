@@ -51,7 +51,7 @@ public final class ServerOptions {
     private @Nullable Path key;
 
     @Option(
-            names = "--history",
+            names = "--history-id",
             paramLabel = "ID",
             description = "Fails unless the cluster has this history, as `weft status` once showed it.")
     private @Nullable String history;

@@ -122,7 +122,7 @@ class AdminCommandsTest {
     @Test
     void aColdStartWithoutAVoterGoesOnOnlyAtTheOperatorsRisk() throws Exception {
         String history = weft.run("status").expect(0).out().replaceAll("(?s).*History (\\S+).*", "$1");
-        assertThat(weft.run("read --history " + history).expect(0).out()).isEqualTo(LINES);
+        assertThat(weft.run("read --history-id " + history).expect(0).out()).isEqualTo(LINES);
         for (int node = 1; node <= 3; node++) {
             cluster.node(node).kill();
         }
@@ -142,7 +142,7 @@ class AdminCommandsTest {
 
         weft.feed(LINES, "publish").expect(0);
         assertThat(weft.run("read").expect(0).out()).isEqualTo(LINES + LINES);
-        assertThat(weft.run("read --history " + history).expect(1).err()).contains("replaced or recovered", history);
+        assertThat(weft.run("read --history-id " + history).expect(1).err()).contains("replaced or recovered", history);
         assertThat(weft.run("status --json").expect(0).out())
                 .contains("\"history\":")
                 .doesNotContain(history);
