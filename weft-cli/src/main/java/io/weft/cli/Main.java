@@ -10,6 +10,7 @@ import io.weft.cli.setup.TokensCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.security.Security;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -63,6 +64,10 @@ public final class Main {
                     "weft: an argument is not valid in this locale's encoding. Use UTF-8, and set LC_ALL=C.UTF-8");
             System.exit(CommandLine.ExitCode.USAGE);
         }
+        // The JDK would keep a name's addresses for 30 s, and its absence for 10 s. A node that has moved is wanted
+        // sooner.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         System.exit(commandLine(arguments).execute(arguments));
     }
 

@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
 public final class WeftBuilder {
     private static final int MAX_THREADS = 256;
 
+    /** As good as for ever, and safe to add to a clock. */
+    private static final Duration LONGEST = Duration.ofDays(3650);
+
     private final List<String> seeds;
     private Credentials credentials = Credentials.NONE;
     private History history = History.FIRST_MET;
@@ -83,7 +86,10 @@ public final class WeftBuilder {
 
     /** How long {@link #connect} tries, 5 s by default. */
     public WeftBuilder connectTimeout(Duration timeout) {
-        this.connectTimeout = timeout;
+        if (timeout.isNegative() || timeout.isZero()) {
+            throw new IllegalArgumentException("connectTimeout is " + timeout + ": it must be above zero");
+        }
+        this.connectTimeout = timeout.compareTo(LONGEST) > 0 ? LONGEST : timeout;
         return this;
     }
 

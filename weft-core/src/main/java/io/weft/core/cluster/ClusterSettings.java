@@ -12,6 +12,8 @@ public final class ClusterSettings {
     public static final Setting<Long> FAILURE_TIMEOUT = Setting.duration(
             "failure.timeout",
             "250ms",
+            "20ms",
+            "1h",
             "How long a node may be silent before it is declared dead. Its shards move after half of it");
     public static final Setting<Long> VOTER_REPLACE_AFTER = Setting.duration(
             "voter.replace.after", "60s", "How long a root voter may be dead before a spare takes its place");

@@ -19,6 +19,9 @@ import java.util.stream.Stream;
 final class LeaderFinder {
     private static final int ASKED_AT_ONCE = 3;
 
+    /** A long failure timeout is a wish not to be declared dead, and no reason to be slow in finding the leader. */
+    private static final long LONGEST_TIMEOUT_NS = 1_000_000_000L;
+
     private final Loop loop;
     private final List<String> seeds;
     private final long timeoutNs;
@@ -32,7 +35,7 @@ final class LeaderFinder {
     LeaderFinder(Loop loop, List<String> seeds, long timeoutNs, Runnable onChange) {
         this.loop = loop;
         this.seeds = seeds;
-        this.timeoutNs = timeoutNs;
+        this.timeoutNs = Math.min(timeoutNs, LONGEST_TIMEOUT_NS);
         this.onChange = onChange;
         this.turn = loop.random().nextInt(1 << 16);
         this.nextRoundNs = loop.nowNs();

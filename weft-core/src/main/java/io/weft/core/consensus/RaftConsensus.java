@@ -36,6 +36,8 @@ public final class RaftConsensus implements Consensus {
     public static final Setting<Long> ELECTION_TIMEOUT = Setting.duration(
             "root.election.timeout",
             "250ms",
+            "20ms",
+            "30s",
             "The longest that the root's leader may be silent. A punctual one is replaced after half of it");
     public static final Setting<Integer> SNAPSHOT_ENTRIES = Setting.number(
             "root.snapshot.entries", 8192, 8, 1 << 20, "About how many entries of the root's log a snapshot replaces");

@@ -63,13 +63,26 @@ public record Setting<T>(String key, String defaultText, String description, Fun
         });
     }
 
-    /** A duration, which is read in nanoseconds. */
+    /** A duration, which is read in nanoseconds. Use this only if any value from a nanosecond to unlimited works. */
     public static Setting<Long> duration(String key, String defaultText, String description) {
-        return new Setting<>(key, defaultText, description, text -> {
-            long valueNs = amount(text, NANOS, "a duration with its unit, such as 250ms, 30s, 5m, 12h or 7d");
-            expect(valueNs > 0, "a duration above zero");
+        return new Setting<>(key, defaultText, description, Setting::nanos);
+    }
+
+    /** A duration within bounds, for one that paces a timer or that the cluster waits for. */
+    public static Setting<Long> duration(
+            String key, String defaultText, String least, String most, String description) {
+        String range = most.equals("unlimited") ? least + " or more" : least + " to " + most;
+        return new Setting<>(key, defaultText, description + ". It takes " + range, text -> {
+            long valueNs = nanos(text);
+            expect(valueNs >= nanos(least) && valueNs <= nanos(most), range);
             return valueNs;
         });
+    }
+
+    private static long nanos(String text) {
+        long valueNs = amount(text, NANOS, "a duration with its unit, such as 250ms, 30s, 5m, 12h or 7d");
+        expect(valueNs > 0, "a duration above zero");
+        return valueNs;
     }
 
     private static long amount(String text, Map<String, Long> units, String expected) {

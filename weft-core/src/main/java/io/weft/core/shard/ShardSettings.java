@@ -24,9 +24,13 @@ public record ShardSettings(
     public static final Setting<Long> HOLD_TIME =
             Setting.duration("shard.hold.time", "2s", "How long an early batch is held before it is sent back");
     public static final Setting<Long> CHECKPOINT_TIME = Setting.duration(
-            "shard.checkpoint.time", "10s", "How often each bucket is checkpointed, which bounds a cold takeover");
-    public static final Setting<Long> EXPIRY =
-            Setting.duration("publisher.expiry", "10m", "How long an idle publisher without a name is remembered");
+            "shard.checkpoint.time",
+            "10s",
+            "50ms",
+            "unlimited",
+            "How often each bucket is checkpointed, which bounds a cold takeover");
+    public static final Setting<Long> EXPIRY = Setting.duration(
+            "publisher.expiry", "10m", "100ms", "unlimited", "How long an idle publisher without a name is remembered");
     public static final Setting<Long> NAME_EXPIRY = Setting.duration(
             "name.expiry", "1d", "How long an idle temporary name, such as a Kafka producer's, is remembered at least");
     public static final Setting<Integer> MAX_PUBLISHERS =

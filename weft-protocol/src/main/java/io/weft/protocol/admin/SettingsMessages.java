@@ -11,10 +11,20 @@ public final class SettingsMessages {
     public record SettingText(String key, String value) {}
 
     /** Asks for the cluster's settings. Any client may. */
-    public record ListSettings() implements Request<SettingsList> {}
+    public record ListSettings() implements Request<SettingsList> {
+        @Override
+        public int release() {
+            return 2;
+        }
+    }
 
     /** Changes all of these at once, or none. It needs the admin right. */
-    public record ChangeSettings(List<SettingText> changes) implements Request<SettingsList> {}
+    public record ChangeSettings(List<SettingText> changes) implements Request<SettingsList> {
+        @Override
+        public int release() {
+            return 2;
+        }
+    }
 
     /** In order of their keys. A key is missing until a node that uses it has joined. */
     public record SettingsList(List<ClusterSetting> settings) {}

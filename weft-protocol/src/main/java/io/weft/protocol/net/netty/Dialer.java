@@ -12,6 +12,7 @@ import io.weft.protocol.net.Receiver;
 import io.weft.protocol.wire.Failure;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.List;
 
 /** Opens outgoing sockets. */
 final class Dialer {
@@ -55,19 +56,31 @@ final class Dialer {
         if (NetUtil.createByteArrayFromIpAddressString(address.getHostString()) != null) {
             connect(channel, connection, Addresses.resolve(address));
         } else {
-            loop.transport().resolver().execute(() -> {
-                InetSocketAddress resolved = channel.isOpen() ? Addresses.resolve(address) : address;
-                loop.execute(() -> connect(channel, connection, resolved));
+            Resolver resolver = loop.transport().resolver();
+            resolver.execute(() -> {
+                List<InetSocketAddress> found = channel.isOpen() ? resolver.lookUp(address) : List.of();
+                loop.execute(() -> connectToAny(loop, channel, connection, found));
             });
         }
         return connection;
     }
 
-    private static void connect(Channel channel, SocketConnection connection, InetSocketAddress address) {
-        if (address.isUnresolved()) {
+    /** A socket gets one try, and this one has frames waiting. So others find the address for it. */
+    private static void connectToAny(
+            NettyLoop loop, Channel channel, SocketConnection connection, List<InetSocketAddress> addresses) {
+        if (addresses.isEmpty()) {
             connection.fail(new UnknownHostException());
-            return;
+        } else if (addresses.size() == 1) {
+            connect(channel, connection, addresses.get(0));
+        } else {
+            AddressRace race =
+                    new AddressRace(loop, addresses, winner -> connect(channel, connection, winner), connection::fail);
+            channel.closeFuture().addListener(closed -> race.end());
+            race.tryNext();
         }
+    }
+
+    private static void connect(Channel channel, SocketConnection connection, InetSocketAddress address) {
         channel.connect(address).addListener(connected -> {
             if (!connected.isSuccess()) {
                 connection.fail(connected.cause());

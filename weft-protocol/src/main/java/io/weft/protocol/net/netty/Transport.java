@@ -8,10 +8,6 @@ import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -34,19 +30,13 @@ public final class Transport implements AutoCloseable {
             PooledByteBufAllocator.defaultNormalCacheSize(),
             PooledByteBufAllocator.defaultUseCacheForAllThreads());
 
-    private static final int RESOLVER_THREADS = 4;
     private static final long WARNING_PAUSE_NS = 10_000_000_000L;
 
     private final Credentials credentials;
     private final Consumer<Throwable> onEscape;
     private final HistoryGate historyGate = new HistoryGate();
     private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
-    private final ThreadPoolExecutor resolver = new ThreadPoolExecutor(
-            RESOLVER_THREADS, RESOLVER_THREADS, 5, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), task -> {
-                Thread thread = new Thread(task, "weft-resolver");
-                thread.setDaemon(true);
-                return thread;
-            });
+    private final Resolver resolver = new Resolver();
     private volatile @Nullable Listener listener;
     private volatile Consumer<Channel> onSecured = channel -> {};
     private volatile long nextWarningNs = System.nanoTime();
@@ -55,7 +45,6 @@ public final class Transport implements AutoCloseable {
     public Transport(Credentials credentials, Consumer<Throwable> onEscape) {
         this.credentials = credentials;
         this.onEscape = onEscape;
-        resolver.allowCoreThreadTimeOut(true);
     }
 
     /** Shows each socket that is dialed from now on to a watcher, on its loop, when its TLS handshake has ended. */
@@ -94,8 +83,7 @@ public final class Transport implements AutoCloseable {
         return credentials;
     }
 
-    /** Where host names are looked up, so that a slow name server stalls no loop. */
-    Executor resolver() {
+    Resolver resolver() {
         return resolver;
     }
 
