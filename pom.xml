@@ -126,6 +126,13 @@
   </build>
 
   <profiles>
+    <!-- Adds the other systems that bench/ measures. -->
+    <profile>
+      <id>peers</id>
+      <modules>
+        <module>bench/peers</module>
+      </modules>
+    </profile>
     <!-- Adds the sources and the Javadoc to each jar. bin/package uses it for the client. -->
     <profile>
       <id>release</id>

@@ -15,6 +15,18 @@ HOME = Path(__file__).resolve().parents[2]
 WEFT = HOME / "bin/weft"
 
 
+def workload(name):
+    """The type of a flag that names a workload."""
+    for file in HOME / f"bench/workloads/{name}.conf", Path(name):
+        if file.is_file():
+            return file
+    raise ValueError(name)
+
+
+def use_jdk(folder):
+    os.environ["JAVA_HOME"] = os.path.abspath(folder)
+
+
 def add_arguments(parser, **defaults):
     """Adds the flags that start() reads. A script's own defaults win, and one of None leaves its flag out."""
     flags = {
@@ -27,7 +39,7 @@ def add_arguments(parser, **defaults):
         "roles": dict(action="append", default=[], metavar="NODES=ROLES", help="as in weft cluster up"),
         "secure": dict(action="store_true", help="with TLS on every connection, and a token"),
         "weft": dict(type=Path, default=WEFT, help="another checkout's bin/weft"),
-        "jdk": dict(type=Path, help="the JDK's folder, in place of JAVA_HOME"),
+        "jdk": dict(type=use_jdk, help="the JDK's folder, in place of JAVA_HOME"),
         "jvm": dict(default="", metavar="OPTIONS", help="more JVM options for the nodes, as in --jvm=-Xmx1g"),
         "logs": dict(type=Path, help="where to keep a copy of the nodes' logs"),
     }
@@ -50,8 +62,6 @@ def scratch(parent):
 def create(options, **changes):
     """A cluster that has not been started yet. Afterwards its nodes, its commands and its data are gone."""
     options = type(options)(**{**vars(options), **changes})
-    if options.jdk:
-        os.environ["JAVA_HOME"] = str(options.jdk.resolve())
     with scratch(options.data) as folder:
         cluster = Cluster(options, folder)
         try:
@@ -77,10 +87,10 @@ def library(weft):
     return Path(subprocess.check_output([weft.resolve(), "--print-lib"], text=True).strip())
 
 
-def bench_launcher(*class_path):
+def bench_launcher(*class_path, jvm=()):
     """What bin/weft runs for weft bench, on another class path."""
     ours = library(WEFT)
-    return [java(), f"@{ours}/all.options", f"@{ours}/bench.options", *os.environ.get("WEFT_JAVA_OPTS", "").split(),
+    return [java(), f"@{ours}/all.options", f"@{ours}/bench.options", *jvm, *os.environ.get("WEFT_JAVA_OPTS", "").split(),
             "-cp", os.pathsep.join(map(str, class_path)), "io.weft.cli.Main"]
 
 
@@ -131,10 +141,10 @@ class Cluster:
         more = {"stdout": subprocess.PIPE, "check": True, "env": {**self.environment(), **dict(environment)}, **more}
         return subprocess.run([self.launcher, *map(str, words)], **more)
 
-    def spawn(self, *words, launcher=None, **more):
+    def spawn(self, *words, **more):
         """Starts such a command. It is killed if it outlasts the cluster."""
         more = {"stdout": subprocess.PIPE, "env": self.environment(), **more}
-        self.processes.append(subprocess.Popen([*map(str, [*(launcher or [self.launcher]), *words])], **more))
+        self.processes.append(subprocess.Popen([self.launcher, *map(str, words)], **more))
         return self.processes[-1]
 
     def bench(self, *flags, **more):

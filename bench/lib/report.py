@@ -5,7 +5,8 @@ from statistics import median
 
 from .systems import CASES
 
-COLOURS = dict(zip(CASES, ["#0072b2", "#56b4e9", "#d55e00", "#e69f00", "#cc79a7", "#009e73"]))
+COLOURS = dict(zip(CASES, ["#0072b2", "#56b4e9", "#d55e00", "#e69f00", "#cc79a7", "#009e73",
+                          "#000000", "#777777", "#8c510a", "#bbbbbb"]))
 
 
 def rate(row):
@@ -51,7 +52,7 @@ def line(case, point, runs):
 def write(rows, folder):
     """Writes report.md and a chart for each medium, and returns the report."""
     commits = ", ".join(sorted({row["commit"] for row in rows}))
-    text = ["# Weft and Kafka", "", f"Medians, with ranges. Commits: {commits}.", ""]
+    text = ["# Weft and other logs", "", f"Medians, with ranges. Commits: {commits}.", ""]
     disks = grouped([row for row in rows if row["step"] == "fio"], lambda row: row["case"])
     if disks:
         text += table(["Synced writes (fio)", "MB/s"],

@@ -1,21 +1,24 @@
-"""Starts and stops the systems that bench/compare measures."""
+"""Starts and stops the systems that bench/compare and bench/point measure."""
 import base64
 import contextlib
 import json
+import math
 import os
+import re
 import shutil
-import socket
 import subprocess
 import sys
-import time
 import uuid
+import zipfile
+from pathlib import Path
 
-from . import cluster
-from .cluster import HOME, scratch
+from . import cluster, peers
+from .servers import LARGE_HEAP, Servers, System
 
-KAFKA_JARS = HOME / "bench/kafka/target/dependency"
+KAFKA_JARS = cluster.HOME / "bench/kafka/target/dependency"
 
-CASES = ["weft", "weft-kafka", "kafka-1-synced", "kafka-48-synced", "kafka-1", "kafka-48"]
+CASES = ["weft", "weft-kafka", "kafka-1-synced", "kafka-48-synced", "kafka-1", "kafka-48", "aeron-5", "aeron-3",
+         "bookkeeper", "memory"]
 
 # Producers, batch.size, and the bytes in flight when there is no rate. Syncing favours few, large batches.
 TUNINGS = {
@@ -25,49 +28,79 @@ TUNINGS = {
 }
 
 
+def some_of(allowed):
+    """The type of a flag that takes a list."""
+    def choices(text):
+        if set(text.split(",")) - set(allowed):
+            raise ValueError(text)
+        return text.split(",")
+    choices.__name__ = "choice from " + ",".join(allowed)
+    return choices
+
+
+def add_arguments(parser, **defaults):
+    add = parser.add_argument
+    cluster.add_arguments(parser, **defaults)
+    add("--client", type=Path, help="the bin/weft whose client is used, if not that of Weft's servers")
+    add("--kafka-set", action="append", default=[], metavar="KEY=VALUE", help="a setting of Kafka's brokers")
+    add("--kafka-heap", default="4g", help="of each broker")
+    add("--peer-set", action="append", default=[], metavar="KEY=VALUE", help="a setting of Aeron or BookKeeper")
+
+
 @contextlib.contextmanager
-def start(case, medium, options):
+def start(case, data, options):
     """A running system, which is gone afterwards with its data."""
+    kinds = {"weft": Weft, "kafka": Kafka, "aeron": peers.Aeron, "bookkeeper": peers.BookKeeper, "memory": peers.Memory}
     with contextlib.ExitStack() as cleanup:
-        system = {"weft": Weft, "weft-kafka": WeftForKafka}.get(case, Kafka)(case, medium, options, cleanup)
+        system = (WeftForKafka if case == "weft-kafka" else kinds[case.split("-")[0]])(case, data, options, cleanup)
         system.start()
         yield system
 
 
-class System:
-    def __init__(self, case, medium, options, cleanup):
-        self.case, self.medium, self.options, self.cleanup = case, medium, options, cleanup
-        self.parent = getattr(options, medium)
-
-    def bench_environment(self):
-        return os.environ
+def retention_bytes(options):
+    number, unit = re.fullmatch(r"(\d+)(|KiB|MiB|GiB)", options.retention).groups()
+    return int(number) << 10 * ["", "KiB", "MiB", "GiB"].index(unit)
 
 
 class Weft(System):
     """By default five nodes with f = 2, so three synced copies."""
 
     def start(self, *more):
-        options = self.options
-        self.cluster = self.cleanup.enter_context(
-            cluster.start(options, data=self.parent, retention=f"{options.retention_mib}MiB", set=[*more, *options.set]))
+        self.cluster = self.cleanup.enter_context(cluster.start(self.options, data=self.data, set=[*more, *self.options.set]))
 
-    def bench_flags(self, tuning):
-        return ["--server", self.cluster.server, "--dir", self.cluster.home]
+    def pids(self):
+        return self.cluster.pids()
+
+    def syncs(self):
+        with contextlib.suppress(OSError):
+            return self.cluster.metric(r"weft_\w+_sync_seconds_count")
+        return math.nan
+
+    def bench_command(self, tuning):
+        weft = self.cluster
+        return [*self.generator(), "bench", "--server", weft.server, "--dir", weft.home, *weft.credentials()]
+
+    def generator(self):
+        """The launcher of this checkout's load generator and checker, over the client of the chosen checkout."""
+        ours, theirs = cluster.library(cluster.WEFT), cluster.library(self.options.client or self.options.weft)
+        if ours == theirs:
+            return [cluster.WEFT]
+        classes = self.cluster.folder / "generator"
+        with zipfile.ZipFile(next(ours.glob("weft-cli-*.jar"))) as jar:
+            jar.extractall(classes, [name for name in jar.namelist() if re.match("io/weft/cli/(bench|check)/", name)])
+        return cluster.bench_launcher(classes, theirs / "*")
 
 
 class KafkaClients(System):
     """Anything that Kafka's own client drives, with the same settings whatever is at the other end."""
+    tunable = True
 
-    def bench_environment(self):
-        """Kafka's client keeps its messages on the heap, so it gets a large one."""
-        return {**os.environ, "WEFT_JAVA_OPTS": "-Xms4g -Xmn2g " + os.environ.get("WEFT_JAVA_OPTS", "")}
-
-    def bench_flags(self, tuning):
+    def bench_command(self, tuning):
         producers, batch_bytes, in_flight = TUNINGS[tuning]
         # One consumer cannot keep up with 48 partitions, so eight share the one full read.
         readers = ["--read", "shares", "--members", 8] if self.partitions > 1 else []
-        return ["--kafka", ",".join(f"127.0.0.1:{port}" for port in self.ports),
-                "--pids", ",".join(map(str, self.pids())),
+        return [*cluster.bench_launcher(cluster.library(cluster.WEFT) / "*", jvm=LARGE_HEAP), "bench",
+                "--kafka", ",".join(f"127.0.0.1:{port}" for port in self.ports), *self.pid_flags(), "--topics", 1,
                 "--kafka-partitions", self.partitions, "--kafka-producers", producers,
                 "--kafka-producer-set", f"batch.size={batch_bytes}", "--in-flight", in_flight,
                 "--threads", max(1, os.cpu_count() // 4), *readers]
@@ -81,24 +114,18 @@ class WeftForKafka(KafkaClients, Weft):
         self.ports = [self.options.port + 92 + i for i in range(self.options.nodes)]
         super().start(f"kafka.port={self.ports[0]}")
 
-    def pids(self):
-        return self.cluster.pids()
 
-
-class Kafka(KafkaClients):
+class Kafka(KafkaClients, Servers):
     """Three brokers that are also the controllers, with three copies of each partition."""
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.partitions = int(self.case.split("-")[1])
         self.ports = [self.options.port + i for i in range(3)]
-        self.folder = self.cleanup.enter_context(scratch(self.parent))
-        self.processes = []
-        self.cleanup.callback(self.stop)
 
     def settings(self, node):
         port = self.ports[node]
-        kept = (self.options.retention_mib << 20) // self.partitions
+        kept = retention_bytes(self.options) // self.partitions
         settings = {
             "process.roles": "broker,controller",
             "node.id": node,
@@ -128,12 +155,12 @@ class Kafka(KafkaClients):
         if self.case.endswith("synced"):
             settings["log.flush.interval.messages"] = 1
         settings.update(setting.split("=", 1) for setting in self.options.kafka_set)
-        return "".join(f"{key}={value}\n" for key, value in settings.items())
+        return settings
 
     def start(self):
         if not list(KAFKA_JARS.glob("kafka_*.jar")):
             print("fetching Apache Kafka from Maven Central", file=sys.stderr)
-            subprocess.run(["mvn", "-B", "-q", "-f", HOME / "bench/kafka/pom.xml", "dependency:copy-dependencies"],
+            subprocess.run(["mvn", "-B", "-q", "-f", cluster.HOME / "bench/kafka/pom.xml", "dependency:copy-dependencies"],
                            check=True, stdout=sys.stderr)
         java = [cluster.java(), "-cp", KAFKA_JARS / "*", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"]
         heap = self.options.kafka_heap
@@ -142,36 +169,12 @@ class Kafka(KafkaClients):
                  "-XX:InitiatingHeapOccupancyPercent=35", "-XX:+ExplicitGCInvokesConcurrent"]
         name = base64.urlsafe_b64encode(uuid.uuid4().bytes).decode().rstrip("=")
         for node in range(3):
-            file = self.folder / f"kafka-{node}.properties"
-            file.write_text(self.settings(node))
-            with self.log(node).open("w") as log:
-                subprocess.run([*java, "kafka.tools.StorageTool", "format", f"--cluster-id={name}", "-c", file],
-                               check=True, stdout=log, stderr=log)
-                self.processes.append(subprocess.Popen([*java, *tuned, "kafka.Kafka", file], stdout=log, stderr=log))
-        for node in range(3):
-            self.await_answer(node)
-
-    def log(self, node):
-        return self.options.out / f"kafka-{node}.log"
-
-    def await_answer(self, node):
-        """A broker listens early, but answers only once it has joined. The request is ApiVersions, version 0."""
-        deadline = time.monotonic() + 90
-        while self.processes[node].poll() is None and time.monotonic() < deadline:
-            with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", self.ports[node]), 5) as link:
-                link.sendall(bytes.fromhex("0000000a 0012 0000 00000001 0000"))
-                if link.recv(4):
-                    return
-            time.sleep(0.2)
-        raise OSError(f"Kafka did not start; see {self.log(node)}")
-
-    def stop(self):
-        for process in self.processes:
-            process.kill()
-            process.wait()
-
-    def pids(self):
-        return [process.pid for process in self.processes]
+            file = self.write(f"kafka-{node}.properties", self.settings(node))
+            self.finish([*java, "kafka.tools.StorageTool", "format", f"--cluster-id={name}", "-c", file])
+            self.spawn([*java, *tuned, "kafka.Kafka", file])
+        # A broker listens early, but answers only once it has joined. The request is ApiVersions, version 0.
+        for process, port in zip(self.processes, self.ports):
+            self.await_answer(process, port, bytes.fromhex("0000000a 0012 0000 00000001 0000"))
 
 
 def synced_write_rates(options):
@@ -181,13 +184,13 @@ def synced_write_rates(options):
         return {}
     rates = {}
     for access, direct in (("buffered", 0), ("direct", 1)):
-        with scratch(options.disk) as folder:
+        with cluster.scratch(options.disk) as folder:
             # The first pass makes the files, and the second writes over them for a fixed time.
             for kind, extra in (("appending", ["--create_on_open=1", "--fallocate=none"]),
                                 ("overwriting", ["--time_based", "--invalidate=0"])):
                 output = subprocess.run(
                     ["fio", "--name=synced", f"--directory={folder}", "--rw=write", "--bs=1M", "--fdatasync=1",
-                     "--numjobs=6", f"--size={max(1, options.retention_mib // 2)}M", f"--direct={direct}",
+                     "--numjobs=6", f"--size={max(1, retention_bytes(options) >> 21)}M", f"--direct={direct}",
                      f"--runtime={min(options.seconds, 10) if kind == 'overwriting' else 60}", "--refill_buffers",
                      "--group_reporting", "--output-format=json", *extra],
                     check=True, stdout=subprocess.PIPE, text=True).stdout

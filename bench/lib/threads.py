@@ -13,10 +13,14 @@ class Sampler:
     def __init__(self, pids):
         self.pids = pids
         self.samples = []
+        self.stopped = False
         threading.Thread(target=self.run, daemon=True).start()
 
+    def stop(self):
+        self.stopped = True
+
     def run(self):
-        while True:
+        while not self.stopped:
             began, threads = time.time(), {}
             for pid in self.pids:
                 with contextlib.suppress(OSError):

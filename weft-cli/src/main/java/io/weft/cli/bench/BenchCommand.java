@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -84,6 +85,15 @@ public final class BenchCommand implements Callable<Integer> {
     @Mixin
     private KafkaOptions kafka = new KafkaOptions();
 
+    @Option(
+            names = "--driver",
+            paramLabel = "CLASS",
+            description = "Drive another log, through this on the class path.")
+    private @Nullable Class<? extends Driver> driver;
+
+    @Option(names = "--driver-set", paramLabel = "KEY=VALUE", description = "A setting of that driver.")
+    private Map<String, String> driverSettings = new HashMap<>();
+
     /** Adds a flag for each setting of a workload. The last use of a flag wins, so scripts can pass more on. */
     @Spec
     void addWorkloadFlags(CommandSpec command) {
@@ -113,11 +123,24 @@ public final class BenchCommand implements Callable<Integer> {
             UsageException.require(kafka.producers > 0, "--kafka-producers must be above zero");
             return run(new Bench(each -> new KafkaDriver(kafka, each)), workload);
         }
+        if (driver != null) {
+            Class<? extends Driver> type = driver;
+            return run(new Bench(each -> load(type, each)), workload);
+        }
         int cores = Runtime.getRuntime().availableProcessors();
         try (Weft publishing =
                         connect(Math.min(workload.get(Workload.PUBLISHERS) / PUBLISHERS_FOR_A_THREAD, cores * 3 / 8));
                 Weft reading = connect(Math.min(2 * workload.get(Workload.READERS), cores * 3 / 4))) {
             return run(new Bench(each -> new WeftDriver(publishing, reading, each)), workload);
+        }
+    }
+
+    private Driver load(Class<? extends Driver> type, Workload workload) {
+        try {
+            return type.getConstructor(List.class, Map.class).newInstance(Mix.topics(workload), driverSettings);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(
+                    "cannot start " + type + ": " + (e.getCause() == null ? e : e.getCause()), e);
         }
     }
 
@@ -251,7 +274,8 @@ public final class BenchCommand implements Callable<Integer> {
 
     private List<Long> serverPids() throws IOException {
         Path home = folder == null ? Path.of(".weft") : folder;
-        if (pids != null || folder == null && !(kafka.servers.isEmpty() && LocalCluster.existsIn(home))) {
+        if (pids != null
+                || folder == null && !(kafka.servers.isEmpty() && driver == null && LocalCluster.existsIn(home))) {
             return pids == null ? List.of() : pids;
         }
         LocalCluster cluster = LocalCluster.open(home);

@@ -10,8 +10,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A log's client, as the benchmark uses it. Timing, payloads and checks are all on the other side of this. */
-interface Driver extends AutoCloseable {
+/**
+ * A log's client, as the benchmark uses it. Timing, payloads and checks are all on the other side of this. One for {@code
+ * --driver} is made for each run, by a constructor that takes a list of the topics by tag and a map of its settings.
+ */
+public interface Driver extends AutoCloseable {
     String name();
 
     /** The promises that this system does not make. */
