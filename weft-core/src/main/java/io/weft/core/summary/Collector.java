@@ -1,0 +1,115 @@
+package io.weft.core.summary;
+
+import io.weft.core.root.Leadership;
+import io.weft.core.root.RootState;
+import io.weft.core.summary.TallyMessages.AddSummary;
+import io.weft.core.summary.TallyMessages.AskTally;
+import io.weft.core.summary.TallyMessages.FillSummary;
+import io.weft.core.summary.TallyMessages.NamedTrack;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Keeps the summaries up to date while this node leads. Each round commits the brokers' tallies of the positions since the
+ * last. What they could not tell is read from the log, newest first, for a quarter of the time at most.
+ *
+ * <p>It runs on the root's loop, and has the summary's loop do the work.
+ */
+final class Collector {
+    private static final long PERIOD_NS = 250_000_000;
+
+    /** A round asks every broker, so a larger cluster has fewer. */
+    private static final long PERIOD_FOR_MEMBER_NS = 2_000_000;
+
+    /** One command has at most this many, so that epochs are not held up. A range with more is read in smaller steps. */
+    private static final int MAX_TRACKS = 1 << 15;
+
+    private static final long LEAST_STEP = 256;
+    private static final long MOST_STEP = 1 << 22;
+    private static final long STEP_NS = 50_000_000;
+
+    private final Leadership leadership;
+    private final RootState root;
+    private final Summaries summaries;
+    private final SummaryService service;
+
+    /** The log's end a period ago. Brokers have heard of these positions. */
+    private long settledEnd;
+
+    private long step = LEAST_STEP;
+    private boolean collecting;
+    private boolean filling;
+
+    Collector(Leadership leadership, RootState root, Summaries summaries, SummaryService service) {
+        this.leadership = leadership;
+        this.root = root;
+        this.summaries = summaries;
+        this.service = service;
+    }
+
+    void start() {
+        if (!leadership.isActive()) {
+            return;
+        }
+        if (root.view().upgraded()) {
+            collect();
+            fill();
+        }
+        settledEnd = root.end();
+        leadership.loop().schedule(PERIOD_NS + PERIOD_FOR_MEMBER_NS * root.view().members().size(), this::start);
+    }
+
+    private void collect() {
+        long from = summaries.covered();
+        long to = settledEnd;
+        long partitioning = summaries.partitioning();
+        if (collecting || from >= to) {
+            return;
+        }
+        collecting = true;
+        service.poll(new AskTally(from, to, summaries.partitioned(), true), onRootLoop(tracks -> leadership.submit(
+                new AddSummary(from, to, partitioning, tracks.isPresent(), tracks.orElse(List.of())),
+                done -> collecting = false,
+                failure -> collecting = false)));
+    }
+
+    private void fill() {
+        Summaries.Range lacking = filling || !leadership.isActive() ? null : summaries.lacking();
+        if (lacking == null) {
+            return;
+        }
+        filling = true;
+        long to = lacking.to();
+        long from = Math.max(lacking.from(), to - step);
+        long partitioning = summaries.partitioning();
+        long beganNs = leadership.loop().nowNs();
+        service.scan(from, to, summaries.partitioned(), onRootLoop(tracks -> {
+            long tookNs = leadership.loop().nowNs() - beganNs;
+            boolean quick = tracks.isPresent() && tookNs < STEP_NS;
+            step = Math.max(LEAST_STEP, Math.min(MOST_STEP, quick ? 2 * (to - from) : step / 2));
+            if (tracks.isPresent()) {
+                leadership.submit(
+                        new FillSummary(from, to, partitioning, tracks.get()),
+                        done -> rest(3 * tookNs),
+                        failure -> rest(PERIOD_NS));
+            } else {
+                rest(PERIOD_NS);
+            }
+        }));
+    }
+
+    private void rest(long restNs) {
+        leadership.loop().schedule(restNs, () -> {
+            filling = false;
+            fill();
+        });
+    }
+
+    private Consumer<Optional<Tally>> onRootLoop(Consumer<Optional<List<NamedTrack>>> onTracks) {
+        return tally -> {
+            Optional<List<NamedTrack>> tracks = tally.map(Tally::tracks).filter(all -> all.size() <= MAX_TRACKS);
+            leadership.loop().execute(() -> onTracks.accept(tracks));
+        };
+    }
+}

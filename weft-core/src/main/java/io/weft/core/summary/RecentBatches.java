@@ -1,0 +1,150 @@
+package io.weft.core.summary;
+
+import io.weft.protocol.batch.BatchReader;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The topics, routing numbers and positions of the batches that one lane of a broker has taken lately. The lane writes these
+ * notes, and the summary's loop reads and releases them, so the lane does little more than copy.
+ *
+ * <p>They are soft state. When the ring is full a batch goes unnoted, and its range is later read from the log. The reader
+ * may also miss a position that has just been written. Either way the range's check does not add up.
+ */
+public final class RecentBatches {
+    /** Stands for the note of a batch that has none. */
+    public static final long NONE = -1;
+
+    private static final int MAX_WORDS = 1 << 20;
+    private static final long UNANSWERED = -1;
+    private static final long NOT_ORDERED = -2;
+
+    /** A note is the position, the latest timestamp, the number of messages, and each one's topic and routing number. */
+    private static final int HEADER_WORDS = 3;
+
+    private final Map<String, Integer> topicNumbers = new HashMap<>();
+    private final AtomicLong written = new AtomicLong();
+    private long[] batchTopics = new long[1];
+    private volatile String[] topics = new String[16];
+    private volatile long[] ring = new long[256];
+    private volatile long released;
+
+    /** On the lane's loop. Returns the note, which {@link #onAnswered} must be given once. */
+    public long note(BatchReader batch) {
+        long note = written.getPlain();
+        int messages = batch.messages();
+        if (!makeRoom(note + HEADER_WORDS + messages)) {
+            return NONE;
+        }
+        numberTopics(batch);
+        long[] words = ring;
+        int mask = words.length - 1;
+        int at = (int) note;
+        words[at++ & mask] = UNANSWERED;
+        words[at++ & mask] = batch.latestTimestampMs();
+        words[at++ & mask] = messages;
+        for (int message = 0; message < messages; message++) {
+            words[at++ & mask] = batchTopics[batch.topicNumber(message)] | batch.routing(message);
+        }
+        written.setRelease(note + HEADER_WORDS + messages);
+        return note;
+    }
+
+    /** On the lane's loop. The position is negative unless this very copy of the batch was ordered. */
+    public void onAnswered(long note, long position) {
+        if (note >= released) {
+            long[] words = ring;
+            words[(int) note & words.length - 1] = position < 0 ? NOT_ORDERED : position;
+        }
+    }
+
+    /** Adds the batches that begin in a range to a tally, and returns the sum of their checks. */
+    long addTo(Tally tally, long from, long to) {
+        long end = written.getAcquire();
+        long[] words = ring;
+        String[] names = topics;
+        Tally.Topic[] wanted = new Tally.Topic[names.length];
+        boolean[] lookedUp = new boolean[names.length];
+        int mask = words.length - 1;
+        long check = 0;
+        for (long note = released; note < end; note += HEADER_WORDS + words[(int) note + 2 & mask]) {
+            long position = words[(int) note & mask];
+            if (position < from || position >= to) {
+                continue;
+            }
+            int messages = (int) words[(int) note + 2 & mask];
+            int rows = (int) note + HEADER_WORDS;
+            check += Tally.check(position, position + messages);
+            for (int first = 0, next = 1; first < messages; first = next++) {
+                long row = words[rows + first & mask];
+                int number = (int) (row >>> Integer.SIZE);
+                if (!lookedUp[number]) {
+                    lookedUp[number] = true;
+                    wanted[number] = tally.topic(names[number]);
+                }
+                Tally.Topic topic = wanted[number];
+                if (topic != null) {
+                    int partition = topic.partitionOf((int) row);
+                    while (next < messages && isIn(words[rows + next & mask], number, topic, partition)) {
+                        next++;
+                    }
+                    topic.add(partition, position + first, next - first, words[(int) note + 1 & mask]);
+                }
+            }
+        }
+        return check;
+    }
+
+    /** Forgets the oldest notes, up to one of a later position. One without an answer holds that up until room is short. */
+    void releaseBelow(long position) {
+        long end = written.getAcquire();
+        long[] words = ring;
+        int mask = words.length - 1;
+        long note = released;
+        for (; note < end; note += HEADER_WORDS + words[(int) note + 2 & mask]) {
+            long noted = words[(int) note & mask];
+            if (noted >= position || (noted == UNANSWERED && end - note < MAX_WORDS / 2)) {
+                break;
+            }
+        }
+        released = note;
+    }
+
+    private static boolean isIn(long row, int number, Tally.Topic topic, int partition) {
+        return row >>> Integer.SIZE == number && topic.partitionOf((int) row) == partition;
+    }
+
+    private boolean makeRoom(long end) {
+        long from = released;
+        long[] words = ring;
+        if (end - from > words.length && end - from <= MAX_WORDS) {
+            long[] grown = new long[Integer.highestOneBit((int) (end - from) - 1) << 1];
+            for (long at = from; at < written.getPlain(); at++) {
+                grown[(int) at & grown.length - 1] = words[(int) at & words.length - 1];
+            }
+            ring = grown;
+        }
+        return end - from <= MAX_WORDS;
+    }
+
+    private void numberTopics(BatchReader batch) {
+        if (batchTopics.length < batch.topicCount()) {
+            batchTopics = new long[batch.topicCount()];
+        }
+        for (int topic = 0; topic < batch.topicCount(); topic++) {
+            Integer number = topicNumbers.get(batch.topicName(topic));
+            batchTopics[topic] = (long) (number == null ? addTopic(batch.topicName(topic)) : number) << Integer.SIZE;
+        }
+    }
+
+    private int addTopic(String name) {
+        int number = topicNumbers.size();
+        String[] names = number < topics.length ? topics : Arrays.copyOf(topics, 2 * number);
+        names[number] = name;
+        topics = names;
+        topicNumbers.put(name, number);
+        return number;
+    }
+}

@@ -1,0 +1,259 @@
+package io.weft.core.summary;
+
+import static io.weft.core.summary.TallyMessages.WHOLE_TOPIC;
+import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.root.Leadership;
+import io.weft.core.root.Refusal;
+import io.weft.core.root.Requests;
+import io.weft.core.root.RootPart;
+import io.weft.core.root.RootState;
+import io.weft.core.summary.TallyMessages.AddSummary;
+import io.weft.core.summary.TallyMessages.AskStoredSummary;
+import io.weft.core.summary.TallyMessages.FillSummary;
+import io.weft.core.summary.TallyMessages.NamedTrack;
+import io.weft.core.summary.TallyMessages.PartitionTopics;
+import io.weft.core.summary.TallyMessages.StoredSummary;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.summary.SummaryMessages.TopicSummary;
+import io.weft.protocol.summary.Track;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.MalformedException;
+import io.weft.protocol.wire.Wire;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The root's summaries of what the log holds: a track for each topic and each Kafka partition, which outlives trims.
+ *
+ * <p>Each message below {@code covered} is counted once in its topic's track, or else lies in a hole or was trimmed in one.
+ * The same holds for its partition's track, from that topic's {@code unsortedEnd} on. Nothing about ordering depends on it.
+ */
+public final class Summaries implements RootPart {
+    private static final int VERSION = 1;
+
+    /** The runs of all tracks together, unless that leaves each fewer than the least. */
+    private static final int MAX_RUNS = 1 << 16;
+
+    private static final int LEAST_TRACK_RUNS = 4;
+    private static final int MOST_TRACK_RUNS = 256;
+    private static final int MAX_TRACKS = 1 << 18;
+
+    private final RootState root;
+    private final SummaryService service;
+    private final Map<String, TopicTracks> topics = new TreeMap<>();
+    private final Holes holes = new Holes();
+    private long covered;
+    private long partitioning;
+    private int tracks;
+
+    /** Whether this node has been asked for a summary. Only the leader's work reads it. */
+    private boolean asked;
+
+    record SavedSummaries(long covered, long partitioning, Track holes, List<TopicTracks.Saved> topics) {}
+
+    /** Positions that must be read from the log. */
+    record Range(long from, long to) {}
+
+    public Summaries(RootState root, SummaryService service) {
+        this.root = root;
+        this.service = service;
+    }
+
+    @Override
+    public String name() {
+        return "summaries";
+    }
+
+    @Override
+    public void register(Requests requests) {
+        requests.command(AddSummary.class, this::add);
+        requests.command(FillSummary.class, this::fill);
+        requests.command(PartitionTopics.class, this::partition);
+        requests.query(AskStoredSummary.class, this::summarize);
+    }
+
+    @Override
+    public void lead(Leadership leadership) {
+        new Collector(leadership, root, this, service).start();
+    }
+
+    @Override
+    public void save(ByteBuf out) {
+        List<TopicTracks.Saved> saved = new ArrayList<>();
+        topics.forEach((name, topic) -> saved.add(topic.save(name)));
+        Wire.write(
+                out.writeByte(VERSION),
+                SavedSummaries.class,
+                new SavedSummaries(covered, partitioning, holes.from(0).build(), saved));
+    }
+
+    @Override
+    public void load(ByteBuf in) {
+        MalformedException.require(in.readByte() == VERSION, "unknown version of the summaries");
+        SavedSummaries saved = Wire.read(in, SavedSummaries.class);
+        covered = saved.covered;
+        partitioning = saved.partitioning;
+        holes.load(saved.holes);
+        topics.clear();
+        saved.topics.forEach(topic -> topics.put(topic.topic(), TopicTracks.of(topic)));
+        tracks = saved.topics.stream().mapToInt(topic -> 1 + topic.partitions().size()).sum();
+    }
+
+    long covered() {
+        return covered;
+    }
+
+    long partitioning() {
+        return partitioning;
+    }
+
+    /** The topics that have more than one partition. */
+    List<Partitioned> partitioned() {
+        return topics.entrySet().stream()
+                .filter(topic -> !topic.getValue().partitions.isEmpty())
+                .map(topic -> new Partitioned(topic.getKey(), topic.getValue().partitionCount()))
+                .toList();
+    }
+
+    /**
+     * The last range of the log that the summaries lack, if anybody uses them. It lies wholly inside or outside a hole, and
+     * wholly on one side of each topic's {@code unsortedEnd}.
+     */
+    @Nullable
+    Range lacking() {
+        if (!asked && partitioning == 0) {
+            return null;
+        }
+        long holesEnd = holes.endBelow(Long.MAX_VALUE);
+        long to = topics.values().stream().mapToLong(topic -> topic.unsortedEnd).reduce(holesEnd, Math::max);
+        long from = topics.values().stream()
+                .mapToLong(topic -> topic.unsortedEnd)
+                .filter(end -> end < to)
+                .reduce(Math.max(root.view().start(), to == holesEnd ? holes.lastFrom() : holesEnd), Math::max);
+        return from < to ? new Range(from, to) : null;
+    }
+
+    private Done add(AddSummary command) {
+        if (command.from() != covered) {
+            return new Done();
+        }
+        covered = command.to();
+        holes.dropBelow(root.view().start());
+        if (command.complete()) {
+            addWholeTopics(command.from(), command.to(), command.tracks());
+            addPartitions(command.tracks(), topic -> topic.partitioning <= command.partitioning());
+        } else {
+            holes.add(command.from(), command.to());
+        }
+        if (command.partitioning() < partitioning) {
+            topics.values().stream()
+                    .filter(topic -> topic.partitioning > command.partitioning())
+                    .forEach(topic -> setPartitions(topic, topic.partitionCount()));
+        }
+        return new Done();
+    }
+
+    private Done fill(FillSummary command) {
+        long from = command.from();
+        long to = command.to();
+        boolean wasHole = holes.fill(from, to);
+        if (wasHole) {
+            addWholeTopics(from, to, command.tracks());
+        }
+        Predicate<TopicTracks> wasTallied = topic -> topic.partitioning <= command.partitioning();
+        addPartitions(
+                command.tracks(),
+                wasTallied.and(topic -> topic.unsortedEnd == to || (wasHole && topic.unsortedEnd <= from)));
+        for (TopicTracks topic : topics.values()) {
+            if (topic.unsortedEnd == to && wasTallied.test(topic)) {
+                lowerUnsortedEnd(topic, from);
+            }
+        }
+        return new Done();
+    }
+
+    private void addWholeTopics(long from, long to, List<NamedTrack> added) {
+        long latestMs = Long.MIN_VALUE;
+        for (NamedTrack named : added) {
+            if (named.partition() == WHOLE_TOPIC) {
+                add(topic(named.topic()).whole, named.track());
+                for (int run = 0; run < named.track().runs(); run++) {
+                    latestMs = Math.max(latestMs, named.track().latestMs(run));
+                }
+            }
+        }
+        add(topic(WHOLE_LOG).whole, new Track(new long[] {from, to - 1, to - from, 0, latestMs}));
+    }
+
+    private void addPartitions(List<NamedTrack> added, Predicate<TopicTracks> lacks) {
+        for (NamedTrack named : added) {
+            if (named.partition() != WHOLE_TOPIC && lacks.test(topic(named.topic()))) {
+                add(topic(named.topic()).track(named.partition()), named.track());
+            }
+        }
+    }
+
+    private void add(TrackBuilder track, Track added) {
+        int runs = Math.max(LEAST_TRACK_RUNS, Math.min(MOST_TRACK_RUNS, MAX_RUNS / tracks));
+        track.add(added).thin(runs, root.view().start());
+    }
+
+    private Done partition(PartitionTopics command) {
+        List<Partitioned> changed = command.topics().stream()
+                .filter(wanted -> !isSet(wanted))
+                .toList();
+        if (tracks + changed.stream().mapToLong(wanted -> 1L + wanted.partitions()).sum() > MAX_TRACKS) {
+            throw new Refusal(Failure.Code.FULL, "no more than " + MAX_TRACKS + " partitions can be summarized");
+        }
+        for (Partitioned wanted : changed) {
+            TopicTracks topic = topic(wanted.topic());
+            topic.partitioning = ++partitioning;
+            setPartitions(topic, wanted.partitions());
+        }
+        return new Done();
+    }
+
+    private boolean isSet(Partitioned wanted) {
+        TopicTracks topic = topics.get(wanted.topic());
+        return topic != null && topic.partitioning > 0 && topic.partitionCount() == wanted.partitions();
+    }
+
+    private void setPartitions(TopicTracks topic, int count) {
+        tracks -= topic.partitions.size();
+        topic.resetPartitions(count, covered);
+        tracks += topic.partitions.size();
+        lowerUnsortedEnd(topic, topic.unsortedEnd);
+    }
+
+    /** Goes on down over what is known to have none of the topic's messages. */
+    private void lowerUnsortedEnd(TopicTracks topic, long position) {
+        topic.unsortedEnd = Math.max(topic.whole.endBelow(position), holes.endBelow(position));
+    }
+
+    private TopicTracks topic(String name) {
+        return topics.computeIfAbsent(name, absent -> {
+            tracks++;
+            return new TopicTracks();
+        });
+    }
+
+    private StoredSummary summarize(AskStoredSummary query) {
+        asked = true;
+        long start = root.view().start();
+        TrackBuilder thinned = holes.from(start);
+        thinned.thin(LEAST_TRACK_RUNS * LEAST_TRACK_RUNS, 0);
+        Track unknown = thinned.build();
+        List<TopicSummary> summaries = query.topics().stream()
+                .map(wanted -> topics.getOrDefault(wanted.topic(), new TopicTracks())
+                        .summary(wanted.partitions(), start, new TrackBuilder().add(unknown)))
+                .toList();
+        return new StoredSummary(start, covered, root.end(), summaries);
+    }
+}

@@ -1,0 +1,50 @@
+package io.weft.core.summary;
+
+import io.weft.core.cluster.Upgrade;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.summary.SummaryMessages.TopicSummary;
+import io.weft.protocol.summary.Track;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Request;
+import java.util.List;
+
+/** What nodes say to each other about summaries. */
+final class TallyMessages {
+    /** The partition of the track that has all of a topic's messages. */
+    static final int WHOLE_TOPIC = -1;
+
+    private TallyMessages() {}
+
+    record NamedTrack(String topic, int partition, Track track) {}
+
+    /**
+     * Asks a broker about those batches of a range that it has had ordered.
+     *
+     * @param collecting true for the collector, which wants every topic and has committed all below {@code from}. Others
+     *     want only the topics that they name
+     */
+    record AskTally(long from, long to, List<Partitioned> topics, boolean collecting) implements Request<Tallied> {}
+
+    /** The checks of all brokers add up to {@link Tally#check} of the range if each batch was counted once. */
+    record Tallied(long check, List<NamedTrack> tracks) {}
+
+    /**
+     * Adds the next range to the summaries.
+     *
+     * @param partitioning how many times partitions had been set when the tally began
+     * @param complete false makes the range a hole, and then there are no tracks
+     */
+    record AddSummary(long from, long to, long partitioning, boolean complete, List<NamedTrack> tracks)
+            implements Request<Done>, Upgrade.Required {}
+
+    /** Adds whatever the summaries lack of a range that has been read from the log. */
+    record FillSummary(long from, long to, long partitioning, List<NamedTrack> tracks)
+            implements Request<Done>, Upgrade.Required {}
+
+    record PartitionTopics(List<Partitioned> topics) implements Request<Done>, Upgrade.Required {}
+
+    record AskStoredSummary(List<Partitioned> topics) implements Request<StoredSummary> {}
+
+    /** The topics' summaries say nothing of positions from {@code covered} on. */
+    record StoredSummary(long start, long covered, long end, List<TopicSummary> topics) {}
+}

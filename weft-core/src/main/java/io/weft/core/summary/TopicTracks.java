@@ -1,0 +1,73 @@
+package io.weft.core.summary;
+
+import static io.weft.core.summary.TallyMessages.WHOLE_TOPIC;
+
+import io.weft.protocol.summary.SummaryMessages.TopicSummary;
+import io.weft.protocol.summary.Track;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What the root keeps of one topic: a track of all its messages, and one for each partition once those have been set. */
+final class TopicTracks {
+    final TrackBuilder whole = new TrackBuilder();
+
+    /** None if it has only one. */
+    final List<TrackBuilder> partitions = new ArrayList<>();
+
+    /** How many times any topic's partitions had been set, once these were. 0 if they never were. */
+    long partitioning;
+
+    /** The partitions' tracks lack the messages below this, which came before they were set. */
+    long unsortedEnd;
+
+    record Saved(String topic, Track whole, List<Track> partitions, long partitioning, long unsortedEnd) {}
+
+    static TopicTracks of(Saved saved) {
+        TopicTracks topic = new TopicTracks();
+        topic.whole.add(saved.whole);
+        saved.partitions.forEach(track -> topic.partitions.add(new TrackBuilder().add(track)));
+        topic.partitioning = saved.partitioning;
+        topic.unsortedEnd = saved.unsortedEnd;
+        return topic;
+    }
+
+    Saved save(String name) {
+        return new Saved(name, whole.build(), partitionTracks(), partitioning, unsortedEnd);
+    }
+
+    int partitionCount() {
+        return Math.max(1, partitions.size());
+    }
+
+    /** Begins empty tracks, which will take the messages from a position on. */
+    void resetPartitions(int count, long from) {
+        partitions.clear();
+        Stream.generate(TrackBuilder::new).limit(count > 1 ? count : 0).forEach(partitions::add);
+        unsortedEnd = count > 1 ? from : 0;
+    }
+
+    TrackBuilder track(int partition) {
+        return partition == WHOLE_TOPIC ? whole : partitions.get(partition);
+    }
+
+    /** Where its messages have not been sorted into that many partitions, they may be in any. */
+    TopicSummary summary(int count, long start, TrackBuilder unknown) {
+        if (count == 1) {
+            return new TopicSummary(List.of(whole.build()), unknown.build());
+        }
+        boolean sorted = count == partitions.size();
+        long end = sorted ? unsortedEnd : Long.MAX_VALUE;
+        Track all = whole.build();
+        for (int run = all.runAt(start); start < end && run < all.runs() && all.first(run) < end; run++) {
+            long last = Math.min(all.last(run), end - 1);
+            unknown.add(all.first(run), last, Math.min(all.count(run), last + 1 - all.first(run)), 0, all.latestMs(run));
+        }
+        return new TopicSummary(sorted ? partitionTracks() : Collections.nCopies(count, Track.EMPTY), unknown.build());
+    }
+
+    private List<Track> partitionTracks() {
+        return partitions.stream().map(TrackBuilder::build).toList();
+    }
+}

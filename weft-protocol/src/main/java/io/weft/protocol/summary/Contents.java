@@ -1,0 +1,45 @@
+package io.weft.protocol.summary;
+
+/**
+ * What a log with these bounds holds of one topic or partition, and has held. Where that is not known exactly, every answer
+ * errs so that a reader who follows it skips nothing.
+ *
+ * @param known where its messages are, trimmed ones included
+ * @param unknown where it may have more, in parts of the log that have not been summarized
+ */
+public record Contents(long start, long end, Track known, Track unknown) {
+    /** For a log of which nothing is known but its bounds. */
+    public static Contents unknown(long start, long end) {
+        return new Contents(start, end, Track.EMPTY, Track.of(start, end));
+    }
+
+    /** One past the last message that was surely trimmed, or 0. A reader below this has lost one. */
+    public long earliest() {
+        int run = known.runAt(start);
+        if (run < known.runs() && known.first(run) < start) {
+            return Math.max(known.first(run) + 1, start - known.widestGap(run));
+        }
+        return run == 0 ? 0 : known.last(run - 1) + 1;
+    }
+
+    /** One past its last message, or 0. Unless {@link #isLatestExact}, it may be higher. */
+    public long latest() {
+        return Math.max(known.end(), unknown.end());
+    }
+
+    public boolean isLatestExact() {
+        return unknown.end() <= known.end();
+    }
+
+    /** Passes from a position over those that hold none of its messages as late as a time, up to the end at most. */
+    public long next(long position, long timeMs) {
+        long next = Math.min(known.next(position, timeMs), unknown.next(position, timeMs));
+        return Math.max(position, Math.min(next, end));
+    }
+
+    /** About how many of its messages are kept at or after a position. It is 0 only if there is none. */
+    public long countFrom(long position) {
+        long from = Math.max(start, position);
+        return known.countFrom(from) + unknown.countFrom(from);
+    }
+}

@@ -1,0 +1,47 @@
+package io.weft.protocol.summary;
+
+import io.weft.protocol.batch.Topics;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Request;
+import java.util.List;
+
+/** What clients ask of the {@code SUMMARY} service. Until a cluster is upgraded, each is refused as invalid. */
+public final class SummaryMessages {
+    /** Stands for a topic's name, and means every message. */
+    public static final String WHOLE_LOG = "";
+
+    public static final int MAX_PARTITIONS = 4096;
+
+    /** In one request. */
+    public static final int MAX_PARTITIONS_ASKED = 4 * MAX_PARTITIONS;
+
+    private SummaryMessages() {}
+
+    /** A topic whose messages fall into partitions by their routing number modulo {@code partitions}. */
+    public record Partitioned(String topic, int partitions) {
+        public Partitioned {
+            if (partitions < 1 || partitions > MAX_PARTITIONS) {
+                throw new IllegalArgumentException("a topic has 1 to " + MAX_PARTITIONS + " partitions");
+            } else if (!topic.equals(WHOLE_LOG) || partitions > 1) {
+                Topics.check(topic);
+            }
+        }
+    }
+
+    /** Has each of these topics' partitions summarized, in place of any others that it had. It needs the admin right. */
+    public record SetPartitions(List<Partitioned> topics) implements Request<Done> {}
+
+    /** The answer covers all that was acknowledged before this was sent. It needs the right to read the topics. */
+    public record AskSummary(List<Partitioned> topics) implements Request<Summary> {}
+
+    /** Its topics are in the order in which they were asked for. */
+    public record Summary(long start, long end, List<TopicSummary> topics) {
+        public Contents contents(int topic, int partition) {
+            TopicSummary summary = topics.get(topic);
+            return new Contents(start, end, summary.partitions.get(partition), summary.unknown);
+        }
+    }
+
+    /** Any of the partitions may have further messages in {@code unknown}. */
+    public record TopicSummary(List<Track> partitions, Track unknown) {}
+}
