@@ -1,5 +1,7 @@
 package io.weft.core;
 
+import io.weft.core.summary.Summaries;
+import io.weft.core.summary.SummaryService;
 import io.weft.core.access.Doorman;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
@@ -82,13 +84,14 @@ public final class Node {
     public void start() {
         Set<Role> roles = host.settings().get(NodeSettings.ROLES);
         EpochSource epochs = IndexServer.start(host, agent);
+        SummaryService summaries = new SummaryService(host, agent);
         if (roles.contains(Role.ROOT)) {
-            startRoot();
+            startRoot(summaries);
         }
         if (roles.contains(Role.BROKER)) {
             Pusher pusher = new Pusher(host);
             Store.start(host, agent, pusher);
-            Broker.start(host, agent, pusher);
+            Broker.start(host, agent, pusher, summaries::newLane);
         }
         if (roles.contains(Role.SEQUENCER)) {
             Sequencer.start(host, agent, epochs, new Coordinator());
@@ -131,7 +134,7 @@ public final class Node {
         agent.depart(onDone);
     }
 
-    private void startRoot() {
+    private void startRoot(SummaryService summaries) {
         Root root = new Root(host, agent);
         Catalog catalog = root.add(new Catalog(root.state(), host.settings()));
         Checkpoints checkpoints = root.add(new Checkpoints(catalog));
@@ -140,6 +143,7 @@ public final class Node {
         root.add(new UserTable(host.settings()));
         root.add(new NodeKeys(root.state()));
         root.add(new SettingsRegistry(root.state()));
+        root.add(new Summaries(root.state(), summaries));
         root.start(machine -> RaftConsensus.start(host, root.loop(), machine));
     }
 }

@@ -1,5 +1,7 @@
 package io.weft.core.broker;
 
+import java.util.function.Supplier;
+import io.weft.core.summary.RecentBatches;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
@@ -34,16 +36,17 @@ public final class Broker {
     private Broker() {}
 
     /** Starts the lanes, each an independent broker on a loop of its own, once the node has joined. */
-    public static void start(Host host, Agent agent, Pusher pusher) {
+    public static void start(Host host, Agent agent, Pusher pusher, Supplier<RecentBatches> newNotes) {
         int count = host.settings().get(NodeSettings.LANES);
         List<Host.Lane> lanes = new ArrayList<>();
         for (int i = 0; i < count; i++) {
             int number = i;
             Loop loop = host.newLoop("broker-" + number);
+            RecentBatches notes = newNotes.get();
             Routes routes = new Routes();
             lanes.add(new Host.Lane(loop, routes));
             agent.onJoined(loop, cluster -> {
-                BrokerLane lane = new BrokerLane(host, cluster, number, pusher);
+                BrokerLane lane = new BrokerLane(host, cluster, number, pusher, notes);
                 routes.onFrame(FrameType.BATCHES, lane::onBatches)
                         .onWritable(session -> session.connection().setReading(true));
             });

@@ -1,5 +1,6 @@
 package io.weft.core.broker;
 
+import io.weft.core.summary.RecentBatches;
 import static io.weft.protocol.wire.MalformedException.require;
 
 import io.netty.buffer.ByteBuf;
@@ -51,6 +52,7 @@ final class BrokerLane {
     private final SegmentWriter writer;
     private final ShardLinks shards;
     private final KnownTopics topics;
+    private final RecentBatches recent;
     private final LaneMetrics metrics;
     private final BatchReader batch = new BatchReader();
     private final Records checksums = new Records();
@@ -61,9 +63,10 @@ final class BrokerLane {
     private long nextSampleNs = Long.MIN_VALUE;
     private int brokersDigest;
 
-    BrokerLane(Host host, Cluster cluster, int number, Pusher pusher) {
+    BrokerLane(Host host, Cluster cluster, int number, Pusher pusher, RecentBatches recent) {
         Settings settings = host.settings();
         this.cluster = cluster;
+        this.recent = recent;
         this.loop = cluster.loop();
         this.ring = new Ring(
                 settings.get(BrokerSettings.RING_SLOTS),
@@ -137,6 +140,7 @@ final class BrokerLane {
 
         Slot slot = ring.take(client, shard, principal, publisher, batchBytes);
         slot.describe(Descriptors.ORDER, sequence, batch.messages(), confirmed);
+        slot.note = recent.note(batch);
         if (nowNs >= nextSampleNs) {
             nextSampleNs = nowNs + SAMPLE_NS;
             slot.timed = true;
@@ -219,6 +223,7 @@ final class BrokerLane {
         }
         metrics.lost += code == Outcomes.LOST ? 1 : 0;
         slot.client().report(code == Outcomes.HELD ? Outcomes.RETRY : code, slot.publisher, slot.sequence, value);
+        recent.onAnswered(slot.note, slot.released ? value : -1);
         ring.free(slot);
     }
 

@@ -161,6 +161,7 @@ final class ShardLink implements Receiver {
             } else {
                 answered = true;
                 pauseNs = MS;
+                slot.released = Answers.isReleased(body, at);
                 listener.onAnswer(slot, code, Answers.value(body, at));
             }
         }

@@ -1,5 +1,6 @@
 package io.weft.core.broker;
 
+import io.weft.core.summary.RecentBatches;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,12 @@ final class Slot {
     int offset;
     int length;
 
+    /** Its place in the lane's {@link RecentBatches}. */
+    long note;
+
+    /** Whether the last answer gave a position to this copy of the batch, and not to an earlier one. */
+    boolean released;
+
     /** When its current stage began, if it is one of those that are timed. */
     long stageNs;
 
@@ -55,6 +62,7 @@ final class Slot {
         offset = 0;
         length = 0;
         timed = false;
+        note = RecentBatches.NONE;
     }
 
     long touch() {

@@ -19,6 +19,9 @@ public final class Answers {
      */
     public static final byte NOT_NOW = -1;
 
+    /** In an upgraded cluster, {@link Outcomes#ORDERED} for a batch that had its position already. So only one broker counts it. */
+    static final byte ORDERED_BEFORE = -2;
+
     private Answers() {}
 
     public static void write(ByteBuf out, byte code, long token, long publisher, long sequence, long value) {
@@ -46,7 +49,13 @@ public final class Answers {
     }
 
     public static byte code(ByteBuf bytes, int index) {
-        return bytes.getByte(index + 32);
+        byte code = bytes.getByte(index + 32);
+        return code == ORDERED_BEFORE ? Outcomes.ORDERED : code;
+    }
+
+    /** Whether it is this very descriptor that has been given a position. */
+    public static boolean isReleased(ByteBuf bytes, int index) {
+        return bytes.getByte(index + 32) == Outcomes.ORDERED;
     }
 
     static void setValue(ByteBuf bytes, int index, long value) {

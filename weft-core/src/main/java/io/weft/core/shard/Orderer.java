@@ -186,7 +186,8 @@ final class Orderer {
         } else if (table.position(row, index) == Grants.LOST) {
             slices.answer(descriptor, Outcomes.LOST, 0);
         } else {
-            slices.answer(descriptor, Outcomes.ORDERED, table.position(row, index));
+            byte code = segments.isUpgraded() ? Answers.ORDERED_BEFORE : Outcomes.ORDERED;
+            slices.answer(descriptor, code, table.position(row, index));
         }
     }
 

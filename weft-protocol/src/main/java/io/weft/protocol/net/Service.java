@@ -23,7 +23,9 @@ public enum Service {
     /** Carries heartbeats and cluster changes between nodes. */
     PEER(false),
     /** Carries whole epochs from node to node. */
-    EPOCHS(false);
+    EPOCHS(false),
+    /** Tells what the log holds of topics and partitions. */
+    SUMMARY(true);
 
     private final boolean openToClients;
 
