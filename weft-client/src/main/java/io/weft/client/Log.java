@@ -1,5 +1,14 @@
 package io.weft.client;
 
+import io.weft.protocol.wire.Failure;
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.List;
+import io.weft.protocol.summary.SummaryMessages.SetPartitions;
+import io.weft.protocol.summary.SummaryMessages.AskSummaries;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.summary.SummaryMessages;
+import io.weft.protocol.summary.Summary;
 import io.weft.client.read.ReadLoop;
 import io.weft.protocol.index.IndexMessages.AskBounds;
 import io.weft.protocol.index.IndexMessages.Found;
@@ -34,6 +43,40 @@ public final class Log {
 
     public CompletableFuture<Long> positionAtAsync(Instant time) {
         return ask(new SeekTime(time.toEpochMilli())).thenApply(Found::position);
+    }
+
+    /**
+     * What the log holds of each of some topics, including all that was acknowledged before this was called. The topics must
+     * differ. Partitions are told apart only if they are those of {@link #setPartitionsAsync}.
+     */
+    public CompletableFuture<List<Summary>> summarizeAsync(List<Partitioned> topics) {
+        int count = 0;
+        for (int partitions = 0; count < topics.size(); count++) {
+            partitions += topics.get(count).partitions();
+            if (partitions > SummaryMessages.MAX_PARTITIONS_ASKED) {
+                List<Partitioned> rest = topics.subList(count, topics.size());
+                return summarizeAsync(topics.subList(0, count)).thenCompose(first -> summarizeAsync(rest)
+                        .thenApply(later -> Stream.concat(first.stream(), later.stream()).toList()));
+            }
+        }
+        return topics.isEmpty() ? CompletableFuture.completedFuture(List.of()) : askSummaries(new AskSummaries(topics))
+                .thenApply(all -> all.topics().stream().map(topic -> new Summary(all.start(), all.end(), topic)).toList())
+                .exceptionallyCompose(thrown -> isNotUpgraded(thrown)
+                        ? boundsAsync().thenApply(bounds -> Collections.nCopies(topics.size(), new Summary(bounds.start(), bounds.end(), null)))
+                        : CompletableFuture.failedFuture(thrown));
+    }
+
+    /** For the Kafka listener: has each of these topics' partitions summarized. It needs the admin right. */
+    public CompletableFuture<?> setPartitionsAsync(List<Partitioned> topics) {
+        return askSummaries(new SetPartitions(topics));
+    }
+
+    private static boolean isNotUpgraded(Throwable thrown) {
+        return thrown.getCause() instanceof WeftException refusal && refusal.code() == Failure.Code.INVALID;
+    }
+
+    private <R> CompletableFuture<R> askSummaries(Request<R> request) {
+        return Weft.start(home.loop(), (onReply, onFailure) -> home.askSummaries(request, onReply, onFailure));
     }
 
     private <R> CompletableFuture<R> ask(Request<R> request) {

@@ -1,6 +1,6 @@
 package io.weft.core;
 
-import io.weft.core.summary.Summaries;
+import io.weft.core.summary.SummaryTable;
 import io.weft.core.summary.SummaryService;
 import io.weft.core.access.Doorman;
 import io.weft.core.access.KeyReporter;
@@ -143,7 +143,7 @@ public final class Node {
         root.add(new UserTable(host.settings()));
         root.add(new NodeKeys(root.state()));
         root.add(new SettingsRegistry(root.state()));
-        root.add(new Summaries(root.state(), summaries));
+        root.add(new SummaryTable(root.state(), summaries));
         root.start(machine -> RaftConsensus.start(host, root.loop(), machine));
     }
 }

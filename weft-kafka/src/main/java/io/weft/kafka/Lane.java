@@ -1,5 +1,6 @@
 package io.weft.kafka;
 
+import io.weft.kafka.fetch.PartitionSummaries;
 import io.weft.client.Log;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
@@ -33,6 +34,7 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
                         loop,
                         log,
                         new Fresh<>(log::boundsAsync),
+                        new PartitionSummaries(loop, log, control.topics),
                         control.topics,
                         cache,
                         new Budget(loop, BUDGET_BYTES),

@@ -1,5 +1,6 @@
 package io.weft.client.context;
 
+import io.weft.protocol.net.Service;
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.front.Describe.Topology;
 import io.weft.protocol.net.Loop;
@@ -22,6 +23,7 @@ public final class ClientContext {
     private final Loop loop;
     private final Binding binding;
     private final FrontCalls calls;
+    private final FrontCalls summaryCalls;
     private final List<Runnable> listeners = new ArrayList<>();
     private Topology topology = new Topology(-1, List.of());
     private boolean refreshing;
@@ -32,8 +34,9 @@ public final class ClientContext {
     public ClientContext(Loop unbound, List<String> seeds, Binding binding) {
         this.loop = new BoundLoop(unbound, binding, this::onStranger);
         this.binding = binding;
-        this.calls = new FrontCalls(loop, seeds);
-        onHistoryEnded(calls::close);
+        this.calls = new FrontCalls(loop, Service.FRONT, seeds);
+        this.summaryCalls = new FrontCalls(loop, Service.SUMMARY, seeds);
+        onHistoryEnded(this::close);
     }
 
     public Loop loop() {
@@ -92,9 +95,19 @@ public final class ClientContext {
         calls.start(request, timeoutNs, attemptNs, onReply, onFailure);
     }
 
+    /** The same for the {@code SUMMARY} service. */
+    public <R> void askSummaries(Request<R> request, long timeoutNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
+        summaryCalls.start(request, timeoutNs, 2 * FIRST_ATTEMPT_NS, onReply, onFailure);
+    }
+
     /** Fails the open requests, and all later ones. */
     public void close() {
-        calls.close(FrontCalls.CLOSED);
+        close(FrontCalls.CLOSED);
+    }
+
+    private void close(Failure cause) {
+        calls.close(cause);
+        summaryCalls.close(cause);
     }
 
     /** One address may have gone to another cluster, or one node may lag. So the history ends only if no node has it. */
@@ -131,8 +144,9 @@ public final class ClientContext {
         }
         disputed = false;
         if (changed) {
-            calls.setServers(
-                    described.servers().stream().map(Describe.Server::address).toList());
+            List<String> addresses = described.servers().stream().map(Describe.Server::address).toList();
+            calls.setServers(addresses);
+            summaryCalls.setServers(addresses);
             List.copyOf(listeners).forEach(Runnable::run);
         }
         return topology;

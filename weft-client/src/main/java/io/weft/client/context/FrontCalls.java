@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One loop's requests to the {@code FRONT} service. It keeps at most one connection, moves to the next node when that one
+ * One loop's requests to a service that every node runs. It keeps at most one connection, moves to the next node when that one
  * breaks, is silent or keeps refusing, and closes it when idle. At most {@link #MAX_RUNNING} requests are on their way,
  * and the others wait their turn.
  */
@@ -34,6 +34,7 @@ final class FrontCalls {
             Failure.Code.UNAVAILABLE, "the time ran out before the cluster could be asked: check `weft status`");
 
     private final Loop loop;
+    private final Service service;
     private final List<String> seeds;
     private final ArrayDeque<Call<?>> waiting = new ArrayDeque<>();
     private final Set<Call<?>> running = new LinkedHashSet<>();
@@ -45,7 +46,8 @@ final class FrontCalls {
     private Loop.@Nullable Timer idleTimer;
     private @Nullable Failure closedBy;
 
-    FrontCalls(Loop loop, List<String> seeds) {
+    FrontCalls(Loop loop, Service service, List<String> seeds) {
+        this.service = service;
         this.loop = loop;
         this.seeds = List.copyOf(seeds);
         this.addresses = this.seeds;
@@ -100,7 +102,7 @@ final class FrontCalls {
 
     private Session session() {
         if (session == null || !session.isOpen()) {
-            session = Session.connect(loop, new Endpoint(addresses.get(current), Service.FRONT), new Routes());
+            session = Session.connect(loop, new Endpoint(addresses.get(current), service), new Routes());
             lastSuccessNs = loop.nowNs();
             lastHeardNs = Long.MIN_VALUE;
         }

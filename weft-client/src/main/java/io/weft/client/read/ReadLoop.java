@@ -76,6 +76,11 @@ public final class ReadLoop {
         client.ask(request, TIMEOUT_NS, onReply, onFailure);
     }
 
+    /** Asks any node's {@code SUMMARY} service. */
+    public <R> void askSummaries(Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
+        client.askSummaries(request, TIMEOUT_NS, onReply, onFailure);
+    }
+
     /** Ends its readers, and closes its connections. Call it on its loop. */
     public void close() {
         List.copyOf(closeListeners).forEach(listener -> listener.accept(CLOSED));

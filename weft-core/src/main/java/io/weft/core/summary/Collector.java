@@ -31,7 +31,7 @@ final class Collector {
 
     private final Leadership leadership;
     private final RootState root;
-    private final Summaries summaries;
+    private final SummaryTable summaries;
     private final SummaryService service;
 
     /** The log's end a period ago. Brokers have heard of these positions. */
@@ -41,7 +41,7 @@ final class Collector {
     private boolean collecting;
     private boolean filling;
 
-    Collector(Leadership leadership, RootState root, Summaries summaries, SummaryService service) {
+    Collector(Leadership leadership, RootState root, SummaryTable summaries, SummaryService service) {
         this.leadership = leadership;
         this.root = root;
         this.summaries = summaries;
@@ -75,7 +75,7 @@ final class Collector {
     }
 
     private void fill() {
-        Summaries.Range lacking = filling || !leadership.isActive() ? null : summaries.lacking();
+        SummaryTable.Range lacking = filling || !leadership.isActive() ? null : summaries.lacking();
         if (lacking == null) {
             return;
         }

@@ -1,5 +1,6 @@
 package io.weft.core.summary;
 
+import io.micrometer.core.instrument.Counter;
 import static io.weft.core.summary.TallyMessages.WHOLE_TOPIC;
 import static io.weft.protocol.summary.SummaryMessages.MAX_PARTITIONS_ASKED;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
@@ -22,10 +23,10 @@ import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Sessions;
-import io.weft.protocol.summary.SummaryMessages.AskSummary;
+import io.weft.protocol.summary.SummaryMessages.AskSummaries;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.summary.SummaryMessages.SetPartitions;
-import io.weft.protocol.summary.SummaryMessages.Summary;
+import io.weft.protocol.summary.SummaryMessages.Summaries;
 import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import io.weft.protocol.summary.Track;
 import io.weft.protocol.wire.Done;
@@ -47,6 +48,7 @@ public final class SummaryService {
 
     private final Loop loop;
     private final Sessions brokers;
+    private final Counter scanned;
     private final List<RecentBatches> lanes = new ArrayList<>();
     private @Nullable Cluster joined;
     private @Nullable ReadContext reading;
@@ -54,12 +56,13 @@ public final class SummaryService {
 
     public SummaryService(Host host, Agent agent) {
         loop = host.newLoop("summary");
+        scanned = host.metrics().counter("weft.summary.scanned");
         brokers = new Sessions(loop, new Routes());
         Routes routes = new Routes()
                 .limitRequests(MAX_REQUEST_BYTES)
                 .onRequest(AskTally.class, this::tally)
                 .onRequest(SetPartitions.class, this::setPartitions)
-                .onRequest(AskSummary.class, this::summarize);
+                .onRequest(AskSummaries.class, this::summarize);
         agent.onJoined(loop, cluster -> joined = cluster);
         agent.onJoined(() -> host.serve(Service.SUMMARY, List.of(new Host.Lane(loop, routes))));
     }
@@ -82,6 +85,7 @@ public final class SummaryService {
             if (reading == null) {
                 reading = ReadContext.ranked(loop, () -> List.of(cluster().self().address()));
             }
+            scanned.increment((double) (to - from));
             new RangeScan(reading, from, to, topics, onDone);
         });
     }
@@ -114,7 +118,7 @@ public final class SummaryService {
         }
     }
 
-    private void summarize(AskSummary request, Reply<Summary> reply) {
+    private void summarize(AskSummaries request, Reply<Summaries> reply) {
         Principal sender = reply.session().connection().principal();
         List<Partitioned> topics = request.topics();
         if (topics.stream().mapToLong(Partitioned::partitions).sum() > MAX_PARTITIONS_ASKED
@@ -127,7 +131,7 @@ public final class SummaryService {
         }
     }
 
-    private void summarize(List<Partitioned> topics, Consumer<Summary> onReply, Consumer<Failure> onFailure) {
+    private void summarize(List<Partitioned> topics, Consumer<Summaries> onReply, Consumer<Failure> onFailure) {
         if (openQuestions == MAX_OPEN_QUESTIONS) {
             onFailure.accept(new Failure(Failure.Code.UNAVAILABLE, "too many are asking this node for summaries"));
             return;
@@ -145,7 +149,7 @@ public final class SummaryService {
                 });
     }
 
-    private static Summary withTail(StoredSummary stored, List<Partitioned> topics, @Nullable Tally tail) {
+    private static Summaries withTail(StoredSummary stored, List<Partitioned> topics, @Nullable Tally tail) {
         List<TopicSummary> summaries = new ArrayList<>();
         for (int i = 0; i < topics.size(); i++) {
             String name = topics.get(i).topic();
@@ -164,7 +168,7 @@ public final class SummaryService {
             }
             summaries.add(new TopicSummary(partitions, unknown));
         }
-        return new Summary(stored.start(), stored.end(), summaries);
+        return new Summaries(stored.start(), stored.end(), summaries);
     }
 
     private static Track join(Track older, Track newer) {

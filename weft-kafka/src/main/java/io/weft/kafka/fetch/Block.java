@@ -30,7 +30,6 @@ final class Block {
     private int lastTopic;
     private int count;
     private long to;
-    private long latestMs = Long.MIN_VALUE;
     private int[] places;
     private int[] topicOf;
     private int[] routings;
@@ -59,7 +58,6 @@ final class Block {
         if (selection.has(message.topic(), message.routing()) && !keep(message)) {
             return false;
         }
-        latestMs = Math.max(latestMs, message.timestamp());
         to++;
         return true;
     }
@@ -95,11 +93,6 @@ final class Block {
     /** The position after its range. */
     long to() {
         return to;
-    }
-
-    /** The latest timestamp in its range, among all messages. */
-    long latestMs() {
-        return latestMs;
     }
 
     long version() {

@@ -1,5 +1,7 @@
 package io.weft.kafka.fetch;
 
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.TopicPartition;
 import io.weft.client.Weft;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -27,7 +29,9 @@ public final class BlockCache {
 
     final Interests interests = new Interests();
     final Searched searched = new Searched();
-    final Timeline timeline = new Timeline();
+
+    /** For each partition, the highest latest offset that was given out here without knowing that a record lies just below it. */
+    final Map<TopicPartition, Long> guessedEnds = new ConcurrentHashMap<>();
 
     private final Weft weft;
     private final long maxBytes;

@@ -1,5 +1,6 @@
 package io.weft.kafka.fetch;
 
+import io.weft.protocol.summary.Contents;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Bounds;
@@ -41,8 +42,8 @@ public final class Fetcher {
     private static final long FILL_NS = 25_000_000;
 
     private final Context context;
-    /** The partitions whose last answer was only a marker, and where that left them. */
-    private Map<TopicPartition, Long> marked = Map.of();
+    /** What the last fetch found of each of its partitions. So a quiet one is never read twice, nor passed by a trim. */
+    private Map<TopicPartition, Vacant> vacant = Map.of();
 
     private @Nullable Walk walk;
     private boolean closed;
@@ -56,10 +57,14 @@ public final class Fetcher {
             Loop loop,
             Log log,
             Fresh<Bounds> bounds,
+            PartitionSummaries summaries,
             TopicTable topics,
             BlockCache cache,
             Budget unsent,
             Supplier<SharedSettings> shared) {}
+
+    /** A range of positions in which a partition has no record. */
+    private record Vacant(long from, long to) {}
 
     public Fetcher(Context context) {
         this.context = context;
@@ -74,6 +79,7 @@ public final class Fetcher {
         }
         return context.bounds()
                 .get()
+                .thenCompose(bounds -> context.summaries().refresh(passedByTrim(principal, request, bounds)).thenApply(done -> bounds))
                 .handle((bounds, thrown) -> new Fetch(principal, request, bounds))
                 .thenCompose(fetch -> fetch.gather()
                         .thenApply(done -> fetch.answer(encode))
@@ -87,7 +93,24 @@ public final class Fetcher {
         }
     }
 
+    /** The topics with a partition that may have lost a record which this fetch asks for. */
+    private List<String> passedByTrim(Principal principal, FetchRequestData request, Bounds bounds) {
+        return request.topics().stream()
+                .filter(topic -> topic.partitions().stream()
+                        .anyMatch(wanted -> firstToRead(topic.topic(), wanted) < bounds.start()
+                                && context.topics().check(principal, Right.READ, topic.topic(), wanted.partition()) == Errors.NONE))
+                .map(FetchTopic::topic)
+                .toList();
+    }
+
+    private long firstToRead(String topic, FetchPartition wanted) {
+        Vacant range = vacant.get(new TopicPartition(topic, wanted.partition()));
+        long offset = wanted.fetchOffset();
+        return range != null && range.from <= offset ? Math.max(offset, range.to) : offset;
+    }
+
     private final class Fetch {
+        private final Principal principal;
         private final FetchRequestData request;
         private final FetchResponseData response = new FetchResponseData();
         private final List<Gathering> partitions = new ArrayList<>();
@@ -97,6 +120,7 @@ public final class Fetcher {
         private boolean hasErrors;
 
         Fetch(Principal principal, FetchRequestData request, @Nullable Bounds bounds) {
+            this.principal = principal;
             this.request = request;
             this.room =
                     new Gathering.Room(Math.max(0, Math.min(MAX_FETCH_BYTES, request.maxBytes())), context.unsent());
@@ -105,12 +129,12 @@ public final class Fetcher {
                 FetchableTopicResponse ofTopic = new FetchableTopicResponse().setTopic(topic.topic());
                 response.responses().add(ofTopic);
                 for (FetchPartition wanted : topic.partitions()) {
-                    ofTopic.partitions().add(admit(principal, topic.topic(), wanted, bounds));
+                    ofTopic.partitions().add(admit(topic.topic(), wanted, bounds));
                 }
             }
         }
 
-        private PartitionData admit(Principal principal, String topic, FetchPartition wanted, @Nullable Bounds bounds) {
+        private PartitionData admit(String topic, FetchPartition wanted, @Nullable Bounds bounds) {
             PartitionData answer = new PartitionData()
                     .setPartitionIndex(wanted.partition())
                     .setHighWatermark(-1)
@@ -119,21 +143,36 @@ public final class Fetcher {
             if (error == Errors.NONE && bounds == null) {
                 error = Errors.NOT_LEADER_OR_FOLLOWER;
             } else if (error == Errors.NONE && bounds != null) {
-                answer.setLogStartOffset(bounds.start()).setHighWatermark(end).setLastStableOffset(end);
-                if (wanted.fetchOffset() < bounds.start() || wanted.fetchOffset() > end) {
-                    error = Errors.OFFSET_OUT_OF_RANGE;
-                } else {
-                    partitions.add(
-                            new Gathering(principal, topic, context.topics().partitions(topic), wanted, answer, room));
-                }
+                error = begin(topic, wanted, answer, bounds);
             }
             hasErrors |= error != Errors.NONE;
             return answer.setErrorCode(error.code());
         }
 
+        /** An offset past the partition's last record is in range up to the log's end, where earlier releases left groups. */
+        private Errors begin(String topic, FetchPartition wanted, PartitionData answer, Bounds bounds) {
+            TopicPartition name = new TopicPartition(topic, wanted.partition());
+            Contents contents = context.summaries().of(name);
+            PartitionBounds own = PartitionBounds.of(principal, name, contents);
+            long from = firstToRead(topic, wanted);
+            answer.setLogStartOffset(own.earliest()).setHighWatermark(own.latest()).setLastStableOffset(own.latest());
+            if (wanted.fetchOffset() > end || from < own.earliest()) {
+                return Errors.OFFSET_OUT_OF_RANGE;
+            }
+            Gathering partition = new Gathering(principal, topic, context.topics().partitions(topic), wanted, answer, room);
+            partition.cursor = Math.max(from, Math.max(bounds.start(), contents.start()));
+            partitions.add(partition);
+            return Errors.NONE;
+        }
+
         CompletableFuture<Void> gather() {
-            Walk started = new Walk(context.loop(), context.cache(), partitions, this::hasEnough, end);
+            Walk started = new Walk(context, partitions, this::hasEnough, end);
             walk = started;
+            partitions.stream()
+                    .filter(partition -> end - partition.cursor >= Partition.LEAST_SKIP)
+                    .map(partition -> context.summaries().refreshSoon(partition.topic))
+                    .distinct()
+                    .forEach(refreshed -> refreshed.thenRun(() -> started.step(false)));
             // What is in the log already is worth waiting for, however impatient the client is.
             long waitMs = Math.min(MAX_WAIT_MS, Math.max(request.maxWaitMs(), isCaughtUp() ? 0 : 250));
             CompletableFuture<Void> ended = started.start(closed ? 0 : waitMs);
@@ -157,9 +196,8 @@ public final class Fetcher {
         }
 
         <T> T answer(Function<ApiMessage, T> encode) {
-            Map<TopicPartition, Long> nowMarked = new HashMap<>();
-            partitions.forEach(partition -> finish(partition, nowMarked));
-            marked = nowMarked;
+            vacant = new HashMap<>();
+            partitions.forEach(this::finish);
             return encode.apply(response);
         }
 
@@ -169,22 +207,18 @@ public final class Fetcher {
             context.unsent().giveBack(room.takenBytes);
         }
 
-        /**
-         * A client knows that it is at a partition's end when its offset is the high watermark. The log's end runs away
-         * from it while others publish, so an idle partition is told every second time that it ends where the client is.
-         */
-        private void finish(Gathering partition, Map<TopicPartition, Long> nowMarked) {
-            TopicPartition name = partition.name;
-            boolean idle = partition.isEmpty() && !partition.isDone() && partition.cursor >= end;
-            long watermark = Math.max(end, partition.cursor + (partition.isDone() ? 1 : 0));
-            if (idle && marked.getOrDefault(name, -1L) == partition.from) {
-                watermark = partition.from;
-            } else {
-                partition.markCursor();
-                if (idle) {
-                    nowMarked.put(name, partition.cursor);
-                }
+        /** A client knows that it is at a partition's end when its offset is the high watermark. */
+        private void finish(Gathering partition) {
+            long guessedEnd = context.cache().guessedEnds.getOrDefault(partition.name, 0L);
+            if (!partition.isDone() && partition.isEmpty() && partition.nextOffset() < guessedEnd && guessedEnd <= partition.cursor) {
+                partition.moveTo(guessedEnd);
             }
+            long watermark = Math.max(partition.nextOffset(), guessedEnd);
+            if (partition.isDone() || partition.cursor < end) {
+                watermark = Math.max(partition.cursor + 1, context.summaries().of(partition.name).latest());
+                context.summaries().refreshSoon(partition.topic);
+            }
+            vacant.put(partition.name, new Vacant(partition.nextOffset(), partition.cursor));
             partition
                     .response
                     .setRecords(partition.records())

@@ -21,13 +21,9 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
 final class Gathering extends Partition {
     static final String TOPIC_HEADER = "weft.topic";
 
-    /** A record with no timestamp or offset of its own, whose key says "commit" and whose value has epoch 0. */
-    private static final byte[] MARKER = {32, 0, 0, 0, 8, 0, 0, 0, 1, 12, 0, 0, 0, 0, 0, 0, 0};
-
     private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     private static final int FIRST_BUFFER_BYTES = 16 << 10;
 
-    final long from;
     final PartitionData response;
 
     private final int maxBytes;
@@ -60,8 +56,7 @@ final class Gathering extends Partition {
             PartitionData response,
             Room room) {
         super(principal, topic, request.partition(), partitions, request.fetchOffset());
-        this.from = request.fetchOffset();
-        this.nextOffset = from;
+        this.nextOffset = request.fetchOffset();
         this.maxBytes = request.partitionMaxBytes();
         this.response = response;
         this.room = room;
@@ -96,23 +91,21 @@ final class Gathering extends Partition {
         return true;
     }
 
-    /**
-     * Moves the consumer over the positions after its last record that belong to others. A control batch does that in
-     * every client and is shown to no application. An empty batch would not be committed by all of them.
-     */
-    void markCursor() {
-        if (cursor > nextOffset && !isDone()) {
-            beginBatch(cursor - 1, 0);
-            out.writeBytes(MARKER);
-            batchRecords = 1;
-            nextOffset = cursor;
-            endBatch(true);
-        }
+    /** One past the last record taken, or the offset that was asked for. */
+    long nextOffset() {
+        return nextOffset;
+    }
+
+    /** Moves the consumer to an offset that it has been told is the latest, with a batch that has no records. */
+    void moveTo(long offset) {
+        beginBatch(offset - 1, RecordBatch.NO_TIMESTAMP);
+        nextOffset = offset;
+        writeHeader();
     }
 
     /** Valid until {@link #release}. */
     MemoryRecords records() {
-        endBatch(false);
+        endBatch();
         return isEmpty()
                 ? MemoryRecords.EMPTY
                 : MemoryRecords.readableRecords(out.nioBuffer().slice());
@@ -150,9 +143,9 @@ final class Gathering extends Partition {
     }
 
     private void beginBatch(long offset, long timestamp) {
-        endBatch(false);
+        endBatch();
         if (out.capacity() == 0) {
-            out = Transport.ALLOCATOR.directBuffer(offset < cursor ? 2 * HEADER_BYTES : FIRST_BUFFER_BYTES);
+            out = Transport.ALLOCATOR.directBuffer(FIRST_BUFFER_BYTES);
         }
         batchIndex = out.writerIndex();
         out.writeZero(HEADER_BYTES);
@@ -161,8 +154,13 @@ final class Gathering extends Partition {
         maxTimestamp = RecordBatch.NO_TIMESTAMP;
     }
 
-    private void endBatch(boolean control) {
+    private void endBatch() {
         if (batchRecords > 0) {
+            writeHeader();
+        }
+    }
+
+    private void writeHeader() {
             int bytes = out.writerIndex() - batchIndex;
             DefaultRecordBatch.writeHeader(
                     out.nioBuffer(batchIndex, bytes).slice(),
@@ -178,11 +176,10 @@ final class Gathering extends Partition {
                     RecordBatch.NO_PRODUCER_EPOCH,
                     RecordBatch.NO_SEQUENCE,
                     false,
-                    control,
+                    false,
                     false,
                     RecordBatch.NO_PARTITION_LEADER_EPOCH,
                     batchRecords);
             batchRecords = 0;
-        }
     }
 }

@@ -1,5 +1,10 @@
 package io.weft.kafka.fetch;
 
+import io.weft.kafka.topic.TopicTable;
+import org.apache.kafka.common.TopicPartition;
+import java.util.HashMap;
+import java.util.Map;
+import io.weft.protocol.summary.Contents;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Bounds;
@@ -22,13 +27,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers ListOffsets. Every partition starts and ends where the log does. A time is found by a search for the first
- * record whose own timestamp has reached it. Timestamps are the publishers' own and have no index, so the search passes
- * over only what this listener has read before, or what was ordered too long before to be stamped so late.
+ * Answers ListOffsets. A partition's bounds come from its summary. A time is found by a search for the first record whose
+ * own timestamp has reached it, which reads only where the summary and earlier searches leave that possible.
  */
 public final class OffsetFinder {
     private static final Logger LOG = LoggerFactory.getLogger(OffsetFinder.class);
     private static final long SEARCH_MS = 5_000;
+
+    /** How long it waits for a latest offset that is still being looked for in the log. */
+    private static final long PATIENCE_NS = 1_500_000_000;
+
+    private static final long PAUSE_NS = 100_000_000;
 
     private final Fetcher.Context context;
 
@@ -37,13 +46,18 @@ public final class OffsetFinder {
     }
 
     public CompletableFuture<ListOffsetsResponseData> find(Principal principal, ListOffsetsRequestData request) {
-        return context.bounds().get().thenCompose(bounds -> find(principal, request, bounds));
+        List<String> topics = request.topics().stream()
+                .map(ListOffsetsTopic::name)
+                .filter(topic -> context.topics().check(principal, Right.READ, topic, 0) == Errors.NONE)
+                .toList();
+        return context.bounds().get().thenCompose(bounds -> context.summaries().refresh(topics).thenCompose(done -> find(principal, request, bounds)));
     }
 
     private CompletableFuture<ListOffsetsResponseData> find(
             Principal principal, ListOffsetsRequestData request, Bounds bounds) {
         ListOffsetsResponseData response = new ListOffsetsResponseData();
         List<Search> searches = new ArrayList<>();
+        Map<TopicPartition, List<ListOffsetsPartitionResponse>> guessed = new HashMap<>();
         for (ListOffsetsTopic topic : request.topics()) {
             ListOffsetsTopicResponse ofTopic = new ListOffsetsTopicResponse().setName(topic.name());
             response.topics().add(ofTopic);
@@ -52,12 +66,17 @@ public final class OffsetFinder {
                         new ListOffsetsPartitionResponse().setPartitionIndex(wanted.partitionIndex());
                 ofTopic.partitions().add(answer);
                 Errors error = context.topics().check(principal, Right.READ, topic.name(), wanted.partitionIndex());
+                TopicPartition name = new TopicPartition(topic.name(), wanted.partitionIndex());
                 if (error != Errors.NONE) {
                     answer.setErrorCode(error.code());
                 } else if (wanted.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
-                    answer.setOffset(bounds.start());
+                    answer.setOffset(bounds(principal, name).earliest());
                 } else if (wanted.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
-                    answer.setOffset(bounds.end());
+                    PartitionBounds own = bounds(principal, name);
+                    answer.setOffset(Math.max(own.latest(), context.cache().guessedEnds.getOrDefault(name, 0L)));
+                    if (!own.exact()) {
+                        guessed.computeIfAbsent(name, absent -> new ArrayList<>()).add(answer);
+                    }
                 } else if (wanted.timestamp() < 0) {
                     answer.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
                 } else {
@@ -66,9 +85,38 @@ public final class OffsetFinder {
                 }
             }
         }
-        return searches.isEmpty()
-                ? completedFuture(response)
-                : search(searches, bounds).thenApply(done -> response);
+        CompletableFuture<Void> searched = searches.isEmpty() ? completedFuture(null) : search(searches, bounds);
+        return settle(guessed, context.loop().nowNs() + PATIENCE_NS).thenCombine(searched, (settled, done) -> response);
+    }
+
+    private PartitionBounds bounds(Principal principal, TopicPartition name) {
+        return PartitionBounds.of(principal, name, context.summaries().of(name));
+    }
+
+    /** Lowers latest offsets that are too high as the summaries are filled in. None rises, which could skip a new record. */
+    private CompletableFuture<Void> settle(Map<TopicPartition, List<ListOffsetsPartitionResponse>> guessed, long deadlineNs) {
+        List<String> topics = guessed.keySet().stream()
+                .map(TopicPartition::topic)
+                .filter(topic -> context.summaries().isKept(topic) && !topic.equals(TopicTable.WHOLE_LOG))
+                .toList();
+        if (topics.isEmpty() || context.loop().nowNs() >= deadlineNs) {
+            guessed.forEach((name, answers) -> context.cache().guessedEnds.merge(name, answers.get(0).offset(), Math::max));
+            return completedFuture(null);
+        }
+        CompletableFuture<Void> paused = new CompletableFuture<>();
+        context.loop().schedule(PAUSE_NS, () -> paused.complete(null));
+        return paused.thenCompose(now -> context.summaries().refresh(topics)).thenCompose(done -> {
+            guessed.entrySet().removeIf(entry -> topics.contains(entry.getKey().topic()) && lower(entry.getKey(), entry.getValue()));
+            return settle(guessed, deadlineNs);
+        });
+    }
+
+    /** Returns whether the answers are exact now. */
+    private boolean lower(TopicPartition name, List<ListOffsetsPartitionResponse> answers) {
+        Contents contents = context.summaries().of(name);
+        long latest = Math.max(contents.latest(), context.cache().guessedEnds.getOrDefault(name, 0L));
+        answers.forEach(answer -> answer.setOffset(Math.min(answer.offset(), latest)));
+        return contents.isLatestExact();
     }
 
     private CompletableFuture<Void> search(List<Search> searches, Bounds bounds) {
@@ -81,7 +129,7 @@ public final class OffsetFinder {
                     long from = Math.max(bounds.start(), position);
                     searches.forEach(
                             search -> search.cursor = Math.max(from, searched.from(search.key, search.timeMs)));
-                    return new Walk(context.loop(), context.cache(), searches, ended, bounds.end()).start(SEARCH_MS);
+                    return new Walk(context, searches, ended, bounds.end()).start(SEARCH_MS);
                 })
                 .thenRun(() -> {
                     searches.forEach(search -> searched.reached(search.key, search.timeMs, search.cursor));
@@ -135,8 +183,8 @@ public final class OffsetFinder {
         }
 
         @Override
-        void skip(Timeline timeline) {
-            cursor = timeline.skip(cursor, timeMs);
+        long timeMs() {
+            return timeMs;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.weft.kafka.fetch;
 
+import io.weft.protocol.summary.Contents;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
@@ -7,6 +8,8 @@ import org.apache.kafka.common.TopicPartition;
 
 /** One partition's way through the log: which messages are its own, and how far it has looked. */
 abstract class Partition {
+    static final int LEAST_SKIP = 1 << 10;
+
     final String topic;
     final TopicPartition name;
     final int partitions;
@@ -30,8 +33,18 @@ abstract class Partition {
     /** Takes a message, or returns false to stop before it. */
     abstract boolean take(Block block, int row);
 
-    /** Moves the cursor over what it is known to have no use for. */
-    void skip(Timeline timeline) {}
+    /** It has no use for a message that is earlier than this. */
+    long timeMs() {
+        return Long.MIN_VALUE;
+    }
+
+    /** Moves the cursor over what it is known to have no use for, unless reading on is as quick as beginning elsewhere. */
+    final void skip(Contents contents) {
+        long next = contents.next(cursor, timeMs());
+        if (next - cursor >= LEAST_SKIP || next == contents.end()) {
+            cursor = next;
+        }
+    }
 
     final boolean isWholeLog() {
         return topic.equals(TopicTable.WHOLE_LOG);

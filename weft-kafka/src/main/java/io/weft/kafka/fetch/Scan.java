@@ -93,7 +93,6 @@ final class Scan {
         if (block.to() == from) {
             block.bytes.release();
         }
-        cache.timeline.add(block);
         cache.onRead(this, block.to() == from ? null : block);
     }
 

@@ -1,5 +1,6 @@
 package io.weft.kafka.fetch;
 
+import io.weft.protocol.summary.Contents;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ final class Walk {
 
     private final Loop loop;
     private final BlockCache cache;
+    private final PartitionSummaries summaries;
     private final List<? extends Partition> partitions;
     private final BooleanSupplier hasEnough;
     private final long end;
@@ -32,10 +34,11 @@ final class Walk {
     private final long since;
     private boolean failed;
 
-    /** The owner is asked whether it has enough after each block with one of the topics, and on reaching {@code end}. */
-    Walk(Loop loop, BlockCache cache, List<? extends Partition> partitions, BooleanSupplier hasEnough, long end) {
-        this.loop = loop;
-        this.cache = cache;
+    /** The owner is asked whether it has enough after each block that has one of the topics or begins below {@code end}. */
+    Walk(Fetcher.Context context, List<? extends Partition> partitions, BooleanSupplier hasEnough, long end) {
+        this.loop = context.loop();
+        this.summaries = context.summaries();
+        this.cache = context.cache();
         this.partitions = partitions;
         this.hasEnough = hasEnough;
         this.end = end;
@@ -86,8 +89,9 @@ final class Walk {
     }
 
     private void advance(Partition partition) {
+        Contents contents = summaries.of(partition.name);
         for (int left = BLOCKS_PER_STEP; left > 0 && !partition.isDone(); left--) {
-            partition.skip(cache.timeline);
+            partition.skip(contents);
             Block block = cache.at(partition.cursor, since);
             if (block == null) {
                 return;
@@ -100,12 +104,11 @@ final class Walk {
         }
     }
 
-    /** Runs on a scan's thread. After a stretch, a search may be able to skip. */
+    /** Runs on a scan's thread. While it is behind, it may be able to skip after any block. */
     private boolean cares(Block block) {
         return topics.contains(TopicTable.WHOLE_LOG)
                 || !Collections.disjoint(topics, block.topics())
-                || Timeline.endsAStretch(block)
-                || (block.from < end && block.to() >= end);
+                || block.from < end;
     }
 
     private void want(long position) {

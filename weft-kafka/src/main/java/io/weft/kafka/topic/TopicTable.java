@@ -54,6 +54,7 @@ public final class TopicTable {
 
     private final Loop loop;
     private final Weft weft;
+    private final PartitionRegistrar registrar;
     private final int nodeId;
     private final Supplier<SharedSettings> shared;
     private final Map<String, Shape> shapes = new ConcurrentHashMap<>(Map.of(WHOLE_LOG, new Shape(1, 0)));
@@ -79,6 +80,7 @@ public final class TopicTable {
     public TopicTable(Loop loop, Weft weft, int nodeId, Supplier<SharedSettings> shared) {
         this.loop = loop;
         this.weft = weft;
+        this.registrar = new PartitionRegistrar(loop, weft.log());
         this.nodeId = nodeId;
         this.shared = shared;
         this.published = new Fresh<>(weft::topicsAsync);
@@ -237,6 +239,7 @@ public final class TopicTable {
     }
 
     private void learn(Map<String, Offset> offsets) {
+        registrar.add(offsets);
         offsets.forEach((topic, count) -> {
             if (count.offset() >= 1 && count.offset() <= MAX_PARTITIONS) {
                 shapes.computeIfAbsent(topic, absent -> Shape.of(count));

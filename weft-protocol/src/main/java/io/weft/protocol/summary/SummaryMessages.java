@@ -32,15 +32,10 @@ public final class SummaryMessages {
     public record SetPartitions(List<Partitioned> topics) implements Request<Done> {}
 
     /** The answer covers all that was acknowledged before this was sent. It needs the right to read the topics. */
-    public record AskSummary(List<Partitioned> topics) implements Request<Summary> {}
+    public record AskSummaries(List<Partitioned> topics) implements Request<Summaries> {}
 
     /** Its topics are in the order in which they were asked for. */
-    public record Summary(long start, long end, List<TopicSummary> topics) {
-        public Contents contents(int topic, int partition) {
-            TopicSummary summary = topics.get(topic);
-            return new Contents(start, end, summary.partitions.get(partition), summary.unknown);
-        }
-    }
+    public record Summaries(long start, long end, List<TopicSummary> topics) {}
 
     /** Any of the partitions may have further messages in {@code unknown}. */
     public record TopicSummary(List<Track> partitions, Track unknown) {}

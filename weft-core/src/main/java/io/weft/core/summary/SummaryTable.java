@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each message below {@code covered} is counted once in its topic's track, or else lies in a hole or was trimmed in one.
  * The same holds for its partition's track, from that topic's {@code unsortedEnd} on. Nothing about ordering depends on it.
  */
-public final class Summaries implements RootPart {
+public final class SummaryTable implements RootPart {
     private static final int VERSION = 1;
 
     /** The runs of all tracks together, unless that leaves each fewer than the least. */
@@ -61,7 +61,7 @@ public final class Summaries implements RootPart {
     /** Positions that must be read from the log. */
     record Range(long from, long to) {}
 
-    public Summaries(RootState root, SummaryService service) {
+    public SummaryTable(RootState root, SummaryService service) {
         this.root = root;
         this.service = service;
     }

@@ -1,0 +1,89 @@
+package io.weft.kafka.fetch;
+
+import io.weft.client.Log;
+import io.weft.kafka.common.Fresh;
+import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.summary.Contents;
+import io.weft.protocol.summary.SummaryMessages;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.summary.Summary;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one loop has last heard of its partitions' contents. A summary stays true of the positions that it covers, so an old
+ * one is only less useful. There is one question at a time, for all topics that are wanted by then.
+ */
+public final class PartitionSummaries {
+    private static final long PAUSE_NS = 500_000_000;
+
+    private final Loop loop;
+    private final Log log;
+    private final TopicTable topics;
+    private final Fresh<Void> question = new Fresh<>(this::ask);
+    private final Set<String> wanted = new HashSet<>();
+    private final Map<String, Summary> summaries = new HashMap<>();
+    private @Nullable CompletableFuture<Void> soon;
+    private long nextSoonNs = Long.MIN_VALUE;
+
+    public PartitionSummaries(Loop loop, Log log, TopicTable topics) {
+        this.loop = loop;
+        this.log = log;
+        this.topics = topics;
+    }
+
+    /** Afterwards their contents cover all that was acknowledged before this call. The topics must exist. */
+    CompletableFuture<Void> refresh(Collection<String> names) {
+        wanted.addAll(names);
+        return names.isEmpty() ? CompletableFuture.completedFuture(null) : question.get();
+    }
+
+    /** The same for a caller that can do without. Such questions are paced, since each is put to every broker. */
+    CompletableFuture<Void> refreshSoon(String name) {
+        wanted.add(name);
+        if (soon == null) {
+            CompletableFuture<Void> due = new CompletableFuture<>();
+            soon = due.thenCompose(now -> question.get());
+            loop.schedule(Math.max(nextSoonNs, loop.nowNs()) - loop.nowNs(), () -> {
+                soon = null;
+                nextSoonNs = loop.nowNs() + PAUSE_NS;
+                due.complete(null);
+            });
+        }
+        return soon;
+    }
+
+    /** If they have not been asked for, those of a log that is still empty. */
+    Contents of(TopicPartition partition) {
+        Summary summary = summaries.get(partition.topic());
+        return summary == null ? Contents.unknown(0, 0) : summary.contents(partition.partition());
+    }
+
+    /** False until the cluster is upgraded. */
+    boolean isKept(String topic) {
+        Summary summary = summaries.get(topic);
+        return summary != null && summary.isKept();
+    }
+
+    private CompletableFuture<Void> ask() {
+        List<String> names = List.copyOf(wanted);
+        wanted.clear();
+        List<Partitioned> asked = names.stream()
+                .map(name -> new Partitioned(
+                        name.equals(TopicTable.WHOLE_LOG) ? SummaryMessages.WHOLE_LOG : name, topics.partitions(name)))
+                .toList();
+        return log.summarizeAsync(asked).thenAccept(answers -> {
+            for (int i = 0; i < names.size(); i++) {
+                summaries.put(names.get(i), answers.get(i));
+            }
+        });
+    }
+}

@@ -1,0 +1,143 @@
+package io.weft.testing.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weft.client.Publisher;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.junit.jupiter.api.Test;
+
+/** Each partition has bounds of its own, whatever happens to the other topics of the log. */
+class KafkaBoundsTest extends OnThreeListeners {
+    @Test
+    void aGroupOnAQuietPartitionSkipsNothingWhenATrimPassesItsOffset() throws Exception {
+        TopicPartition quiet = cluster.create("quiet", 3).get(1);
+        long first = publish(quiet, "c1");
+        try (KafkaConsumer<String, String> consumer = cluster.consumer("group.id=quiet")) {
+            consumer.commitSync(Map.of(quiet, new OffsetAndMetadata(first + 1)));
+        }
+        publish(new TopicPartition("quiet", 0), "its neighbour's");
+        trim(publishOthers());
+        publish(quiet, "c2");
+        publish(quiet, "c3");
+
+        try (KafkaConsumer<String, String> consumer = cluster.consumer("group.id=quiet", "auto.offset.reset=latest")) {
+            consumer.assign(List.of(quiet));
+            assertThat(drain(consumer, quiet)).containsExactly("c2", "c3");
+        }
+    }
+
+    @Test
+    void anOffsetIsOutOfRangeOnlyIfItsPartitionLostARecordAtOrAfterIt() throws Exception {
+        List<TopicPartition> partitions = cluster.create("trimmed", 2);
+        TopicPartition partition = partitions.get(0);
+        publish(partition, "lost");
+        long lost = publish(partition, "lost too");
+        long start = publishOthers();
+        publish(partition, "kept");
+        trim(start);
+
+        try (KafkaConsumer<String, String> consumer = cluster.consumer("auto.offset.reset=none")) {
+            assertThat(consumer.beginningOffsets(partitions))
+                    .isEqualTo(Map.of(partition, lost + 1, partitions.get(1), 0L));
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, lost);
+            assertThatThrownBy(() -> drain(consumer, partition)).isInstanceOf(OffsetOutOfRangeException.class);
+            consumer.seek(partition, lost + 1);
+            assertThat(drain(consumer, partition)).containsExactly("kept");
+        }
+    }
+
+    @Test
+    void theLatestOffsetIsOnePastTheLastRecordAndNothingElseIsSent() throws Exception {
+        List<TopicPartition> partitions = cluster.create("ends", 2);
+        TopicPartition partition = partitions.get(0);
+        long last = publish(partition, "last");
+        publishOthers();
+
+        try (KafkaConsumer<String, String> consumer = cluster.consumer()) {
+            assertThat(consumer.endOffsets(partitions)).isEqualTo(Map.of(partition, last + 1, partitions.get(1), 0L));
+        }
+        PartitionData whole = fetch(partition, last);
+        assertThat(((MemoryRecords) whole.records()).batches()).hasSize(1).noneMatch(RecordBatch::isControlBatch);
+        assertThat(whole.highWatermark()).isEqualTo(last + 1);
+        PartitionData caughtUp = fetch(partition, last + 1);
+        assertThat(caughtUp.records().sizeInBytes()).isZero();
+        assertThat(caughtUp.highWatermark()).isEqualTo(last + 1);
+    }
+
+    /** Control records used to move a group's offset along with the whole log. */
+    @Test
+    void anOffsetPastThePartitionsLastRecordStillWorks() throws Exception {
+        TopicPartition partition = cluster.create("moved", 1).get(0);
+        publish(partition, "read");
+        long offset = publishOthers();
+        assertThat(fetch(partition, offset).errorCode()).isEqualTo(Errors.NONE.code());
+        trim(publishOthers());
+        long next = publish(partition, "unread");
+
+        assertThat(fetch(partition, offset).highWatermark()).isEqualTo(next + 1);
+        assertThat(fetch(partition, next + 2).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+    }
+
+    private static long publish(TopicPartition partition, String value) {
+        try (Publisher publisher = cluster.weft.publisher().open()) {
+            return publisher
+                    .publish(partition.topic(), partition.partition(), 0, null, List.of(), value.getBytes(UTF_8))
+                    .join();
+        }
+    }
+
+    /** Returns the log's end. */
+    private static long publishOthers() {
+        try (Publisher publisher = cluster.weft.publisher().open()) {
+            IntStream.range(0, 5000).forEach(i -> publisher.publish("others", new byte[10]));
+        }
+        return cluster.weft.log().bounds().end();
+    }
+
+    private static void trim(long position) {
+        assertThat(cluster.weft.admin().trim(position).join()).isEqualTo(position);
+    }
+
+    private static List<String> drain(KafkaConsumer<String, String> consumer, TopicPartition partition) {
+        List<String> values = new ArrayList<>();
+        long end = consumer.endOffsets(List.of(partition)).get(partition);
+        while (consumer.position(partition) < end) {
+            consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
+        }
+        return values;
+    }
+
+    private static PartitionData fetch(TopicPartition partition, long offset) throws IOException {
+        FetchTopic topic = new FetchTopic()
+                .setTopic(partition.topic())
+                .setPartitions(List.of(new FetchPartition()
+                        .setPartition(partition.partition())
+                        .setFetchOffset(offset)
+                        .setPartitionMaxBytes(1 << 20)));
+        // No fetch has this many bytes, so each looks as far as the log's end.
+        FetchRequestData request = new FetchRequestData().setTopics(List.of(topic)).setMinBytes(1 << 20).setMaxWaitMs(1500);
+        try (Line line = line(1)) {
+            return line.call(request, 11, FetchResponseData.class).responses().get(0).partitions().get(0);
+        }
+    }
+}

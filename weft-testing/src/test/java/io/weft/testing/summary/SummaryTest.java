@@ -1,0 +1,180 @@
+package io.weft.testing.summary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.Publisher;
+import io.weft.client.Weft;
+import io.weft.protocol.summary.Contents;
+import io.weft.protocol.summary.Summary;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.testing.cluster.SimCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares summaries with what publishers were told. */
+class SummaryTest {
+    private static final List<Partitioned> TOPICS =
+            List.of(new Partitioned("busy", 3), new Partitioned("quiet", 5), new Partitioned("plain", 1));
+
+    private final NavigableMap<Long, Sent> log = new TreeMap<>();
+    private final List<Publisher> publishers = new ArrayList<>();
+    private SimCluster cluster;
+    private SplittableRandom random;
+    private Weft weft;
+    private int unanswered;
+
+    private record Sent(String topic, int routing, long timeMs) {}
+
+    @Test
+    void whatHasBeenAcknowledgedIsSummarizedWithoutReadingTheLog() {
+        start(1);
+        setPartitions();
+        for (int round = 0; round < 10; round++) {
+            publish(100);
+            assertThat(check()).isTrue();
+        }
+        assertThat(cluster.metric("weft.summary.scanned")).isZero();
+    }
+
+    @Test
+    void aQuietPartitionKeepsItsBoundsExactlyThroughATrim() {
+        start(2);
+        setPartitions();
+        publish(1500);
+        long start = cluster.await(weft.admin().trim(log.lastKey() / 2));
+        publish(100);
+        Summary quiet = summarize().get(1);
+        for (int partition = 0; partition < 5; partition++) {
+            NavigableSet<Long> own = positions(TOPICS.get(1), partition);
+            assertThat(quiet.contents(partition).earliest()).isEqualTo(own.lower(start) + 1);
+            assertThat(quiet.contents(partition).countFrom(0)).isEqualTo(own.tailSet(start).size());
+        }
+    }
+
+    @Test
+    void messagesFromBeforeATopicHadPartitionsAreSortedIntoThem() {
+        start(3);
+        publish(1000);
+        check();
+        setPartitions();
+        awaitExact();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void summariesAreNeverWrongThroughCrashesAndBecomeExactAgain(long seed) {
+        start(seed);
+        for (int round = 0; round < 6; round++) {
+            int victim = round % 2 == 0 ? cluster.status().rootLeader() : 1 + random.nextInt(3);
+            cluster.world().after(Duration.ofMillis(random.nextInt(400)), cluster.machine(victim)::kill);
+            publish(400);
+            if (round == seed % 3) {
+                setPartitions();
+            }
+            check();
+            cluster.start(victim);
+            cluster.awaitHealthy();
+            if (round == 4) {
+                cluster.await(weft.admin().trim(random.nextLong(log.lastKey())));
+            }
+        }
+        awaitExact();
+        assertThat(cluster.metric("weft.summary.scanned")).isLessThan(2.0 * log.size());
+    }
+
+    private void start(long seed) {
+        random = new SplittableRandom(seed);
+        cluster = new SimCluster(seed, 1).start();
+        weft = cluster.client("client");
+        for (int i = 0; i < 3; i++) {
+            publishers.add(cluster.await(weft.publisher().openAsync()));
+        }
+    }
+
+    private void setPartitions() {
+        cluster.await(weft.log().setPartitionsAsync(TOPICS));
+    }
+
+    private void publish(int ms) {
+        for (int tick = 0; tick < ms; tick++) {
+            Publisher publisher = publishers.get(random.nextInt(publishers.size()));
+            for (int left = random.nextInt(6); left > 0; left--) {
+                String topic = random.nextInt(50) == 0 ? "quiet" : random.nextBoolean() ? "busy" : "plain";
+                Sent sent = new Sent(topic, random.nextInt(1000), log.size() + random.nextInt(100));
+                unanswered++;
+                publisher.publish(topic, sent.routing, sent.timeMs, null, List.of(), null).thenAccept(position -> {
+                    log.put(position, sent);
+                    unanswered--;
+                });
+            }
+            cluster.world().run(Duration.ofMillis(1));
+        }
+        cluster.world().runUntil("all is acknowledged", Duration.ofSeconds(60), () -> unanswered == 0);
+    }
+
+    private void awaitExact() {
+        for (int waits = 0; !check(); waits++) {
+            assertThat(waits).as("seconds until the summaries are whole").isLessThan(10);
+            cluster.world().run(Duration.ofSeconds(1));
+        }
+    }
+
+    private List<Summary> summarize() {
+        return cluster.await(weft.log().summarizeAsync(TOPICS));
+    }
+
+    /** Returns whether nothing is unknown. */
+    private boolean check() {
+        List<Summary> summaries = summarize();
+        boolean whole = true;
+        for (int topic = 0; topic < TOPICS.size(); topic++) {
+            for (int partition = 0; partition < TOPICS.get(topic).partitions(); partition++) {
+                Contents contents = summaries.get(topic).contents(partition);
+                check(contents, positions(TOPICS.get(topic), partition));
+                whole &= contents.unknown().runs() == 0;
+            }
+        }
+        return whole;
+    }
+
+    private void check(Contents contents, NavigableSet<Long> own) {
+        NavigableSet<Long> kept = own.tailSet(contents.start(), true);
+        assertThat(contents.earliest()).isLessThanOrEqualTo(Objects.requireNonNullElse(own.lower(contents.start()), -1L) + 1);
+        long previous = contents.start() - 1;
+        for (long position : kept) {
+            assertThat(contents.next(previous + 1, log.get(position).timeMs) <= position).as("%d is not skipped", position).isTrue();
+            previous = position;
+        }
+        assertThat(contents.latest()).isGreaterThanOrEqualTo(kept.isEmpty() ? 0 : kept.last() + 1);
+        if (contents.isLatestExact() && !kept.isEmpty()) {
+            assertThat(contents.latest()).isEqualTo(kept.last() + 1);
+            assertThat(contents.countFrom(kept.last())).isOne();
+            assertThat(contents.countFrom(kept.last() + 1)).isZero();
+        }
+        int run = contents.known().runAt(contents.start());
+        if (contents.unknown().runs() == 0 && run + 1 < contents.known().runs()) {
+            long from = contents.known().first(run + 1);
+            assertThat(contents.countFrom(from)).isEqualTo(own.tailSet(from).size());
+        }
+    }
+
+    private NavigableSet<Long> positions(Partitioned topic, int partition) {
+        NavigableSet<Long> positions = new TreeSet<>();
+        log.forEach((position, sent) -> {
+            if (sent.topic.equals(topic.topic()) && sent.routing % topic.partitions() == partition) {
+                positions.add(position);
+            }
+        });
+        return positions;
+    }
+}
