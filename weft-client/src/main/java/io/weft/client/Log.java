@@ -1,21 +1,21 @@
 package io.weft.client;
 
-import io.weft.protocol.wire.Failure;
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.List;
-import io.weft.protocol.summary.SummaryMessages.SetPartitions;
-import io.weft.protocol.summary.SummaryMessages.AskSummaries;
-import io.weft.protocol.summary.SummaryMessages.Partitioned;
-import io.weft.protocol.summary.SummaryMessages;
-import io.weft.protocol.summary.Summary;
 import io.weft.client.read.ReadLoop;
 import io.weft.protocol.index.IndexMessages.AskBounds;
 import io.weft.protocol.index.IndexMessages.Found;
 import io.weft.protocol.index.IndexMessages.SeekTime;
+import io.weft.protocol.summary.Summary;
+import io.weft.protocol.summary.SummaryMessages;
+import io.weft.protocol.summary.SummaryMessages.AskSummaries;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.summary.SummaryMessages.SetPartitions;
+import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Questions about the log as a whole. Each fails with a {@link WeftException} if the cluster cannot answer. */
 public final class Log {
@@ -55,15 +55,23 @@ public final class Log {
             partitions += topics.get(count).partitions();
             if (partitions > SummaryMessages.MAX_PARTITIONS_ASKED) {
                 List<Partitioned> rest = topics.subList(count, topics.size());
-                return summarizeAsync(topics.subList(0, count)).thenCompose(first -> summarizeAsync(rest)
-                        .thenApply(later -> Stream.concat(first.stream(), later.stream()).toList()));
+                return summarizeAsync(topics.subList(0, count))
+                        .thenCompose(first -> summarizeAsync(rest)
+                                .thenApply(later -> Stream.concat(first.stream(), later.stream())
+                                        .toList()));
             }
         }
-        return topics.isEmpty() ? CompletableFuture.completedFuture(List.of()) : askSummaries(new AskSummaries(topics))
-                .thenApply(all -> all.topics().stream().map(topic -> new Summary(all.start(), all.end(), topic)).toList())
-                .exceptionallyCompose(thrown -> isNotUpgraded(thrown)
-                        ? boundsAsync().thenApply(bounds -> Collections.nCopies(topics.size(), new Summary(bounds.start(), bounds.end(), null)))
-                        : CompletableFuture.failedFuture(thrown));
+        return topics.isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : askSummaries(new AskSummaries(topics))
+                        .thenApply(all -> all.topics().stream()
+                                .map(topic -> new Summary(all.start(), all.end(), topic))
+                                .toList())
+                        .exceptionallyCompose(thrown -> isNotUpgraded(thrown)
+                                ? boundsAsync()
+                                        .thenApply(bounds -> Collections.nCopies(
+                                                topics.size(), new Summary(bounds.start(), bounds.end(), null)))
+                                : CompletableFuture.failedFuture(thrown));
     }
 
     /** For the Kafka listener: has each of these topics' partitions summarized. It needs the admin right. */

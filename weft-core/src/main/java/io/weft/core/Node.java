@@ -1,7 +1,5 @@
 package io.weft.core;
 
-import io.weft.core.summary.SummaryTable;
-import io.weft.core.summary.SummaryService;
 import io.weft.core.access.Doorman;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
@@ -38,6 +36,8 @@ import io.weft.core.settings.SettingsRegistry;
 import io.weft.core.shard.Checkpoints;
 import io.weft.core.shard.Sequencer;
 import io.weft.core.shard.ShardSettings;
+import io.weft.core.summary.SummaryService;
+import io.weft.core.summary.SummaryTable;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import java.io.IOException;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.weft.kafka;
 
-import io.weft.kafka.fetch.PartitionSummaries;
 import io.weft.client.Log;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Fresh;
 import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.fetch.Fetcher;
+import io.weft.kafka.fetch.PartitionSummaries;
 import io.weft.kafka.produce.Producer;
 import io.weft.kafka.produce.Unpacker;
 import io.weft.protocol.net.netty.NettyLoop;

@@ -1,9 +1,9 @@
 package io.weft.client.context;
 
-import io.weft.protocol.net.Service;
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.front.Describe.Topology;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
@@ -144,7 +144,8 @@ public final class ClientContext {
         }
         disputed = false;
         if (changed) {
-            List<String> addresses = described.servers().stream().map(Describe.Server::address).toList();
+            List<String> addresses =
+                    described.servers().stream().map(Describe.Server::address).toList();
             calls.setServers(addresses);
             summaryCalls.setServers(addresses);
             List.copyOf(listeners).forEach(Runnable::run);

@@ -1,7 +1,5 @@
 package io.weft.core.broker;
 
-import java.util.function.Supplier;
-import io.weft.core.summary.RecentBatches;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
@@ -10,6 +8,7 @@ import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.segment.Pusher;
 import io.weft.core.shard.ShardRequests;
+import io.weft.core.summary.RecentBatches;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
@@ -27,6 +26,7 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Wires the serving side of publishing into a node: lanes for batches, and publishers' requests at the front. */

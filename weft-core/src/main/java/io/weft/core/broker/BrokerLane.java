@@ -1,6 +1,5 @@
 package io.weft.core.broker;
 
-import io.weft.core.summary.RecentBatches;
 import static io.weft.protocol.wire.MalformedException.require;
 
 import io.netty.buffer.ByteBuf;
@@ -14,6 +13,7 @@ import io.weft.core.segment.Pusher;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentWriter;
 import io.weft.core.shard.Descriptors;
+import io.weft.core.summary.RecentBatches;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.net.Loop;

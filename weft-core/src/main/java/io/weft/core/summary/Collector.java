@@ -57,7 +57,10 @@ final class Collector {
             fill();
         }
         settledEnd = root.end();
-        leadership.loop().schedule(PERIOD_NS + PERIOD_FOR_MEMBER_NS * root.view().members().size(), this::start);
+        leadership
+                .loop()
+                .schedule(
+                        PERIOD_NS + PERIOD_FOR_MEMBER_NS * root.view().members().size(), this::start);
     }
 
     private void collect() {
@@ -68,10 +71,12 @@ final class Collector {
             return;
         }
         collecting = true;
-        service.poll(new AskTally(from, to, summaries.partitioned(), true), onRootLoop(tracks -> leadership.submit(
-                new AddSummary(from, to, partitioning, tracks.isPresent(), tracks.orElse(List.of())),
-                done -> collecting = false,
-                failure -> collecting = false)));
+        service.poll(
+                new AskTally(from, to, summaries.partitioned(), true),
+                onRootLoop(tracks -> leadership.submit(
+                        new AddSummary(from, to, partitioning, tracks.isPresent(), tracks.orElse(List.of())),
+                        done -> collecting = false,
+                        failure -> collecting = false)));
     }
 
     private void fill() {

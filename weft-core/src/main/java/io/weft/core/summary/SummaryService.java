@@ -1,10 +1,10 @@
 package io.weft.core.summary;
 
-import io.micrometer.core.instrument.Counter;
 import static io.weft.core.summary.TallyMessages.WHOLE_TOPIC;
 import static io.weft.protocol.summary.SummaryMessages.MAX_PARTITIONS_ASKED;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 
+import io.micrometer.core.instrument.Counter;
 import io.weft.client.read.ReadContext;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
@@ -83,7 +83,8 @@ public final class SummaryService {
     void scan(long from, long to, List<Partitioned> topics, Consumer<Optional<Tally>> onDone) {
         whenJoined(() -> {
             if (reading == null) {
-                reading = ReadContext.ranked(loop, () -> List.of(cluster().self().address()));
+                reading =
+                        ReadContext.ranked(loop, () -> List.of(cluster().self().address()));
             }
             scanned.increment((double) (to - from));
             new RangeScan(reading, from, to, topics, onDone);
@@ -123,7 +124,8 @@ public final class SummaryService {
         List<Partitioned> topics = request.topics();
         if (topics.stream().mapToLong(Partitioned::partitions).sum() > MAX_PARTITIONS_ASKED
                 || topics.stream().map(Partitioned::topic).distinct().count() < topics.size()) {
-            reply.fail(Failure.Code.FULL, "ask for each topic once, and " + MAX_PARTITIONS_ASKED + " partitions at most");
+            reply.fail(
+                    Failure.Code.FULL, "ask for each topic once, and " + MAX_PARTITIONS_ASKED + " partitions at most");
         } else if (!topics.stream().allMatch(topic -> mayRead(sender, topic.topic()))) {
             reply.fail(Failure.Code.DENIED, "these credentials may not read those topics. Ask for some with --read");
         } else if (isUpgraded(reply)) {
@@ -137,16 +139,17 @@ public final class SummaryService {
             return;
         }
         openQuestions++;
-        cluster().askRoot(
-                new AskStoredSummary(topics),
-                stored -> poll(new AskTally(stored.covered(), stored.end(), topics, false), tail -> {
-                    openQuestions--;
-                    onReply.accept(withTail(stored, topics, tail.orElse(null)));
-                }),
-                failure -> {
-                    openQuestions--;
-                    onFailure.accept(failure);
-                });
+        cluster()
+                .askRoot(
+                        new AskStoredSummary(topics),
+                        stored -> poll(new AskTally(stored.covered(), stored.end(), topics, false), tail -> {
+                            openQuestions--;
+                            onReply.accept(withTail(stored, topics, tail.orElse(null)));
+                        }),
+                        failure -> {
+                            openQuestions--;
+                            onFailure.accept(failure);
+                        });
     }
 
     private static Summaries withTail(StoredSummary stored, List<Partitioned> topics, @Nullable Tally tail) {
@@ -172,7 +175,9 @@ public final class SummaryService {
     }
 
     private static Track join(Track older, Track newer) {
-        return newer.runs() == 0 ? older : new TrackBuilder().add(older).add(newer).build();
+        return newer.runs() == 0
+                ? older
+                : new TrackBuilder().add(older).add(newer).build();
     }
 
     private static boolean mayRead(Principal sender, String topic) {

@@ -103,7 +103,9 @@ public final class SummaryTable implements RootPart {
         holes.load(saved.holes);
         topics.clear();
         saved.topics.forEach(topic -> topics.put(topic.topic(), TopicTracks.of(topic)));
-        tracks = saved.topics.stream().mapToInt(topic -> 1 + topic.partitions().size()).sum();
+        tracks = saved.topics.stream()
+                .mapToInt(topic -> 1 + topic.partitions().size())
+                .sum();
     }
 
     long covered() {
@@ -206,10 +208,13 @@ public final class SummaryTable implements RootPart {
     }
 
     private Done partition(PartitionTopics command) {
-        List<Partitioned> changed = command.topics().stream()
-                .filter(wanted -> !isSet(wanted))
-                .toList();
-        if (tracks + changed.stream().mapToLong(wanted -> 1L + wanted.partitions()).sum() > MAX_TRACKS) {
+        List<Partitioned> changed =
+                command.topics().stream().filter(wanted -> !isSet(wanted)).toList();
+        if (tracks
+                        + changed.stream()
+                                .mapToLong(wanted -> 1L + wanted.partitions())
+                                .sum()
+                > MAX_TRACKS) {
             throw new Refusal(Failure.Code.FULL, "no more than " + MAX_TRACKS + " partitions can be summarized");
         }
         for (Partitioned wanted : changed) {

@@ -62,7 +62,8 @@ final class TopicTracks {
         Track all = whole.build();
         for (int run = all.runAt(start); start < end && run < all.runs() && all.first(run) < end; run++) {
             long last = Math.min(all.last(run), end - 1);
-            unknown.add(all.first(run), last, Math.min(all.count(run), last + 1 - all.first(run)), 0, all.latestMs(run));
+            unknown.add(
+                    all.first(run), last, Math.min(all.count(run), last + 1 - all.first(run)), 0, all.latestMs(run));
         }
         return new TopicSummary(sorted ? partitionTracks() : Collections.nCopies(count, Track.EMPTY), unknown.build());
     }

@@ -113,7 +113,13 @@ final class TrackBuilder {
     }
 
     private void join(int run, int other) {
-        extend(run, get(other, FIRST), get(other, LAST), get(other, COUNT), get(other, WIDEST_GAP), get(other, LATEST_MS));
+        extend(
+                run,
+                get(other, FIRST),
+                get(other, LAST),
+                get(other, COUNT),
+                get(other, WIDEST_GAP),
+                get(other, LATEST_MS));
     }
 
     /** The other run begins no earlier. */

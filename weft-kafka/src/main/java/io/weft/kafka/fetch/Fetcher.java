@@ -1,6 +1,5 @@
 package io.weft.kafka.fetch;
 
-import io.weft.protocol.summary.Contents;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Bounds;
@@ -12,6 +11,7 @@ import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.summary.Contents;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -79,7 +79,9 @@ public final class Fetcher {
         }
         return context.bounds()
                 .get()
-                .thenCompose(bounds -> context.summaries().refresh(passedByTrim(principal, request, bounds)).thenApply(done -> bounds))
+                .thenCompose(bounds -> context.summaries()
+                        .refresh(passedByTrim(principal, request, bounds))
+                        .thenApply(done -> bounds))
                 .handle((bounds, thrown) -> new Fetch(principal, request, bounds))
                 .thenCompose(fetch -> fetch.gather()
                         .thenApply(done -> fetch.answer(encode))
@@ -98,7 +100,8 @@ public final class Fetcher {
         return request.topics().stream()
                 .filter(topic -> topic.partitions().stream()
                         .anyMatch(wanted -> firstToRead(topic.topic(), wanted) < bounds.start()
-                                && context.topics().check(principal, Right.READ, topic.topic(), wanted.partition()) == Errors.NONE))
+                                && context.topics().check(principal, Right.READ, topic.topic(), wanted.partition())
+                                        == Errors.NONE))
                 .map(FetchTopic::topic)
                 .toList();
     }
@@ -155,11 +158,14 @@ public final class Fetcher {
             Contents contents = context.summaries().of(name);
             PartitionBounds own = PartitionBounds.of(principal, name, contents);
             long from = firstToRead(topic, wanted);
-            answer.setLogStartOffset(own.earliest()).setHighWatermark(own.latest()).setLastStableOffset(own.latest());
+            answer.setLogStartOffset(own.earliest())
+                    .setHighWatermark(own.latest())
+                    .setLastStableOffset(own.latest());
             if (wanted.fetchOffset() > end || from < own.earliest()) {
                 return Errors.OFFSET_OUT_OF_RANGE;
             }
-            Gathering partition = new Gathering(principal, topic, context.topics().partitions(topic), wanted, answer, room);
+            Gathering partition =
+                    new Gathering(principal, topic, context.topics().partitions(topic), wanted, answer, room);
             partition.cursor = Math.max(from, Math.max(bounds.start(), contents.start()));
             partitions.add(partition);
             return Errors.NONE;
@@ -210,12 +216,17 @@ public final class Fetcher {
         /** A client knows that it is at a partition's end when its offset is the high watermark. */
         private void finish(Gathering partition) {
             long guessedEnd = context.cache().guessedEnds.getOrDefault(partition.name, 0L);
-            if (!partition.isDone() && partition.isEmpty() && partition.nextOffset() < guessedEnd && guessedEnd <= partition.cursor) {
+            if (!partition.isDone()
+                    && partition.isEmpty()
+                    && partition.nextOffset() < guessedEnd
+                    && guessedEnd <= partition.cursor) {
                 partition.moveTo(guessedEnd);
             }
             long watermark = Math.max(partition.nextOffset(), guessedEnd);
             if (partition.isDone() || partition.cursor < end) {
-                watermark = Math.max(partition.cursor + 1, context.summaries().of(partition.name).latest());
+                watermark = Math.max(
+                        partition.cursor + 1,
+                        context.summaries().of(partition.name).latest());
                 context.summaries().refreshSoon(partition.topic);
             }
             vacant.put(partition.name, new Vacant(partition.nextOffset(), partition.cursor));

@@ -161,25 +161,25 @@ final class Gathering extends Partition {
     }
 
     private void writeHeader() {
-            int bytes = out.writerIndex() - batchIndex;
-            DefaultRecordBatch.writeHeader(
-                    out.nioBuffer(batchIndex, bytes).slice(),
-                    baseOffset,
-                    (int) (nextOffset - 1 - baseOffset),
-                    bytes,
-                    RecordBatch.MAGIC_VALUE_V2,
-                    CompressionType.NONE,
-                    TimestampType.CREATE_TIME,
-                    baseTimestamp,
-                    maxTimestamp,
-                    RecordBatch.NO_PRODUCER_ID,
-                    RecordBatch.NO_PRODUCER_EPOCH,
-                    RecordBatch.NO_SEQUENCE,
-                    false,
-                    false,
-                    false,
-                    RecordBatch.NO_PARTITION_LEADER_EPOCH,
-                    batchRecords);
-            batchRecords = 0;
+        int bytes = out.writerIndex() - batchIndex;
+        DefaultRecordBatch.writeHeader(
+                out.nioBuffer(batchIndex, bytes).slice(),
+                baseOffset,
+                (int) (nextOffset - 1 - baseOffset),
+                bytes,
+                RecordBatch.MAGIC_VALUE_V2,
+                CompressionType.NONE,
+                TimestampType.CREATE_TIME,
+                baseTimestamp,
+                maxTimestamp,
+                RecordBatch.NO_PRODUCER_ID,
+                RecordBatch.NO_PRODUCER_EPOCH,
+                RecordBatch.NO_SEQUENCE,
+                false,
+                false,
+                false,
+                RecordBatch.NO_PARTITION_LEADER_EPOCH,
+                batchRecords);
+        batchRecords = 0;
     }
 }

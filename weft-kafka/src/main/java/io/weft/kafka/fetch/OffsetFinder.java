@@ -1,20 +1,20 @@
 package io.weft.kafka.fetch;
 
-import io.weft.kafka.topic.TopicTable;
-import org.apache.kafka.common.TopicPartition;
-import java.util.HashMap;
-import java.util.Map;
-import io.weft.protocol.summary.Contents;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Bounds;
+import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.summary.Contents;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -50,7 +50,10 @@ public final class OffsetFinder {
                 .map(ListOffsetsTopic::name)
                 .filter(topic -> context.topics().check(principal, Right.READ, topic, 0) == Errors.NONE)
                 .toList();
-        return context.bounds().get().thenCompose(bounds -> context.summaries().refresh(topics).thenCompose(done -> find(principal, request, bounds)));
+        return context.bounds()
+                .get()
+                .thenCompose(bounds ->
+                        context.summaries().refresh(topics).thenCompose(done -> find(principal, request, bounds)));
     }
 
     private CompletableFuture<ListOffsetsResponseData> find(
@@ -73,9 +76,11 @@ public final class OffsetFinder {
                     answer.setOffset(bounds(principal, name).earliest());
                 } else if (wanted.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
                     PartitionBounds own = bounds(principal, name);
-                    answer.setOffset(Math.max(own.latest(), context.cache().guessedEnds.getOrDefault(name, 0L)));
+                    answer.setOffset(
+                            Math.max(own.latest(), context.cache().guessedEnds.getOrDefault(name, 0L)));
                     if (!own.exact()) {
-                        guessed.computeIfAbsent(name, absent -> new ArrayList<>()).add(answer);
+                        guessed.computeIfAbsent(name, absent -> new ArrayList<>())
+                                .add(answer);
                     }
                 } else if (wanted.timestamp() < 0) {
                     answer.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
@@ -94,19 +99,23 @@ public final class OffsetFinder {
     }
 
     /** Lowers latest offsets that are too high as the summaries are filled in. None rises, which could skip a new record. */
-    private CompletableFuture<Void> settle(Map<TopicPartition, List<ListOffsetsPartitionResponse>> guessed, long deadlineNs) {
+    private CompletableFuture<Void> settle(
+            Map<TopicPartition, List<ListOffsetsPartitionResponse>> guessed, long deadlineNs) {
         List<String> topics = guessed.keySet().stream()
                 .map(TopicPartition::topic)
                 .filter(topic -> context.summaries().isKept(topic) && !topic.equals(TopicTable.WHOLE_LOG))
                 .toList();
         if (topics.isEmpty() || context.loop().nowNs() >= deadlineNs) {
-            guessed.forEach((name, answers) -> context.cache().guessedEnds.merge(name, answers.get(0).offset(), Math::max));
+            guessed.forEach((name, answers) ->
+                    context.cache().guessedEnds.merge(name, answers.get(0).offset(), Math::max));
             return completedFuture(null);
         }
         CompletableFuture<Void> paused = new CompletableFuture<>();
         context.loop().schedule(PAUSE_NS, () -> paused.complete(null));
         return paused.thenCompose(now -> context.summaries().refresh(topics)).thenCompose(done -> {
-            guessed.entrySet().removeIf(entry -> topics.contains(entry.getKey().topic()) && lower(entry.getKey(), entry.getValue()));
+            guessed.entrySet()
+                    .removeIf(entry ->
+                            topics.contains(entry.getKey().topic()) && lower(entry.getKey(), entry.getValue()));
             return settle(guessed, deadlineNs);
         });
     }

@@ -1,9 +1,9 @@
 package io.weft.kafka.fetch;
 
-import io.weft.protocol.summary.Contents;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.summary.Contents;
 import org.apache.kafka.common.TopicPartition;
 
 /** One partition's way through the log: which messages are its own, and how far it has looked. */

@@ -1,8 +1,8 @@
 package io.weft.kafka.fetch;
 
-import io.weft.protocol.summary.Contents;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.summary.Contents;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

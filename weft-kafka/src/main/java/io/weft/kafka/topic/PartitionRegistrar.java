@@ -1,15 +1,15 @@
 package io.weft.kafka.topic;
 
-import io.weft.protocol.batch.Topics;
 import io.weft.client.GroupInfo.Offset;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.Set;
 import io.weft.client.Log;
+import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** Has the cluster summarize the partitions of every topic that this listener learns of. It keeps trying, on one loop. */
 final class PartitionRegistrar {
@@ -29,7 +29,10 @@ final class PartitionRegistrar {
     void add(Map<String, Offset> counts) {
         boolean idle = pending.isEmpty();
         counts.forEach((topic, count) -> {
-            if (Topics.isValid(topic) && count.offset() >= 1 && count.offset() <= TopicTable.MAX_PARTITIONS && seen.add(topic)) {
+            if (Topics.isValid(topic)
+                    && count.offset() >= 1
+                    && count.offset() <= TopicTable.MAX_PARTITIONS
+                    && seen.add(topic)) {
                 pending.add(new Partitioned(topic, (int) count.offset()));
             }
         });

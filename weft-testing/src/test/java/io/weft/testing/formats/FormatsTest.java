@@ -37,9 +37,14 @@ class FormatsTest {
         List<String> now = forms();
         List<String> pinned = Files.readAllLines(FORMS);
         assertThat(pinned).isNotEmpty();
-        assertThat(pinned.stream().filter(form -> !now.contains(form)))
+        assertThat(pinned.stream().filter(form -> now.stream().noneMatch(current -> isKeptIn(form, current))))
                 .as("Records that changed on the wire or on disk. See docs/testing.md")
                 .isEmpty();
+    }
+
+    /** An enum may have gained constants at its end. */
+    private static boolean isKeptIn(String pinned, String current) {
+        return current.equals(pinned) || (pinned.matches("\\S+ = [A-Z_, ]+") && current.startsWith(pinned + ", "));
     }
 
     @ParameterizedTest

@@ -135,9 +135,16 @@ class KafkaBoundsTest extends OnThreeListeners {
                         .setFetchOffset(offset)
                         .setPartitionMaxBytes(1 << 20)));
         // No fetch has this many bytes, so each looks as far as the log's end.
-        FetchRequestData request = new FetchRequestData().setTopics(List.of(topic)).setMinBytes(1 << 20).setMaxWaitMs(1500);
+        FetchRequestData request = new FetchRequestData()
+                .setTopics(List.of(topic))
+                .setMinBytes(1 << 20)
+                .setMaxWaitMs(1500);
         try (Line line = line(1)) {
-            return line.call(request, 11, FetchResponseData.class).responses().get(0).partitions().get(0);
+            return line.call(request, 11, FetchResponseData.class)
+                    .responses()
+                    .get(0)
+                    .partitions()
+                    .get(0);
         }
     }
 }

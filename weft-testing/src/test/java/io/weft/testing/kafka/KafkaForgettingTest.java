@@ -259,7 +259,7 @@ class KafkaForgettingTest {
     }
 
     @Test
-    void aStoppedGroupWhoseOffsetIsBehindTheStartFollowsItsResetPolicy() throws Exception {
+    void aStoppedGroupThatHasLostARecordFollowsItsResetPolicy() throws Exception {
         List<TopicPartition> still = cluster.create("still", 1);
         try (Publisher publisher = cluster.weft.publisher().open();
                 KafkaConsumer<String, String> strict = cluster.consumer("group.id=stopped", "auto.offset.reset=none");
@@ -267,12 +267,10 @@ class KafkaForgettingTest {
             long committed = publisher.publish("still", new byte[0]).join() + 1;
             strict.assign(still);
             strict.commitSync(Map.of(still.get(0), new OffsetAndMetadata(committed)));
-            long start = publisher.publish("busy", new byte[0]).join() + 1;
+            long start = publisher.publish("still", new byte[0]).join() + 1;
             long next = publisher.publish("still", new byte[0]).join();
             cluster.weft.admin().trim(start).join();
-            while (strict.beginningOffsets(still).get(still.get(0)) < start) {
-                Thread.sleep(20);
-            }
+            assertThat(strict.beginningOffsets(still)).containsValue(start);
 
             assertThat(strict.committed(Set.copyOf(still)).get(still.get(0)).offset())
                     .isEqualTo(committed);
@@ -285,7 +283,7 @@ class KafkaForgettingTest {
     }
 
     @Test
-    void aConsumerBehindTheStartIsToldAndAnIdleOneKeepsUpWithIt() throws Exception {
+    void anIdleConsumerIsToldOfATrimOnlyIfItCostItARecord() throws Exception {
         List<TopicPartition> quiet = cluster.create("quiet", 1);
         try (KafkaConsumer<String, String> idle = cluster.consumer("auto.offset.reset=none");
                 Publisher publisher = cluster.weft.publisher().open()) {
@@ -293,18 +291,15 @@ class KafkaForgettingTest {
             idle.seekToEnd(quiet);
             long before = idle.position(quiet.get(0));
             long start = publisher.publish("busy", new byte[0]).join() + 1;
-            while (idle.position(quiet.get(0)) < start) {
-                assertThat(idle.poll(Duration.ofMillis(50))).isEmpty();
-            }
+            assertThat(idle.poll(Duration.ofMillis(200))).isEmpty();
             cluster.weft.admin().trim(start).join();
             long next = publisher.publish("quiet", new byte[0]).join();
 
             assertThat(idle.poll(Duration.ofSeconds(60)))
                     .extracting(ConsumerRecord::offset)
                     .containsExactly(next);
-            while (idle.beginningOffsets(quiet).get(quiet.get(0)) < start) {
-                Thread.sleep(20);
-            }
+            cluster.weft.admin().trim(next + 1).join();
+            assertThat(idle.beginningOffsets(quiet)).containsValue(next + 1);
             idle.seek(quiet.get(0), before);
             assertThatThrownBy(() -> idle.poll(Duration.ofSeconds(60))).isInstanceOf(OffsetOutOfRangeException.class);
         }

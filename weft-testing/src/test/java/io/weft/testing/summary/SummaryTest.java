@@ -57,7 +57,8 @@ class SummaryTest {
         for (int partition = 0; partition < 5; partition++) {
             NavigableSet<Long> own = positions(TOPICS.get(1), partition);
             assertThat(quiet.contents(partition).earliest()).isEqualTo(own.lower(start) + 1);
-            assertThat(quiet.contents(partition).countFrom(0)).isEqualTo(own.tailSet(start).size());
+            assertThat(quiet.contents(partition).countFrom(0))
+                    .isEqualTo(own.tailSet(start).size());
         }
     }
 
@@ -112,10 +113,12 @@ class SummaryTest {
                 String topic = random.nextInt(50) == 0 ? "quiet" : random.nextBoolean() ? "busy" : "plain";
                 Sent sent = new Sent(topic, random.nextInt(1000), log.size() + random.nextInt(100));
                 unanswered++;
-                publisher.publish(topic, sent.routing, sent.timeMs, null, List.of(), null).thenAccept(position -> {
-                    log.put(position, sent);
-                    unanswered--;
-                });
+                publisher
+                        .publish(topic, sent.routing, sent.timeMs, null, List.of(), null)
+                        .thenAccept(position -> {
+                            log.put(position, sent);
+                            unanswered--;
+                        });
             }
             cluster.world().run(Duration.ofMillis(1));
         }
@@ -149,10 +152,13 @@ class SummaryTest {
 
     private void check(Contents contents, NavigableSet<Long> own) {
         NavigableSet<Long> kept = own.tailSet(contents.start(), true);
-        assertThat(contents.earliest()).isLessThanOrEqualTo(Objects.requireNonNullElse(own.lower(contents.start()), -1L) + 1);
+        assertThat(contents.earliest())
+                .isLessThanOrEqualTo(Objects.requireNonNullElse(own.lower(contents.start()), -1L) + 1);
         long previous = contents.start() - 1;
         for (long position : kept) {
-            assertThat(contents.next(previous + 1, log.get(position).timeMs) <= position).as("%d is not skipped", position).isTrue();
+            assertThat(contents.next(previous + 1, log.get(position).timeMs) <= position)
+                    .as("%d is not skipped", position)
+                    .isTrue();
             previous = position;
         }
         assertThat(contents.latest()).isGreaterThanOrEqualTo(kept.isEmpty() ? 0 : kept.last() + 1);
