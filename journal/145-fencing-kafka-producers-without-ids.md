@@ -37,12 +37,17 @@ count, so it compares positions instead.
 
 As in Kafka, nothing orders two connections to one healthy listener, beyond the order in which it reads them.
 
-`KafkaLateRequestsTest` covers 1 and 3, and failed at 2a076a4.
+`KafkaLateRequestsTest` covers 1 and 3, and failed at 2a076a4. With librdkafka 2.14.1, timeouts of 1 s, ten records a second to
+each of three partitions, and each node paused for 7 s in turn, 2a076a4 stored 4 records after newer ones, and this design none. Two
+earlier trials, with timeouts of 2 s and metadata fetched every second, did not show the fault at 2a076a4.
 
 ## Late commits
 
 [Entry 127](127-a-kafka-commit-that-was-undone.md) left out consumers that are no members, because a group is loaded by the
 very request that resets it, so every reset would look older than the takeover. Now each write stores a checksum of the offsets
 and the process, with the age of the newest connection. A listener that finds its own needs no caution. The hourly sweep leaves
-one, so a tool that does not retry can fail only once, in the hour after a move. A late commit that would undo a rewind is now
-refused too.
+one. A late commit that would undo a rewind is now refused too.
+
+That was not enough. librdkafka's admin client, whose connection was older than the consumer's, failed to reset a stopped group
+with a transport error. Members' late commits are fenced by the generation anyway, so the order is now forgotten when the last
+member leaves, and a reset of such a group always passes. Only a group whose consumers never join can still cost a tool one try.

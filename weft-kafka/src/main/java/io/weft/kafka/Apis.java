@@ -46,6 +46,8 @@ final class Apis {
             Map.entry(ApiKeys.DESCRIBE_CONFIGS, 4),
             Map.entry(ApiKeys.SASL_AUTHENTICATE, 2),
             Map.entry(ApiKeys.DELETE_GROUPS, 2),
+            // Only to be refused. If it is left out, librdkafka waits for ever without a word.
+            Map.entry(ApiKeys.CONSUMER_GROUP_HEARTBEAT, 1),
             Map.entry(ApiKeys.DESCRIBE_CLUSTER, 0)));
 
     private Apis() {}

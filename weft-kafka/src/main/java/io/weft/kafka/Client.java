@@ -8,7 +8,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.weft.client.WeftException;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.fetch.Fetcher;
@@ -28,9 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -40,9 +37,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
-import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.SaslAuthenticateRequest;
 import org.apache.kafka.common.requests.SaslHandshakeRequest;
@@ -79,6 +74,7 @@ final class Client extends ChannelInboundHandlerAdapter {
     private @Nullable CompletableFuture<?> inControl;
     private @Nullable Exchange holding;
     private long usedNs;
+    private boolean librdkafka;
     /** Whether it produces with acks=0. Such a client closes as soon as it has written, and still wants that published. */
     private boolean waitsForNothing;
 
@@ -124,6 +120,7 @@ final class Client extends ChannelInboundHandlerAdapter {
     public void channelActive(ChannelHandlerContext context) {
         usedNs = lane.loop().nowNs();
         checks = lane.loop().every(CHECK_NS, this::closeIfUnused);
+        lane.control().contact.closeWhenLost(channel);
     }
 
     @Override
@@ -256,7 +253,9 @@ final class Client extends ChannelInboundHandlerAdapter {
 
     private CompletableFuture<ByteBuf> admit(Exchange exchange, AbstractRequest request) {
         if (request instanceof ApiVersionsRequest versions) {
-            producer.setSoftware(versions.data().clientSoftwareName());
+            String software = versions.data().clientSoftwareName();
+            librdkafka = software.equals("librdkafka") || software.startsWith("confluent-kafka");
+            producer.setLibrdkafka(librdkafka);
             return completedFuture(exchange.encode(Apis.versions()));
         } else if (request instanceof SaslHandshakeRequest handshake) {
             return completedFuture(exchange.encode(login.handshake(handshake)));
@@ -309,20 +308,12 @@ final class Client extends ChannelInboundHandlerAdapter {
         return Unpooled.EMPTY_BUFFER;
     }
 
-    /** If the cluster cannot be asked, the client is told to retry. Any other surprise closes the connection. */
-    private static ByteBuf refusal(Exchange exchange, AbstractRequest request, Throwable cause) {
-        boolean reads = request.apiKey() == ApiKeys.FETCH || request.apiKey() == ApiKeys.LIST_OFFSETS;
-        Errors retried = reads ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.REQUEST_TIMED_OUT;
-        Throwable told = cause instanceof WeftException ? retried.exception(cause.getMessage()) : cause;
-        AbstractResponse response = told instanceof ApiException && !(request instanceof MetadataRequest)
-                ? request.getErrorResponse(told)
-                : null;
+    private ByteBuf refusal(Exchange exchange, AbstractRequest request, Throwable cause) {
+        ApiMessage response = Refusals.of(request, cause, librdkafka);
         if (response == null) {
             throw new CompletionException(cause);
-        } else if (response.data() instanceof FindCoordinatorResponseData find) {
-            find.setErrorMessage(told.getMessage());
         }
-        return exchange.encode(response.data());
+        return exchange.encode(response);
     }
 
     private <T> CompletableFuture<T> onLane(CompletableFuture<T> future) {

@@ -1,24 +1,40 @@
 package io.weft.kafka;
 
+import io.netty.channel.Channel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.weft.client.Log;
 import io.weft.protocol.net.Loop;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Asks for the log's end five times a second, on the control loop. Only a node that can reach the root is answered. */
+/**
+ * Asks for the log's end five times a second, on the control loop. Only a node that can reach the root is answered.
+ *
+ * <p>One that is not would go on naming itself leader, and clients believe whichever listener they ask. So it then closes
+ * their connections, and new ones at once, which every client takes as the sign to ask another.
+ */
 final class Contact {
+    private static final Logger LOG = LoggerFactory.getLogger(Contact.class);
     private static final long PERIOD_NS = 200_000_000;
+    /** Well above an election. Ticks are counted and not time, so that a pause of this process is not taken for a cut. */
+    private static final int PATIENCE_TICKS = 25;
 
+    private final Loop loop;
     private final Log log;
+    private final ChannelGroup clients = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
     private final CompletableFuture<Void> first = new CompletableFuture<>();
     private volatile long logEnd;
+    private volatile boolean lost;
     private boolean asking;
+    private int silentTicks;
 
     Contact(Loop loop, Log log) {
+        this.loop = loop;
         this.log = log;
-        loop.execute(() -> {
-            tick();
-            loop.every(PERIOD_NS, this::tick);
-        });
+        loop.execute(this::tick);
     }
 
     /** From any thread. The log has reached at least this. */
@@ -31,16 +47,39 @@ final class Contact {
         return first;
     }
 
+    /** From any thread. */
+    void closeWhenLost(Channel client) {
+        clients.add(client);
+        if (lost) {
+            client.close();
+        }
+    }
+
     private void tick() {
+        loop.schedule(PERIOD_NS, this::tick);
+        if (first.isDone() && !lost && ++silentTicks > PATIENCE_TICKS) {
+            LOG.warn("The Kafka listener cannot reach its cluster, and sends its clients away: see `weft status`");
+            lost = true;
+            clients.close();
+        }
         if (!asking) {
             asking = true;
             log.boundsAsync().whenComplete((bounds, thrown) -> {
                 asking = false;
                 if (thrown == null) {
-                    logEnd = bounds.end();
-                    first.complete(null);
+                    onAnswer(bounds.end());
                 }
             });
         }
+    }
+
+    private void onAnswer(long end) {
+        if (lost) {
+            LOG.info("The Kafka listener has reached its cluster again, and takes clients");
+        }
+        logEnd = end;
+        lost = false;
+        silentTicks = 0;
+        first.complete(null);
     }
 }

@@ -30,6 +30,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 
@@ -88,6 +89,9 @@ final class Control {
             case LIST_GROUPS -> groupAdmin.list(caller, (ListGroupsRequestData) data);
             case DESCRIBE_GROUPS -> groupAdmin.describe(caller, (DescribeGroupsRequestData) data);
             case DELETE_GROUPS -> groupAdmin.delete(caller, (DeleteGroupsRequestData) data);
+            case CONSUMER_GROUP_HEARTBEAT ->
+                throw Errors.UNSUPPORTED_VERSION.exception(
+                        "Weft does not offer this protocol: set group.protocol=classic");
             default -> throw new IllegalStateException("no route for " + request.apiKey());
         };
     }

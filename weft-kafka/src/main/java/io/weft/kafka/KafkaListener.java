@@ -12,6 +12,7 @@ import io.weft.client.Weft;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.produce.PartitionWriters;
+import io.weft.kafka.produce.Unpacker;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.net.netty.ConnectionLimit;
 import io.weft.protocol.net.netty.Gate;
@@ -72,6 +73,7 @@ public final class KafkaListener {
 
     /** Binds the port, and serves it for as long as the loops run. */
     public KafkaListener(Options options, Function<String, NettyLoop> newLoop) throws IOException {
+        Unpacker.loadCodecs();
         this.options = options;
         controlLoop = newLoop.apply("kafka-control");
         control = new Control(controlLoop, options);

@@ -14,7 +14,8 @@ import java.util.OptionalLong;
 final class CommitOrder {
     /**
      * Stored with each write. Its offset tells whether this process left the group's offsets as they are. Its note is when
-     * the newest connection was made, after {@link #REWOUND} if an offset was moved back in this generation.
+     * the newest connection was made, after {@link #REWOUND} if an offset was moved back in this generation. It is empty if nobody has
+     * committed since the last member left.
      */
     private static final String NAME = "#order";
 
@@ -22,18 +23,17 @@ final class CommitOrder {
 
     private final Map<String, Latest> latest = new HashMap<>();
     private long checksum;
-    private long newestNs;
+    private OptionalLong newestNs;
     private boolean rewound;
 
     private static final class Latest {
         long offset;
-        long setNs;
+        OptionalLong setNs = OptionalLong.empty();
         OptionalLong rewoundNs = OptionalLong.empty();
 
         boolean refuses(long wanted, long connectedNs) {
-            return wanted < offset
-                    ? connectedNs - setNs < 0
-                    : wanted > offset && connectedNs - rewoundNs.orElse(connectedNs) < 0;
+            OptionalLong leastNs = wanted < offset ? setNs : rewoundNs;
+            return wanted != offset && connectedNs - leastNs.orElse(connectedNs) < 0;
         }
     }
 
@@ -46,10 +46,13 @@ final class CommitOrder {
         Offset left = stored.getOrDefault(NAME, new Offset(-1, ""));
         rewound = left.note().startsWith(REWOUND);
         String time = left.note().replace(REWOUND, "");
-        newestNs = left.offset() == seal() && time.matches("-?\\d{1,18}") ? Long.parseLong(time) : System.nanoTime();
+        boolean own = left.offset() == seal() && time.matches("-?\\d{1,18}");
+        newestNs = left.offset() >= 0 && time.isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(own ? Long.parseLong(time) : System.nanoTime());
         for (Latest each : latest.values()) {
             each.setNs = newestNs;
-            each.rewoundNs = rewound ? OptionalLong.of(newestNs) : OptionalLong.empty();
+            each.rewoundNs = rewound ? newestNs : OptionalLong.empty();
         }
     }
 
@@ -67,7 +70,8 @@ final class CommitOrder {
                 known.rewoundNs = OptionalLong.of(connectedNs);
                 rewound = true;
             }
-            set(name, offset.offset()).setNs = known == null ? connectedNs : later(known.setNs, connectedNs);
+            Latest entry = set(name, offset.offset());
+            entry.setNs = later(entry.setNs, connectedNs);
         });
         newestNs = later(newestNs, connectedNs);
         return true;
@@ -79,10 +83,17 @@ final class CommitOrder {
         latest.values().forEach(each -> each.rewoundNs = OptionalLong.empty());
     }
 
+    /** The generation fences the members' late commits, and a tool that resets their offsets may not try twice. */
+    void onNoMembers() {
+        onNewMembers();
+        newestNs = OptionalLong.empty();
+        latest.values().forEach(each -> each.setNs = newestNs);
+    }
+
     /** Adds to a write what a later takeover needs. */
     Map<String, Offset> addTo(Map<String, Offset> write) {
         Map<String, Offset> all = new HashMap<>(write);
-        all.put(NAME, new Offset(seal(), (rewound ? REWOUND : "") + newestNs));
+        all.put(NAME, new Offset(seal(), newestNs.isEmpty() ? "" : (rewound ? REWOUND : "") + newestNs.getAsLong()));
         return all;
     }
 
@@ -97,7 +108,7 @@ final class CommitOrder {
         return checksum & Long.MAX_VALUE;
     }
 
-    private static long later(long oneNs, long otherNs) {
-        return oneNs - otherNs < 0 ? otherNs : oneNs;
+    private static OptionalLong later(OptionalLong knownNs, long otherNs) {
+        return knownNs.orElse(otherNs) - otherNs > 0 ? knownNs : OptionalLong.of(otherNs);
     }
 }

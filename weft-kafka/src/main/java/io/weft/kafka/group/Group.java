@@ -282,6 +282,7 @@ final class Group {
         generation++;
         if (members.isEmpty()) {
             state = State.EMPTY;
+            order.onNoMembers();
             write(Roster.EMPTY.toOffsets(generation));
             return;
         }

@@ -3,7 +3,9 @@ package io.weft.kafka.group;
 import io.weft.client.GroupInfo;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Groups;
+import io.weft.client.WeftException;
 import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.Futures;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Principal.Right;
 import java.util.ArrayList;
@@ -78,17 +80,29 @@ public final class Offsets {
                 });
     }
 
-    /** Always read from the cluster, so any listener gives the same answer. */
+    /**
+     * Always read from the cluster, so any listener gives the same answer. After most errors librdkafka never asks again,
+     * and leaves the partitions unread. It does after a group that is loading, and after partitions that are unstable.
+     */
     public CompletableFuture<OffsetFetchResponseData> fetch(Caller caller, OffsetFetchRequestData request) {
         return Coordinator.read(store, caller, request.groupId())
                 .handle((group, thrown) -> thrown == null
                         ? answer(caller, request, group.map(GroupInfo::offsets).orElse(Map.of()), Errors.NONE)
-                        : answer(caller, request, Map.of(), Coordinator.error(thrown)));
+                        : answer(caller, request, Map.of(), fetchError(thrown)));
+    }
+
+    private static Errors fetchError(Throwable thrown) {
+        return Futures.cause(thrown) instanceof WeftException
+                ? Errors.COORDINATOR_LOAD_IN_PROGRESS
+                : Coordinator.error(thrown);
     }
 
     private static OffsetFetchResponseData answer(
             Caller caller, OffsetFetchRequestData request, Map<String, Offset> offsets, Errors error) {
         OffsetFetchResponseData response = new OffsetFetchResponseData().setErrorCode(error.code());
+        Errors ofPartition = error == Errors.COORDINATOR_LOAD_IN_PROGRESS && request.requireStable()
+                ? Errors.UNSTABLE_OFFSET_COMMIT
+                : error;
         for (OffsetFetchRequestTopic topic : request.topics() == null ? stored(caller, offsets) : request.topics()) {
             boolean visible = TopicTable.maySee(caller.principal(), topic.name());
             OffsetFetchResponseTopic ofTopic = new OffsetFetchResponseTopic().setName(topic.name());
@@ -100,7 +114,7 @@ public final class Offsets {
                                 .setPartitionIndex(partition)
                                 .setCommittedOffset(offset == null ? -1 : offset.offset())
                                 .setMetadata(offset == null ? "" : offset.note())
-                                .setErrorCode((visible ? error : Errors.TOPIC_AUTHORIZATION_FAILED).code()));
+                                .setErrorCode((visible ? ofPartition : Errors.TOPIC_AUTHORIZATION_FAILED).code()));
             }
         }
         return response;

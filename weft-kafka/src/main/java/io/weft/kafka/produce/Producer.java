@@ -58,10 +58,8 @@ public final class Producer {
      * A name with no messages has either expired or still awaits its first batch. Java's client tells the two apart
      * itself when it hears of a gap. librdkafka treats a gap as fatal, but never has batches at two brokers.
      */
-    public void setSoftware(String software) {
-        if (software.equals("librdkafka") || software.startsWith("confluent-kafka")) {
-            ifForgotten = Errors.UNKNOWN_PRODUCER_ID;
-        }
+    public void setLibrdkafka(boolean librdkafka) {
+        ifForgotten = librdkafka ? Errors.UNKNOWN_PRODUCER_ID : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
     }
 
     /** Opens a publisher for its identity, and closes it at once. */

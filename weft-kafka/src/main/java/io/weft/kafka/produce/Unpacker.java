@@ -1,5 +1,6 @@
 package io.weft.kafka.produce;
 
+import com.github.luben.zstd.Zstd;
 import io.weft.client.MessageBatch;
 import io.weft.client.Publisher;
 import io.weft.protocol.batch.Batches;
@@ -8,9 +9,13 @@ import io.weft.protocol.batch.Routing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.ApiException;
@@ -21,6 +26,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.xerial.snappy.Snappy;
+import org.xerial.snappy.SnappyError;
 
 /** Turns Kafka's record batches into Weft's, for one loop. However well a batch is compressed, it expands only so far. */
 public final class Unpacker {
@@ -32,6 +38,28 @@ public final class Unpacker {
     private final BufferSupplier buffers = BufferSupplier.create();
     private byte[] plain = new byte[0];
     private int keylessHash;
+
+    /** The libraries unpack native code into the temporary folder. Failing at the first batch would kill a thread. */
+    public static void loadCodecs() throws IOException {
+        try {
+            Zstd.compress(new byte[1]);
+            // Snappy deletes its copy only at a normal exit, so each kill of a node would leave one behind.
+            Path folder = Files.createTempDirectory("weft-snappy-");
+            System.setProperty("org.xerial.snappy.tempdir", folder.toString());
+            Snappy.compress(new byte[1]);
+            try (Stream<Path> files = Files.walk(folder)) {
+                files.sorted(Comparator.reverseOrder())
+                        .forEach(file -> file.toFile().delete());
+            }
+        } catch (LinkageError | SnappyError | IOException e) {
+            throw new IOException(
+                    "the Kafka listener cannot load its codecs from the temporary folder "
+                            + System.getProperty("java.io.tmpdir")
+                            + ". It must have room, and allow writing and running"
+                            + " files. Name another with WEFT_JAVA_OPTS=-Djava.io.tmpdir=DIR",
+                    e);
+        }
+    }
 
     /** Returns the batch, or throws one of Kafka's exceptions. */
     MessageBatch unpack(Append append, Publisher publisher) {

@@ -3,6 +3,7 @@ package io.weft.testing.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,6 +14,8 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -112,6 +115,32 @@ class KafkaLateRequestsTest extends OnThreeListeners {
                 assertLate(old, group, 6, 7);
                 assertThat(commit(tool, group, NO_MEMBER, 0)).isEqualTo(Errors.NONE);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aToolWithAnOldConnectionCanResetAGroupWhoseMembersHaveLeft(boolean moved) throws Exception {
+        String group = cluster.create("left-" + moved, 1).get(0).topic();
+        int node = coordinator(coordinator(1, 0, group), 0, group);
+        Groups groups = cluster.weft.groups();
+        try (Line tool = line(node)) {
+            greet(tool);
+            try (Line consumer = line(node)) {
+                JoinGroupResponseData member = join(consumer, group, "");
+                assertThat(commit(consumer, group, member, 7)).isEqualTo(Errors.NONE);
+                LeaveGroupRequestData leave =
+                        new LeaveGroupRequestData().setGroupId(group).setMemberId(member.memberId());
+                assertThat(consumer.call(leave, 2, LeaveGroupResponseData.class).errorCode())
+                        .isZero();
+                if (moved) {
+                    long fence = groups.fenceAsync(group).join() + (1L << 40);
+                    groups.commitOffsets(group, fence, Map.of(group + "/0", new GroupInfo.Offset(8, "")));
+                    assertThat(commit(consumer, group, NO_MEMBER, 8)).isEqualTo(Errors.NOT_COORDINATOR);
+                }
+            }
+
+            assertThat(commit(tool, group, NO_MEMBER, 0)).isEqualTo(Errors.NONE);
         }
     }
 

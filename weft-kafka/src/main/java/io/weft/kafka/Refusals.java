@@ -1,0 +1,46 @@
+package io.weft.kafka;
+
+import io.weft.client.WeftException;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a request that failed as a whole. Each code is one on which the main clients all do what is meant. */
+final class Refusals {
+    private Refusals() {}
+
+    /** Null if the connection must close instead. If the cluster cannot be asked, the client is told to retry. */
+    static @Nullable ApiMessage of(AbstractRequest request, Throwable cause, boolean librdkafka) {
+        Throwable told = cause instanceof WeftException ? retried(request).exception(cause.getMessage()) : cause;
+        AbstractResponse response = told instanceof ApiException && !(request instanceof MetadataRequest)
+                ? request.getErrorResponse(told)
+                : null;
+        if (response == null) {
+            return null;
+        } else if (response.data() instanceof FindCoordinatorResponseData find) {
+            find.setErrorMessage(told.getMessage());
+            if (librdkafka && told instanceof UnsupportedVersionException) {
+                // It retries all else until its timeout. Java's client would hide the message of this one.
+                find.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
+            }
+        } else if (response.data() instanceof ConsumerGroupHeartbeatResponseData heartbeat) {
+            heartbeat.setErrorMessage(told.getMessage());
+        }
+        return response.data();
+    }
+
+    private static Errors retried(AbstractRequest request) {
+        return switch (request.apiKey()) {
+            case FETCH, LIST_OFFSETS -> Errors.NOT_LEADER_OR_FOLLOWER;
+            case OFFSET_COMMIT, LIST_GROUPS -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
+            default -> Errors.REQUEST_TIMED_OUT;
+        };
+    }
+}

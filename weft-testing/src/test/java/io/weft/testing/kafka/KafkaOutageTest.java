@@ -1,0 +1,151 @@
+package io.weft.testing.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weft.cli.local.Layout;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What clients are told when the listener cannot serve them. */
+class KafkaOutageTest extends OnThreeListeners {
+    /** To the listener, the others' silence is the same as a cut. */
+    @Test
+    void aListenerThatIsCutOffSendsItsClientsAwayAndTakesThemBackLater() throws Exception {
+        cluster.create("cut", 1);
+        try (Line idle = line(1);
+                Line producing = line(1)) {
+            long id = newProducer(idle);
+            assertThat(producing.append("cut", batch(id, 0, 0))).isInstanceOf(Long.class);
+            cluster.nodes.node(2).pause();
+            cluster.nodes.node(3).pause();
+            try {
+                producing.send(Line.produce("cut", batch(id, 0, 2)), 9);
+
+                assertThat(producing.isClosedByListener()).isTrue();
+                assertThat(idle.isClosedByListener()).isTrue();
+                try (Line later = line(1)) {
+                    assertThat(later.isClosedByListener()).isTrue();
+                }
+            } finally {
+                cluster.nodes.node(2).resume();
+                cluster.nodes.node(3).resume();
+            }
+        }
+        cluster.nodes.awaitReady();
+        try (KafkaProducer<String, String> producer = cluster.producer()) {
+            for (TopicPartition partition : cluster.create("healed", 3)) {
+                producer.send(new ProducerRecord<>("healed", partition.partition(), null, "v"))
+                        .get();
+            }
+        }
+        assertThat(cluster.values("healed")).hasSize(3);
+    }
+
+    /** The root answers, so the listener keeps its clients, but no shard does. */
+    @Test
+    void requestsAboutGroupsGetTheErrorsThatClientsRetry(@TempDir Path folder) throws Exception {
+        Layout apart = new Layout();
+        IntStream.of(1, 2).forEach(node -> apart.set(node, "roles", "root,broker"));
+        try (KafkaCluster split = new KafkaCluster(folder, 3, apart)) {
+            split.nodes.node(3).kill();
+            try (Line fetching = new Line(split.port(1));
+                    Line committing = new Line(split.port(1));
+                    Line listing = new Line(split.port(1))) {
+                OffsetFetchRequestTopic topic =
+                        new OffsetFetchRequestTopic().setName("g").setPartitionIndexes(List.of(0));
+                fetching.send(
+                        new OffsetFetchRequestData()
+                                .setGroupId("g")
+                                .setRequireStable(true)
+                                .setTopics(List.of(topic)),
+                        7);
+                committing.send(commitOf("g", new JoinGroupResponseData(), 1), 8);
+                listing.send(new ListGroupsRequestData(), 4);
+
+                OffsetFetchResponseData fetched = fetching.receive(OffsetFetchResponseData.class);
+                assertThat(List.of(
+                                Errors.forCode(fetched.errorCode()),
+                                error(committing.receive(OffsetCommitResponseData.class)),
+                                Errors.forCode(listing.receive(ListGroupsResponseData.class)
+                                        .errorCode())))
+                        .containsOnly(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+                assertThat(Errors.forCode(
+                                fetched.topics().get(0).partitions().get(0).errorCode()))
+                        .isEqualTo(Errors.UNSTABLE_OFFSET_COMMIT);
+            }
+        }
+    }
+
+    @Test
+    void theNewGroupProtocolIsRefusedWithItsRemedy() throws Exception {
+        try (KafkaConsumer<String, String> consumer = cluster.consumer("group.id=new", "group.protocol=consumer");
+                Line line = line(1)) {
+            ConsumerGroupHeartbeatResponseData answer = line.call(
+                    new ConsumerGroupHeartbeatRequestData().setGroupId("new"),
+                    1,
+                    ConsumerGroupHeartbeatResponseData.class);
+            assertThat(Errors.forCode(answer.errorCode())).isEqualTo(Errors.UNSUPPORTED_VERSION);
+            assertThat(answer.errorMessage()).contains("group.protocol=classic");
+
+            consumer.subscribe(List.of("any"));
+            assertThatThrownBy(() -> consumer.poll(Duration.ofSeconds(60)))
+                    .isInstanceOf(UnsupportedVersionException.class)
+                    .hasMessageContaining("group.protocol");
+        }
+    }
+
+    @Test
+    void librdkafkaIsRefusedTransactionsWithAnErrorThatItDoesNotRetry() throws Exception {
+        try (Line line = line(1)) {
+            line.call(
+                    new ApiVersionsRequestData()
+                            .setClientSoftwareName("librdkafka")
+                            .setClientSoftwareVersion("2"),
+                    3,
+                    ApiVersionsResponseData.class);
+
+            FindCoordinatorResponseData answer = line.call(
+                    new FindCoordinatorRequestData().setKey("t").setKeyType((byte) 1),
+                    2,
+                    FindCoordinatorResponseData.class);
+
+            assertThat(Errors.forCode(answer.errorCode())).isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
+            assertThat(answer.errorMessage()).contains("does not offer transactions");
+        }
+    }
+
+    @Test
+    void aNodeThatCannotLoadItsCodecsDoesNotStart(@TempDir Path folder) throws Exception {
+        Path file = Files.createFile(folder.resolve("no-folder"));
+        Layout layout = new Layout().jvmOption(1, "-Djava.io.tmpdir=" + file);
+
+        assertThatThrownBy(() -> new KafkaCluster(folder, 1, layout).close())
+                .hasMessageContaining(file.toString())
+                .hasMessageContaining("java.io.tmpdir");
+    }
+}
