@@ -1,5 +1,8 @@
 package io.weft.cli;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.Iterator;
 import io.weft.cli.pipe.Place;
 import io.weft.client.GroupInfo;
 import io.weft.client.Weft;
@@ -35,6 +38,9 @@ final class GroupsCommand {
 
     @Command(name = "list", description = "Lists the groups, with their members and lag.")
     static final class ListAll implements Callable<Integer> {
+        /** Far below what a node lets wait. */
+        private static final int AT_ONCE = 64;
+
         @Mixin
         private ServerOptions server = new ServerOptions();
 
@@ -45,12 +51,14 @@ final class GroupsCommand {
         public Integer call() throws IOException {
             List<Summary> groups = new ArrayList<>();
             try (Weft weft = server.connect()) {
-                List<CompletableFuture<GroupInfo>> answers = weft.groups().list().stream()
-                        .map(weft.groups()::describeAsync)
-                        .toList();
-                for (CompletableFuture<GroupInfo> answer : answers) {
+                Iterator<String> names = weft.groups().list().iterator();
+                Queue<CompletableFuture<GroupInfo>> answers = new ArrayDeque<>();
+                while (names.hasNext() || !answers.isEmpty()) {
+                    while (names.hasNext() && answers.size() < AT_ONCE) {
+                        answers.add(weft.groups().describeAsync(names.next()));
+                    }
                     try {
-                        groups.add(Summary.of(answer.join()));
+                        groups.add(Summary.of(answers.remove().join()));
                     } catch (CompletionException e) {
                         // A group that was deleted meanwhile is left out.
                         if (!(e.getCause() instanceof WeftException cause && cause.code() == Failure.Code.NOT_FOUND)) {

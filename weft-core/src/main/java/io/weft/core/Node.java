@@ -1,5 +1,6 @@
 package io.weft.core;
 
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.core.access.Doorman;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
@@ -73,7 +74,7 @@ public final class Node {
         this.agent = new NodeAgent(host);
         this.front = new Front(host, agent);
         this.settings = new SettingsAgent(host.settings(), agent, front);
-        this.doorman = new Doorman(agent, front);
+        this.doorman = new Doorman(agent, front, host.memory().share(MemoryUse.USERS));
     }
 
     /** Prepares one of a new cluster's first voters, and says whether it did. No start of a node does this. */
@@ -94,7 +95,7 @@ public final class Node {
             Broker.start(host, agent, pusher, summaries::newLane);
         }
         if (roles.contains(Role.SEQUENCER)) {
-            Sequencer.start(host, agent, epochs, new Coordinator());
+            Sequencer.start(host, agent, epochs, new Coordinator(agent::isUpgraded));
         }
         Broker.addFrontRoutes(front);
         GroupRoutes.addTo(front);

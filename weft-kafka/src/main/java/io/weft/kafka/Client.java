@@ -1,5 +1,6 @@
 package io.weft.kafka;
 
+import io.netty.channel.ChannelOutboundBuffer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -50,7 +51,8 @@ import org.slf4j.LoggerFactory;
  * so that a client's window is in the cluster at once. Any other holds back those behind it, as in Kafka.
  *
  * <p>Nothing is served before the login. Whatever a request does wrong, only its own connection closes. It stops reading
- * at its limit of requests, and while the client does not read.
+ * at its limit of requests, and while the client does not read. One that leaves its responses unread while the lane has
+ * no room for others is closed.
  */
 final class Client extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Client.class);
@@ -58,6 +60,7 @@ final class Client extends ChannelInboundHandlerAdapter {
     private static final int MAX_PRODUCE_BYTES = 32 << 20;
     private static final int MAX_OTHER_BYTES = 4 << 20;
     private static final long CHECK_NS = 10_000_000_000L;
+    private static final long UNREAD_NS = 2_000_000_000L;
     private static final long LOGIN_NS = 30_000_000_000L;
     private static final long DRAIN_NS = 30_000_000_000L;
     private static final long IDLE_NS = 600_000_000_000L;
@@ -75,6 +78,8 @@ final class Client extends ChannelInboundHandlerAdapter {
     private @Nullable Exchange holding;
     private long usedNs;
     private boolean librdkafka;
+    private int unsentResponses;
+    private boolean watchesUnread;
     /** Whether it produces with acks=0. Such a client closes as soon as it has written, and still wants that published. */
     private boolean waitsForNothing;
 
@@ -185,7 +190,11 @@ final class Client extends ChannelInboundHandlerAdapter {
     }
 
     boolean wantsMore() {
-        return holding == null && !retiring && exchanges.size() < MAX_REQUESTS && (draining || channel.isWritable());
+        return holding == null && !retiring && exchanges.size() < MAX_REQUESTS && (draining || (channel.isWritable() && !keepsOthersWaiting()));
+    }
+
+    private boolean keepsOthersWaiting() {
+        return unsentResponses > 0 && lane.fetching().unsent().freeBytes() <= 0;
     }
 
     boolean isClosed() {
@@ -336,8 +345,12 @@ final class Client extends ChannelInboundHandlerAdapter {
         while (!exchanges.isEmpty() && exchanges.element().response != null) {
             ByteBuf response = Objects.requireNonNull(exchanges.remove().response);
             int bytes = response.readableBytes();
+            unsentResponses++;
             channel.write(response).addListener(written -> {
                 lane.fetching().unsent().giveBack(bytes);
+                if (--unsentResponses == 0 && framer.hasUnread()) {
+                    lane.loop().execute(framer::resume);
+                }
                 if (written.isSuccess() && login.principal() != null) {
                     usedNs = lane.loop().nowNs();
                 }
@@ -348,6 +361,27 @@ final class Client extends ChannelInboundHandlerAdapter {
         } else {
             channel.flush();
         }
+        watchUnread();
+    }
+
+    private void watchUnread() {
+        if (unsentResponses > 0 && !watchesUnread && !closed) {
+            watchesUnread = true;
+            long before = unsentBytes();
+            lane.loop().schedule(UNREAD_NS, () -> {
+                watchesUnread = false;
+                if (keepsOthersWaiting() && unsentBytes() == before && lane.loop().nowNs() - usedNs >= UNREAD_NS) {
+                    abort(new IOException("it does not read its responses, and others wait for the memory"));
+                } else {
+                    watchUnread();
+                }
+            });
+        }
+    }
+
+    private long unsentBytes() {
+        ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+        return unsent == null ? 0 : unsent.totalPendingWriteBytes() - unsent.currentProgress();
     }
 
     private void closeIfUnused() {

@@ -1,5 +1,6 @@
 package io.weft.kafka;
 
+import io.weft.protocol.memory.MemoryUse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Weft;
@@ -55,7 +56,7 @@ final class Control {
         topics = new TopicTable(loop, weft, options.nodeId(), options.shared());
         discovery = new Discovery(options.clusterId(), listeners, topics);
         topicAdmin = new TopicAdmin(topics, options.shared());
-        coordinator = new Coordinator(loop, weft.groups(), listeners);
+        coordinator = new Coordinator(loop, weft.groups(), listeners, options.memory().share(MemoryUse.KAFKA_GROUPS));
         offsets = new Offsets(weft.groups(), coordinator, topics);
         groupAdmin = new GroupAdmin(weft.groups(), coordinator);
         loop.execute(new Sweeper(loop, weft.groups(), coordinator, options.shared())::sweepLater);

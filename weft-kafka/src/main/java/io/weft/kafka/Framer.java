@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a socket's bytes into requests. It stops reading while its connection wants no more, or while the lane has no room
- * for the next request. A small request on a connection with none under way needs no room, so heartbeats always pass.
+ * for the next request. A small request on a connection with none under way does not wait behind large ones, and
+ * heartbeats always pass.
  */
 final class Framer {
     static final int SMALL_BYTES = 64 << 10;
 
     private static final int LEAST_BYTES = 8;
+    private static final int TINY_BYTES = 2 << 10;
     /** A client that stops in the middle of a request would hold its room for good. */
     private static final long ARRIVAL_NS = 60_000_000_000L;
 
@@ -94,8 +96,7 @@ final class Framer {
             if (size < LEAST_BYTES || size > client.maxRequestBytes()) {
                 throw new MalformedException(
                         "a request of " + size + " bytes is out of bounds. Is security.protocol right?");
-            } else if (!(size <= SMALL_BYTES && client.isIdle())
-                    && !lane.requests().hasRoomOrElse(resume)) {
+            } else if (!mayOvertake() && !lane.requests().hasRoomOrElse(resume)) {
                 return false;
             }
             lane.requests().take(size);
@@ -111,5 +112,9 @@ final class Framer {
             client.onRequest(request);
         }
         return true;
+    }
+
+    private boolean mayOvertake() {
+        return client.isIdle() && size <= (lane.requests().hasRoomForSmall() ? SMALL_BYTES : TINY_BYTES);
     }
 }

@@ -80,7 +80,7 @@ public final class KafkaListener {
         List<NettyLoop> readLoops = IntStream.range(0, options.threads())
                 .mapToObj(i -> newLoop.apply("kafka-read-" + i))
                 .toList();
-        BlockCache cache = new BlockCache(Weft.inNode(readLoops, options.nodeAddress()), options.cacheBytes());
+        BlockCache cache = new BlockCache(readLoops, options.nodeAddress(), options.memory(), options.cacheBytes());
         for (int i = 0; i < options.threads(); i++) {
             lanes.add(Lane.of(newLoop.apply("kafka-" + i), options, control, cache));
         }

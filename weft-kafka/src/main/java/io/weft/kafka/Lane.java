@@ -1,5 +1,7 @@
 package io.weft.kafka;
 
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.client.Log;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
@@ -18,18 +20,16 @@ import java.util.List;
  * @param requests the bytes of requests, from when their size is read until they are answered
  */
 record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context producing, Fetcher.Context fetching) {
-    private static final long BUDGET_BYTES =
-            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
-
     static Lane of(NettyLoop loop, KafkaListener.Options options, Control control, BlockCache cache) {
         Weft weft = Weft.inNode(List.of(loop), options.nodeAddress());
         Log log = weft.log();
+        MemoryShare requests = options.memory().share(MemoryUse.KAFKA_REQUESTS);
         return new Lane(
                 loop,
                 control,
-                new Budget(loop, BUDGET_BYTES),
+                new Budget(loop, requests, 2 * options.threads()),
                 new Producer.Context(
-                        loop, weft, control.listeners, control.topics, new Unpacker(), new Budget(loop, BUDGET_BYTES)),
+                        loop, weft, control.listeners, control.topics, new Unpacker(), new Budget(loop, requests, 2 * options.threads())),
                 new Fetcher.Context(
                         loop,
                         log,
@@ -37,7 +37,7 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
                         new PartitionSummaries(loop, log, control.topics),
                         control.topics,
                         cache,
-                        new Budget(loop, BUDGET_BYTES),
+                        new Budget(loop, options.memory().share(MemoryUse.KAFKA_RESPONSES), options.threads()),
                         options.shared()));
     }
 }

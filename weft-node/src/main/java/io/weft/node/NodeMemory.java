@@ -90,7 +90,7 @@ final class NodeMemory {
             case RINGS, APPENDS, DISK_READS, PARKED -> roles.contains(Role.BROKER);
             case FEED_CACHE, FEED_READS, FILTERS -> roles.contains(Role.BROKER) || roles.contains(Role.RELAY);
             case HOLDS, PUBLISHERS, GROUPS -> roles.contains(Role.SEQUENCER);
-            case KAFKA_CACHE, KAFKA_READS, KAFKA_RESPONSES, KAFKA_REQUESTS, KAFKA_GROUPS ->
+            case KAFKA_CACHE, KAFKA_READS, KAFKA_RESPONSES, KAFKA_REQUESTS, KAFKA_SCANS, KAFKA_GROUPS ->
                 settings.get(ClusterSettings.KAFKA_PORT) != 0;
         };
     }

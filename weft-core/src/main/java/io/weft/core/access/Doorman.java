@@ -1,5 +1,10 @@
 package io.weft.core.access;
 
+import io.weft.protocol.admin.AccessMessages.Rights;
+import java.util.stream.Stream;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
@@ -29,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * at once on every node. While anyone is admitted the copy is refreshed twice a second, and the connections of a revoked
  * user end then. With nobody admitted it is not kept up, and not believed. A node that cannot reach the root goes on with
  * the copy that it has. Too many undecided clients are refused as unavailable.
+ *
+ * <p>Every node keeps all users, so the one that is asked to add a user refuses if its own memory would not hold them.
  */
 public final class Doorman {
     private static final long REFRESH_NS = 500_000_000;
@@ -37,7 +44,12 @@ public final class Doorman {
 
     private static final int MAX_WAITING = 50_000;
 
+    // What a user takes on the heap, here and in the root together.
+    private static final int USER_BYTES = 1024;
+    private static final int NAME_BYTES = 128;
+
     private final Loop loop;
+    private final MemoryShare memory;
     private final Set<Visit> admitted = new LinkedHashSet<>();
     private Map<String, UserPrincipal> byProof = Map.of();
     private List<Visit> waiting = new ArrayList<>();
@@ -65,9 +77,10 @@ public final class Doorman {
     }
 
     /** Also routes the requests that manage users. */
-    public Doorman(Agent agent, FrontRoutes front) {
-        loop = front.loop();
-        front.forwardAdmin(AddUser.class, request -> request);
+    public Doorman(Agent agent, FrontRoutes front, MemoryShare memory) {
+        this.loop = front.loop();
+        this.memory = memory;
+        front.onRequest(AddUser.class, new Turnstile<>(1, this::add));
         front.forwardAdmin(RevokeUser.class, request -> request);
         front.onRequest(ListUsers.class, new Turnstile<ListUsers, Users>(1, FrontRoutes.asAdmin(request -> request)));
         agent.onJoined(loop, joined -> {
@@ -96,6 +109,31 @@ public final class Doorman {
             visit.gone = true;
             admitted.remove(visit);
         });
+    }
+
+    private void add(Cluster joined, AddUser request, Reply<Done> reply) {
+        if (!FrontRoutes.isAdmin(reply)) {
+            return;
+        }
+        refresh(
+                joined,
+                () -> {
+                    if (memory.usedBytes() + bytes(request.user()) > memory.limitBytes()) {
+                        reply.fail(memory.refusal(Failure.Code.FULL, "revoke some, or use prefixes such as orders.*"));
+                    } else {
+                        joined.askRoot(request, reply::send, reply::fail);
+                    }
+                },
+                reply::fail);
+    }
+
+    private static long bytes(User user) {
+        Rights rights = user.rights();
+        return USER_BYTES
+                + Stream.of(rights.publish(), rights.read(), rights.groups())
+                        .flatMap(List::stream)
+                        .mapToLong(name -> NAME_BYTES + 2L * name.length())
+                        .sum();
     }
 
     private static String proof(String tokenHash, String name) {
@@ -131,10 +169,9 @@ public final class Doorman {
         asking = true;
         List<Visit> asked = waiting;
         waiting = new ArrayList<>();
-        joined.askRoot(
-                new ListUsers(version),
-                users -> {
-                    adopt(users);
+        refresh(
+                joined,
+                () -> {
                     keptUp = true;
                     decide(
                             joined,
@@ -160,10 +197,22 @@ public final class Doorman {
         });
     }
 
+    /** A reply may be overtaken by that of a later question. */
+    private void refresh(Cluster joined, Runnable onDone, Consumer<Failure> onFailure) {
+        long known = version;
+        joined.askRoot(
+                new ListUsers(known),
+                users -> {
+                    if (users.version() != known && (version == known || users.version() > version)) {
+                        adopt(users);
+                    }
+                    onDone.run();
+                },
+                onFailure);
+    }
+
     private void adopt(Users users) {
-        if (users.version() == version) {
-            return;
-        }
+        memory.take(users.users().stream().mapToLong(Doorman::bytes).sum() - memory.usedBytes());
         version = users.version();
         byProof = new HashMap<>();
         for (User user : users.users()) {

@@ -1,5 +1,6 @@
 package io.weft.core.cluster;
 
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.protocol.admin.AdminMessages.Drain;
@@ -29,12 +30,13 @@ public final class Front implements FrontRoutes {
     private final Host host;
     private final ClusterHandle cluster;
     private final StatusDesk status;
-    private final Routes routes = new Routes().limitRequests(MAX_REQUEST_BYTES);
+    private final Routes routes = new Routes();
     private SortedMap<Integer, Member> described = ClusterView.EMPTY.members();
     private List<Describe.Server> servers = List.of();
 
     public Front(Host host, NodeAgent agent) {
         this.host = host;
+        routes.limitRequests(MAX_REQUEST_BYTES, host.memory().share(MemoryUse.REQUESTS));
         this.cluster = agent.handle(agent.controlLoop());
         this.status = new StatusDesk(host.settings(), cluster);
         routes.onRequest(Status.class, (request, reply) -> status.answer(reply));

@@ -107,6 +107,11 @@ public final class NodeAgent implements Agent {
         return knowledge.self().up();
     }
 
+    /** See {@link ClusterView#upgraded}. Any thread may ask. */
+    public boolean isUpgraded() {
+        return knowledge.view().upgraded();
+    }
+
     /** Hands over shards and the root's lead, and leaves. {@code onDone} runs within a few seconds whatever happens. */
     public void depart(Runnable onDone) {
         loop.execute(() -> {

@@ -32,6 +32,8 @@ public final class Turnstile<Q, R> implements FrontRoutes.Handler<Q, R> {
             if (reply.session().isOpen()) {
                 free--;
                 handler.handle(cluster, request, reply.then(() -> cluster.loop().execute(this::leave)));
+            } else {
+                reply.onUsed().run();
             }
         });
         admit();

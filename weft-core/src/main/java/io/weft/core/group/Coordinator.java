@@ -1,5 +1,6 @@
 package io.weft.core.group;
 
+import java.util.function.BooleanSupplier;
 import io.weft.core.root.Refusal;
 import io.weft.core.segment.Shortage;
 import io.weft.core.shard.Tenant;
@@ -46,12 +47,25 @@ public final class Coordinator implements Tenant<GroupTable> {
     private static final int MAX_RECORD_BYTES = 512 << 10;
     private static final Done DONE = new Done();
 
-    /** Asks one shard for the groups in its buckets. */
+    /** New groups get only this much of a shard's memory for groups, so that those which exist can still be joined. */
+    private static final int NEW_GROUPS_PERCENT = 75;
+
+    /** A list of groups ends with the bucket that takes its names past this. */
+    private static final int LIST_CHARS = 128 << 10;
+
+    private final BooleanSupplier upgraded;
+
+    /** {@code upgraded} says, on any loop, whether checkpoints may be in the newest format. */
+    public Coordinator(BooleanSupplier upgraded) {
+        this.upgraded = upgraded;
+    }
+
+    /** Asks one shard for the groups in its buckets, or in the first of those. */
     record ListBuckets(int firstBucket, int endBucket) implements Request<GroupNames> {}
 
     @Override
     public GroupTable newState() {
-        return new GroupTable();
+        return new GroupTable(upgraded);
     }
 
     @Override
@@ -124,7 +138,7 @@ public final class Coordinator implements Tenant<GroupTable> {
                                 + mark.offset() + " to read all from there, or --to " + group.lowestPosition()
                                 + " to pass over them");
             });
-            checkQuota(bucket, join.group(), join.topics(), group.dropped(join));
+            checkQuota(bucket, join.group(), true, join.topics(), group.dropped(join));
             record(bucket, join);
         }
         heardFrom(bucket, join.group(), join.member());
@@ -167,7 +181,7 @@ public final class Coordinator implements Tenant<GroupTable> {
 
     private static Attempt reset(Owned<GroupTable> bucket, ResetGroup reset) {
         checkIdle(bucket, reset.group());
-        checkQuota(bucket, reset.group(), List.of(), List.of());
+        checkQuota(bucket, reset.group(), false, List.of(), List.of());
         return recordIf(existingOrNew(bucket, reset.group()).changedAt() <= reset.revision(), bucket, reset);
     }
 
@@ -191,7 +205,7 @@ public final class Coordinator implements Tenant<GroupTable> {
             throw new Refusal(
                     Failure.Code.DENIED, "group " + commit.group() + " is Weft's own: its offsets never change");
         }
-        checkQuota(bucket, commit.group(), List.of(), commit.offsets());
+        checkQuota(bucket, commit.group(), false, List.of(), commit.offsets());
         boolean current = commit.fence() > group.fence() || group.changedAt(commit.offsets()) <= commit.revision();
         return recordIf(current, bucket, commit);
     }
@@ -203,17 +217,19 @@ public final class Coordinator implements Tenant<GroupTable> {
     private static void list(Lane<GroupTable> lane, ListBuckets request, Reply<GroupNames> reply) {
         List<String> names = new ArrayList<>();
         Owned<GroupTable> bucket = null;
-        for (int number = request.firstBucket(); number < request.endBucket(); number++) {
+        int number = request.firstBucket();
+        for (int chars = 0; number < request.endBucket() && chars < LIST_CHARS; number++) {
             bucket = lane.bucket(number);
             if (bucket == null) {
                 break;
             }
             names.addAll(bucket.state().names());
+            chars += bucket.state().names().stream().mapToInt(String::length).sum();
         }
         if (bucket == null) {
             refuseForNow(lane, reply);
         } else {
-            bucket.reply(reply, new GroupNames(names, request.endBucket()));
+            bucket.reply(reply, new GroupNames(names, number));
         }
     }
 
@@ -262,13 +278,21 @@ public final class Coordinator implements Tenant<GroupTable> {
         }
     }
 
-    private static void checkQuota(Owned<GroupTable> bucket, String name, List<String> topics, List<Offset> offsets) {
+    private static void checkQuota(Owned<GroupTable> bucket, String name, boolean join, List<String> topics, List<Offset> offsets) {
         Group group = existingOrNew(bucket, name);
-        int growth = group.growthBytes(topics, offsets) + (bucket.state().get(name) == null ? group.bytes() : 0);
+        boolean isNew = bucket.state().get(name) == null;
+        int growth = group.growthBytes(topics, offsets) + (isNew ? group.bytes() : 0);
         if (growth > 0 && growth > BUCKET_BYTES - bucket.state().bytes()) {
             throw new Refusal(
                     Failure.Code.FULL,
                     "there is no room for group " + name + " to grow: delete groups or offsets that are not in use");
+        }
+        int memory = group.memoryGrowthBytes(join, topics, offsets) + (isNew ? GroupTable.memoryBytes(name, group) : 0);
+        if (memory > 0 && !bucket.hasMemory(memory, isNew && !GroupMessages.isReserved(name) ? NEW_GROUPS_PERCENT : 100)) {
+            throw new Refusal(
+                    Failure.Code.FULL,
+                    "the sequencers have no memory for group " + name
+                            + " to grow: delete groups or offsets that are not in use, or give them a larger heap");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.weft.core.group;
 
+import java.util.function.UnaryOperator;
 import io.netty.buffer.ByteBufUtil;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A slot has at most one owner. It passes to another only when its owner releases it or leaves, and always in a new
  * generation. So a commit made under an assignment is good exactly as long as none of its slots has changed hands.
  * Everything but the members' clocks is built from records, the same way in every replay.
+ *
+ * <p>While it has no members, a table whose slots all have the same value is packed to that one value.
  */
 final class Group {
     static final long NOBODY = 0;
@@ -36,15 +39,22 @@ final class Group {
     /** Covers the slots' tables and the most members that there can be. */
     private static final int FIXED_BYTES = 16 << 10;
 
+    // What it takes on the heap.
+    private static final int OBJECT_BYTES = 576;
+    private static final int TABLES_BYTES = 4 * Slots.COUNT * Long.BYTES;
+    private static final int MEMBER_BYTES = 128;
+    private static final int OFFSET_BYTES = 200;
+    private static final int TOPIC_BYTES = 48;
+
     private final Map<Long, Member> members = new LinkedHashMap<>();
     private final SortedMap<String, Offset> offsets = new TreeMap<>();
     /** For each offset, the revision that stored it. */
     private final SortedMap<String, Long> storedAt = new TreeMap<>();
 
-    private final long[] owners;
-    private final long[] targets;
-    private final long[] since;
-    private final long[] positions;
+    private long[] owners;
+    private long[] targets;
+    private long[] since;
+    private long[] positions;
     private boolean shared;
     private List<String> topics = List.of();
     private long readScope;
@@ -60,11 +70,10 @@ final class Group {
         this.fence = fence;
         changedAt = deletedAt;
         removedAt = deletedAt;
-        owners = new long[Slots.COUNT];
-        targets = new long[Slots.COUNT];
-        since = new long[Slots.COUNT];
-        positions = new long[Slots.COUNT];
-        Arrays.fill(positions, GroupMessages.NO_POSITION);
+        owners = new long[1];
+        targets = new long[1];
+        since = new long[1];
+        positions = new long[] {GroupMessages.NO_POSITION};
     }
 
     Group(Saved saved) {
@@ -88,9 +97,11 @@ final class Group {
             member.sequence = saved.sequences[i];
             members.put(member.id, member);
         }
+        reshape(members.isEmpty() ? Group::packed : Group::whole);
     }
 
-    Saved save(String name) {
+    Saved save(String name, boolean mayPack) {
+        UnaryOperator<long[]> shape = mayPack ? Group::packed : Group::whole;
         int[] timeoutsMs =
                 members().stream().mapToInt(member -> member.timeoutMs).toArray();
         long[] sequences =
@@ -98,9 +109,9 @@ final class Group {
         long[] revisions = storedAt.values().stream().mapToLong(at -> at).toArray();
         return new Saved(
                 name,
-                state(List.copyOf(offsets.values())),
-                targets,
-                since,
+                state(List.copyOf(offsets.values()), shape),
+                shape.apply(targets),
+                shape.apply(since),
                 timeoutsMs,
                 sequences,
                 readScope,
@@ -112,11 +123,11 @@ final class Group {
     GroupState state() {
         return state(offsets.values().stream()
                 .filter(offset -> !Dropped.isMark(offset))
-                .toList());
+                .toList(), table -> whole(table).clone());
     }
 
-    private GroupState state(List<Offset> named) {
-        return new GroupState(shared, topics, generation, ids(), owners.clone(), positions.clone(), fence, named);
+    private GroupState state(List<Offset> named, UnaryOperator<long[]> shape) {
+        return new GroupState(shared, topics, generation, ids(), shape.apply(owners), shape.apply(positions), fence, named);
     }
 
     /** At least its size when it is saved. */
@@ -131,6 +142,27 @@ final class Group {
             bytes += Math.max(0, bytes(offset) - bytes(offsets.get(offset.name())));
         }
         return bytes;
+    }
+
+    /** About what it takes on the heap. Only joins and commits of named offsets make that grow. */
+    int memoryBytes() {
+        int tables = (owners.length + targets.length + since.length + positions.length) * Long.BYTES;
+        return OBJECT_BYTES
+                + tables
+                + MEMBER_BYTES * members.size()
+                + OFFSET_BYTES * offsets.size()
+                + TOPIC_BYTES * topics.size()
+                + Character.BYTES * variableBytes;
+    }
+
+    /** How much {@link #memoryBytes} would grow, at most. */
+    int memoryGrowthBytes(boolean join, List<String> newTopics, List<Offset> newOffsets) {
+        int bytes = Character.BYTES * Math.max(0, growthBytes(newTopics, newOffsets))
+                + TOPIC_BYTES * Math.max(0, newTopics.size() - topics.size());
+        for (Offset offset : newOffsets) {
+            bytes += offset.offset() < 0 || offsets.containsKey(offset.name()) ? 0 : OFFSET_BYTES;
+        }
+        return bytes + (join ? MEMBER_BYTES + (members.isEmpty() ? TABLES_BYTES : 0) : 0);
     }
 
     long generation() {
@@ -282,6 +314,7 @@ final class Group {
 
     private void rebalance() {
         generation++;
+        reshape(Group::whole);
         long[] ids = ids();
         Balancer.balance(targets, shared || ids.length == 0 ? ids : new long[] {ids[0]});
         for (int slot = 0; slot < Slots.COUNT; slot++) {
@@ -289,6 +322,30 @@ final class Group {
                 handOver(slot);
             }
         }
+        if (members.isEmpty()) {
+            reshape(Group::packed);
+        }
+    }
+
+    private void reshape(UnaryOperator<long[]> shape) {
+        owners = shape.apply(owners);
+        targets = shape.apply(targets);
+        since = shape.apply(since);
+        positions = shape.apply(positions);
+    }
+
+    private static long[] packed(long[] table) {
+        boolean uniform = Arrays.equals(table, 0, table.length - 1, table, 1, table.length);
+        return uniform && table.length > 1 ? new long[] {table[0]} : table;
+    }
+
+    private static long[] whole(long[] table) {
+        if (table.length > 1) {
+            return table;
+        }
+        long[] slots = new long[Slots.COUNT];
+        Arrays.fill(slots, table[0]);
+        return slots;
     }
 
     private void handOver(int slot) {
@@ -341,7 +398,7 @@ final class Group {
         }
     }
 
-    /** A group in a checkpoint. */
+    /** A group in a checkpoint. From version 2 on, its tables may be packed. */
     record Saved(
             String name,
             GroupState state,

@@ -1,5 +1,6 @@
 package io.weft.core.group;
 
+import java.util.function.BooleanSupplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -30,6 +31,12 @@ import org.jspecify.annotations.Nullable;
 public final class GroupTable implements Tenant.State<GroupTable> {
     private static final int VERSION = 1;
 
+    /** Of a checkpoint whose groups may have packed tables. */
+    private static final int PACKED_VERSION = 2;
+
+    /** What a name in one of the maps takes on the heap, besides its characters. */
+    private static final int ENTRY_BYTES = 96;
+
     /** Timeouts count the shard's ticks, so a pause of the shard itself drops nobody. */
     private static final int TICK_MS = 100;
 
@@ -40,7 +47,10 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     /** The lowest fence that each deleted group accepts. These count towards the bucket's quota, and are never dropped. */
     private final SortedMap<String, Long> deleted = new TreeMap<>();
 
+    private final SortedMap<String, Group> withMembers = new TreeMap<>();
+    private final BooleanSupplier upgraded;
     private int deletedBytes;
+    private int groupsMemoryBytes;
     /** Counts the changes to all of these groups. */
     private long revision;
     /** The revision that last deleted any group. */
@@ -48,6 +58,10 @@ public final class GroupTable implements Tenant.State<GroupTable> {
 
     /** A deleted group in a checkpoint. */
     record Deleted(String name, long fence) {}
+
+    GroupTable(BooleanSupplier upgraded) {
+        this.upgraded = upgraded;
+    }
 
     static byte[] encode(Change change) {
         ByteBuf out = Unpooled.buffer().writeByte(VERSION);
@@ -89,8 +103,33 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     }
 
     @Override
+    public int memoryBytes() {
+        return groupsMemoryBytes + ENTRY_BYTES * deleted.size() + deletedBytes;
+    }
+
+    static int memoryBytes(String name, @Nullable Group group) {
+        return group == null ? 0 : ENTRY_BYTES + ByteBufUtil.utf8Bytes(name) + group.memoryBytes();
+    }
+
+    @Override
     public void apply(byte[] record) {
-        Change change = Wire.read(checkVersion(Unpooled.wrappedBuffer(record)), Change.class);
+        Change change = Wire.read(checkVersion(Unpooled.wrappedBuffer(record), VERSION), Change.class);
+        groupsMemoryBytes -= memoryBytes(change.group(), groups.get(change.group()));
+        make(change);
+        count(change.group());
+    }
+
+    private void count(String name) {
+        Group group = groups.get(name);
+        groupsMemoryBytes += memoryBytes(name, group);
+        if (group == null || group.members().isEmpty()) {
+            withMembers.remove(name);
+        } else {
+            withMembers.put(name, group);
+        }
+    }
+
+    private void make(Change change) {
         Group group = groups.computeIfAbsent(change.group(), this::create);
         group.beginChange(++revision);
         if (change instanceof CommitSlots commit) {
@@ -120,19 +159,21 @@ public final class GroupTable implements Tenant.State<GroupTable> {
 
     @Override
     public void save(ByteBuf out) {
-        out.writeByte(VERSION).writeLong(revision).writeLong(deletedAt).writeInt(groups.size());
-        groups.forEach((name, group) -> Wire.write(out, Group.Saved.class, group.save(name)));
+        boolean mayPack = upgraded.getAsBoolean();
+        out.writeByte(mayPack ? PACKED_VERSION : VERSION).writeLong(revision).writeLong(deletedAt).writeInt(groups.size());
+        groups.forEach((name, group) -> Wire.write(out, Group.Saved.class, group.save(name, mayPack)));
         out.writeInt(deleted.size());
         deleted.forEach((name, fence) -> Wire.write(out, Deleted.class, new Deleted(name, fence)));
     }
 
     @Override
     public void load(ByteBuf in) {
-        revision = checkVersion(in).readLong();
+        revision = checkVersion(in, PACKED_VERSION).readLong();
         deletedAt = in.readLong();
         for (int left = in.readInt(); left > 0; left--) {
             Group.Saved saved = Wire.read(in, Group.Saved.class);
             groups.put(saved.name(), new Group(saved));
+            count(saved.name());
         }
         for (int left = in.readInt(); left > 0; left--) {
             keep(Wire.read(in, Deleted.class));
@@ -143,7 +184,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     @Override
     public void onTick(Tenant.Owned<GroupTable> bucket) {
         List<Change> due = new ArrayList<>();
-        groups.forEach((name, group) -> {
+        withMembers.forEach((name, group) -> {
             boolean settled = group.isSettled();
             for (Group.Member member : group.members()) {
                 Slots revoked = settled ? Slots.NONE : group.revoked(member.id);
@@ -180,8 +221,9 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         return Integer.BYTES + ByteBufUtil.utf8Bytes(name) + Long.BYTES;
     }
 
-    private static ByteBuf checkVersion(ByteBuf in) {
-        MalformedException.require(in.readByte() == VERSION, "unknown version of a group's state");
+    private static ByteBuf checkVersion(ByteBuf in, int newest) {
+        int version = in.readByte();
+        MalformedException.require(version >= 1 && version <= newest, "unknown version of a group's state");
         return in;
     }
 }

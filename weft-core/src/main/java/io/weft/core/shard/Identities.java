@@ -21,9 +21,12 @@ final class Identities {
     /** The most by which a stamp must be older than the expiry of names before it is forgotten. */
     private static final long GRACE_MS = 30 * 24 * Stamps.HOUR_MS;
 
+    private static final String MORE_ROOM = ", the number of shards or the sequencers' memory, whichever is the limit";
+
     private final Loop loop;
     private final SequencerContext context;
     private final BucketRange buckets;
+    private final ShardMemory memory;
     private final Publishers table;
     private final Slices slices;
     private final long startNs;
@@ -31,10 +34,11 @@ final class Identities {
     private int publishers;
     private int names;
 
-    Identities(SequencerContext context, BucketRange buckets, Slices slices, long startNs) {
+    Identities(SequencerContext context, BucketRange buckets, ShardMemory memory, Slices slices, long startNs) {
         this.loop = context.loop();
         this.context = context;
         this.buckets = buckets;
+        this.memory = memory;
         this.table = buckets.publishers;
         this.slices = slices;
         this.startNs = startNs;
@@ -65,10 +69,12 @@ final class Identities {
         } else if (named && request.replaces() != current) {
             slices.reply(reply, () -> new OpenPublisher.Conflict(current));
         } else if (name == null
-                && (publishers >= settings().maxPublishers() || table.size(bucket.number) == Publishers.MAX_SLOTS)) {
-            refuse(reply, Failure.Code.FULL, "too many publishers: close some, add shards or raise shard.publishers");
-        } else if (name == null && named && (names >= settings().maxNames() || bucket.names() == MAX_NAMES_IN_BUCKET)) {
-            refuse(reply, Failure.Code.FULL, "too many publisher names: delete some, add shards or raise shard.names");
+                && (publishers >= memory.maxPublishers() || table.size(bucket.number) == Publishers.MAX_SLOTS)) {
+            memory.onRefused(false);
+            refuse(reply, Failure.Code.FULL, "too many publishers: close some, or raise shard.publishers" + MORE_ROOM);
+        } else if (name == null && named && (names >= memory.maxNames() || bucket.names() == MAX_NAMES_IN_BUCKET)) {
+            memory.onRefused(true);
+            refuse(reply, Failure.Code.FULL, "too many publisher names: delete some, or raise shard.names" + MORE_ROOM);
         } else {
             long id = table.newId(request.bucket(), name == null ? -1 : bucket.row(name), firstId);
             change(new Change.PublisherOpened(
@@ -154,8 +160,8 @@ final class Identities {
      * such refusals, or keep a name for longer, and nothing worse.
      */
     private boolean mayForget(Bucket bucket, int stamp) {
-        boolean roomWanted = names > settings().maxNames() / 10 || bucket.names() > MAX_NAMES_IN_BUCKET / 4;
-        double taken = Math.max((double) names / settings().maxNames(), (double) bucket.names() / MAX_NAMES_IN_BUCKET);
+        boolean roomWanted = names > memory.maxNames() / 10 || bucket.names() > MAX_NAMES_IN_BUCKET / 4;
+        double taken = Math.max((double) names / memory.maxNames(), (double) bucket.names() / MAX_NAMES_IN_BUCKET);
         long graceMs = (long) (GRACE_MS * Math.max(0, 1 - 2 * taken));
         return stamp == Stamps.NONE || (roomWanted && isPast(stamp, graceMs));
     }

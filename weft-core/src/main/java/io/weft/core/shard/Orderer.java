@@ -29,6 +29,8 @@ final class Orderer {
     private final ShardSettings settings;
     private final ShardMetrics metrics;
     private final BucketRange buckets;
+    private final ShardMemory memory;
+    private final int maxHolds;
     private final Publishers table;
     private final Slices slices;
     private final OpenSegments segments;
@@ -47,11 +49,13 @@ final class Orderer {
     private int heldInFrame;
     private int repeatedInFrame;
 
-    Orderer(SequencerContext context, BucketRange buckets, Slices slices, OpenSegments segments, long startNs) {
+    Orderer(SequencerContext context, BucketRange buckets, ShardMemory memory, Slices slices, OpenSegments segments, long startNs) {
         this.loop = context.loop();
         this.settings = context.settings();
         this.metrics = context.metrics();
         this.buckets = buckets;
+        this.memory = memory;
+        this.maxHolds = memory.maxHolds();
         this.table = buckets.publishers;
         this.slices = slices;
         this.segments = segments;
@@ -193,8 +197,7 @@ final class Orderer {
 
     private void hold(int row) {
         int held = holds.count(table.holds(row));
-        int max = settings.maxHolds();
-        if (held >= Outcomes.WINDOW_BATCHES || holds.size() >= (held < FEW ? max : max - max / 4)) {
+        if (held >= Outcomes.WINDOW_BATCHES || holds.size() >= (held < FEW ? maxHolds : maxHolds - maxHolds / 4)) {
             hints.add(descriptor, Outcomes.RETRY, table.next(row));
             return;
         }
@@ -214,7 +217,7 @@ final class Orderer {
         }
         // A name also keeps up to a window of its earlier identities' outcomes.
         int window = Outcomes.WINDOW_BATCHES * (table.has(row, Publishers.NAMED) ? 2 : 1);
-        return kept < window && table.outcomes(Buckets.ofPublisher(descriptor.publisher)) < MAX_OUTCOMES_IN_BUCKET;
+        return kept < window && table.outcomes(Buckets.ofPublisher(descriptor.publisher)) < memory.maxOutcomesInBucket(MAX_OUTCOMES_IN_BUCKET);
     }
 
     private void scheduleSweep() {

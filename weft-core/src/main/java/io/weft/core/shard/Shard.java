@@ -26,6 +26,7 @@ final class Shard {
     private final SequencerContext context;
     private final OpenSegments segments;
     private final Slices slices;
+    private final ShardMemory memory;
     private final Checkpointer checkpointer;
     private final Loop.Timer ticks;
     private final List<Gauge> gauges;
@@ -37,10 +38,11 @@ final class Shard {
         this.context = context;
         this.info = info;
         this.buckets = follower.buckets();
+        this.memory = new ShardMemory(context, buckets);
         this.segments = new OpenSegments(context.cluster().view());
         this.slices = new Slices(context, info, segments);
-        this.orderer = new Orderer(context, buckets, slices, segments, startNs);
-        this.identities = new Identities(context, buckets, slices, startNs);
+        this.orderer = new Orderer(context, buckets, memory, slices, segments, startNs);
+        this.identities = new Identities(context, buckets, memory, slices, startNs);
         this.checkpointer = new Checkpointer(context, info, buckets, slices, identities, follower.stalestBucket());
         this.ticks = context.loop().every(TICK_NS, this::onTick);
         this.gauges = List.of(gauge("holds", orderer::holds), gauge("publishers", identities::publishers));
@@ -66,6 +68,7 @@ final class Shard {
     void stop() {
         stopped = true;
         ticks.cancel();
+        memory.release();
         checkpointer.stop();
         orderer.stop();
         slices.stop();
@@ -78,6 +81,7 @@ final class Shard {
 
     private void onTick() {
         slices.onTick();
+        memory.count(orderer.holds());
         for (int bucket = buckets.first(); bucket < buckets.end() && !isFull(); bucket++) {
             if (buckets.get(bucket).hasTenantState()) {
                 tick(buckets.get(bucket).tenantState(), bucket);
@@ -112,6 +116,11 @@ final class Shard {
         @SuppressWarnings("unchecked")
         public S state() {
             return (S) buckets.get(bucket).tenantState();
+        }
+
+        @Override
+        public boolean hasMemory(int bytes, int percent) {
+            return memory.hasRoomForGroups(bytes, percent);
         }
 
         @Override

@@ -34,6 +34,9 @@ public interface Tenant<S extends Tenant.State<S>> {
         /** Fills an empty state from what {@link #save} wrote. */
         void load(ByteBuf in);
 
+        /** About what it takes on the heap. It must be quick to say. */
+        int memoryBytes();
+
         /** Runs about every 100 ms on the owner alone, for timeouts. Soft state starts afresh with each owner. */
         void onTick(Owned<S> bucket);
     }
@@ -59,6 +62,9 @@ public interface Tenant<S extends Tenant.State<S>> {
         Loop loop();
 
         S state();
+
+        /** Whether the states of its shard can grow by so much, and keep within a percentage of their memory. */
+        boolean hasMemory(int bytes, int percent);
 
         /** Puts a record of at most 1 MiB into the current slice, and applies it at once. */
         void record(byte[] record);

@@ -1,45 +1,74 @@
 package io.weft.kafka.common;
 
+import io.weft.protocol.batch.Batches;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * The bytes that one loop may hold for one purpose. There is room while any is left, so it is exceeded by at most one
+ * One loop's part of a {@link MemoryShare}, which it can count for each record. There is room while any is left, so it is exceeded by at most one
  * taking. Those who wait are woken in order.
  */
 public final class Budget {
+    /** More would only make queues longer. */
+    private static final long MOST_BYTES = 64 << 20;
+
+    /** The share hears of changes in steps of this size. */
+    private static final long STEP_BYTES = 64 << 10;
+
     private final Loop loop;
+    private final MemoryShare share;
+    private final long limitBytes;
     private final Set<Runnable> waiters = new LinkedHashSet<>();
     private long freeBytes;
+    private long reportedBytes;
     private boolean waking;
 
-    public Budget(Loop loop, long bytes) {
+    public Budget(Loop loop, MemoryShare share, int parts) {
         this.loop = loop;
-        this.freeBytes = bytes;
+        this.share = share;
+        this.limitBytes = Math.min(MOST_BYTES, share.limitBytes() / parts);
+        this.freeBytes = limitBytes;
     }
 
     public long freeBytes() {
         return freeBytes;
     }
 
+    /** Whether there is room for something small that should not wait behind large things. They may take as much again. */
+    public boolean hasRoomForSmall() {
+        return freeBytes > -limitBytes - Batches.MAX_BYTES;
+    }
+
     /** Returns whether there is room now, and otherwise runs the task when there may be. */
     public boolean hasRoomOrElse(Runnable retry) {
         if (freeBytes <= 0) {
             waiters.add(retry);
+            share.noteShortage();
         }
         return freeBytes > 0;
     }
 
     public void take(long bytes) {
         freeBytes -= bytes;
+        report();
     }
 
     public void giveBack(long bytes) {
         freeBytes += bytes;
+        report();
         if (!waiters.isEmpty() && !waking) {
             waking = true;
             loop.afterTurn(this::wake);
+        }
+    }
+
+    private void report() {
+        long change = limitBytes - freeBytes - reportedBytes;
+        if (Math.abs(change) >= STEP_BYTES) {
+            reportedBytes += change;
+            share.take(change);
         }
     }
 

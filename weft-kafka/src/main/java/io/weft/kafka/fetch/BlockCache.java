@@ -1,5 +1,15 @@
 package io.weft.kafka.fetch;
 
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.Executor;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.batch.Batches;
+import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.client.Weft;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -18,10 +28,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A block is read only when someone wants its first position, by the scan that has got there. So consumers at about
  * the same place share one read. At its size the cache drops the oldest blocks. With more places wanted than there are scans,
- * the places take turns.
+ * the places take turns. The cache is emptied when its last scan ends.
  */
 public final class BlockCache {
-    private static final int MAX_SCANS = 32;
+    private static final int LEAST_SCANS = 4;
+    private static final int MOST_SCANS = 32;
     /** Moving a scan wastes what it has read ahead, so it stays at one place for at least this long. */
     private static final long STAY_NS = 500_000_000;
 
@@ -35,6 +46,15 @@ public final class BlockCache {
 
     private final Weft weft;
     private final long maxBytes;
+    private final MemoryShare reads;
+
+    /** Each may have a compressed batch expanded on the heap. */
+    private final int maxScans;
+
+    /** Threads are kept, since each has a cache of the allocator that its blocks would keep alive after it. */
+    private final Executor threads = new ThreadPoolExecutor(
+            0, Integer.MAX_VALUE, Long.MAX_VALUE, TimeUnit.NANOSECONDS, new SynchronousQueue<>(), new DefaultThreadFactory("kafka-scan", true));
+
     private final TreeMap<Long, Block> blocks = new TreeMap<>();
     private final Set<Block> byAge = new LinkedHashSet<>();
     private final Set<Want> wants = new LinkedHashSet<>();
@@ -43,14 +63,22 @@ public final class BlockCache {
 
     private long bytes;
 
-    public BlockCache(Weft weft, long maxBytes) {
-        this.weft = weft;
+    public BlockCache(List<? extends Loop> loops, String nodeAddress, MemoryBudget memory, long maxBytes) {
+        this.reads = memory.share(MemoryUse.KAFKA_READS);
+        this.weft = Weft.inNode(loops, nodeAddress, reads);
+        long fitting = memory.share(MemoryUse.KAFKA_SCANS).limitBytes() / Batches.MAX_BYTES;
+        this.maxScans = (int) Math.max(LEAST_SCANS, Math.min(MOST_SCANS, fitting));
         this.maxBytes = maxBytes;
     }
 
-    /** For each scan. All together take about as much as the cache. */
+    /** Whether a scan waits for memory that an idle one may be holding. */
+    boolean isShortOfMemory() {
+        return reads.isAwaited();
+    }
+
+    /** For each scan. */
     int readAheadBytes() {
-        return (int) Math.max(1 << 20, Math.min(8 << 20, maxBytes / MAX_SCANS));
+        return (int) Math.max(1 << 20, Math.min(8 << 20, reads.limitBytes() / maxScans));
     }
 
     /** The block that has a position, with a selection of at least that version, which the caller must release. */
@@ -119,7 +147,11 @@ public final class BlockCache {
     /** Looks for work for a scan that has had none for a moment, and returns whether it should end instead. */
     synchronized boolean onIdle(Scan scan) {
         wants.forEach(want -> read(want.position));
-        return !scan.busy && System.nanoTime() - scan.usedNs > IDLE_NS && scans.remove(scan);
+        boolean ends = !scan.busy && System.nanoTime() - scan.usedNs > IDLE_NS && scans.remove(scan);
+        if (scans.isEmpty()) {
+            List.copyOf(byAge).forEach(this::drop);
+        }
+        return ends;
     }
 
     private void read(long position) {
@@ -129,12 +161,13 @@ public final class BlockCache {
             if (scan.position == position && scan.busy) {
                 return;
             } else if (scan.position == position
-                    || (chosen == null && !scan.busy && scans.size() == MAX_SCANS && nowNs - scan.movedNs > STAY_NS)) {
+                    || (chosen == null && !scan.busy && scans.size() == maxScans && nowNs - scan.movedNs > STAY_NS)) {
                 chosen = scan;
             }
         }
-        if (chosen == null && scans.size() < MAX_SCANS) {
-            chosen = Scan.start(weft, this);
+        if (chosen == null && scans.size() < maxScans) {
+            chosen = new Scan(weft, this);
+            threads.execute(chosen::run);
         }
         if (chosen != null) {
             scans.remove(chosen);
@@ -169,7 +202,7 @@ public final class BlockCache {
         blocks.put(block.from, block);
         byAge.add(block);
         bytes += block.memoryBytes();
-        while (bytes > maxBytes && byAge.size() > MAX_SCANS) {
+        while (bytes > maxBytes && byAge.size() > maxScans) {
             drop(byAge.iterator().next());
         }
     }

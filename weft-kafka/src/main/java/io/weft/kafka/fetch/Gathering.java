@@ -23,6 +23,7 @@ final class Gathering extends Partition {
 
     private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     private static final int FIRST_BUFFER_BYTES = 16 << 10;
+    private static final int SMALL_RECORD_BYTES = 64 << 10;
 
     final PartitionData response;
 
@@ -41,6 +42,9 @@ final class Gathering extends Partition {
         final int maxBytes;
         final Budget budget;
         int takenBytes;
+
+        /** Whether it has no record only because the lane had no memory for one. */
+        boolean starved;
 
         Room(int maxBytes, Budget budget) {
             this.maxBytes = maxBytes;
@@ -66,13 +70,17 @@ final class Gathering extends Partition {
         return !out.isReadable();
     }
 
-    /** A fetch's first record is taken whatever its size, and so is a partition's while the fetch has room. */
+    /** A fetch's first record is taken whatever its size, and so is a partition's while the fetch has room. Both need memory. */
     @Override
     boolean take(Block block, int row) {
         int start = block.start(row);
         int length = block.end(row) - start;
         boolean fetchIsFull = room.takenBytes > room.maxBytes - length || room.budget.freeBytes() <= 0;
         if (room.takenBytes > 0 && (fetchIsFull || (!isEmpty() && out.writerIndex() + length > maxBytes))) {
+            return false;
+        }
+        if (room.budget.freeBytes() <= 0 && (length > SMALL_RECORD_BYTES || !room.budget.hasRoomForSmall())) {
+            room.starved = true;
             return false;
         }
         int before = out.writerIndex();

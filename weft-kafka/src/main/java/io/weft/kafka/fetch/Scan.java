@@ -42,17 +42,9 @@ final class Scan {
         }
     }
 
-    private Scan(Weft weft, BlockCache cache) {
+    Scan(Weft weft, BlockCache cache) {
         this.weft = weft;
         this.cache = cache;
-    }
-
-    static Scan start(Weft weft, BlockCache cache) {
-        Scan scan = new Scan(weft, cache);
-        Thread thread = new FastThreadLocalThread(scan::run, "kafka-scan");
-        thread.setDaemon(true);
-        thread.start();
-        return scan;
     }
 
     /** Exactly one call of {@link BlockCache#onRead} or {@link BlockCache#onFailed} follows. */
@@ -60,7 +52,7 @@ final class Scan {
         work.add(from);
     }
 
-    private void run() {
+    void run() {
         try {
             while (true) {
                 Long from = work.poll(TURN.toMillis(), TimeUnit.MILLISECONDS);
@@ -68,6 +60,8 @@ final class Scan {
                     takeTurn(from);
                 } else if (cache.onIdle(this)) {
                     return;
+                } else if (cache.isShortOfMemory()) {
+                    closeReader();
                 }
             }
         } catch (InterruptedException e) {

@@ -21,6 +21,8 @@ final class CommitOrder {
 
     private static final String REWOUND = "<";
 
+    private static final int ENTRY_BYTES = 192;
+
     private final Map<String, Latest> latest = new HashMap<>();
     private long checksum;
     private OptionalLong newestNs;
@@ -75,6 +77,11 @@ final class CommitOrder {
         });
         newestNs = later(newestNs, connectedNs);
         return true;
+    }
+
+    /** About what it takes on the heap. */
+    long bytes() {
+        return (long) ENTRY_BYTES * latest.size();
     }
 
     /** New members have read the offsets, so they may move them forward on any connection. */

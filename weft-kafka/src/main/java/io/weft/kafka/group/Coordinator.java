@@ -1,5 +1,6 @@
 package io.weft.kafka.group;
 
+import io.weft.protocol.memory.MemoryShare;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.GroupInfo;
@@ -39,7 +40,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The groups that this listener coordinates, on the control loop. A group is taken over from the cluster when it is first
  * asked about, and let go when it belongs to another listener, has been fenced, or has long been empty. At its limit of
- * groups it tells clients to try later.
+ * groups, or of memory, it tells clients to try later.
  */
 public final class Coordinator {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
@@ -51,13 +52,15 @@ public final class Coordinator {
 
     private final Loop loop;
     private final Groups store;
+    private final MemoryShare memory;
     private final Listeners listeners;
     private final long process;
     private final Map<String, Group> groups = new HashMap<>();
     private final Map<String, CompletableFuture<Void>> loading = new HashMap<>();
     private List<Node> seenListeners = List.of();
 
-    public Coordinator(Loop loop, Groups store, Listeners listeners) {
+    public Coordinator(Loop loop, Groups store, Listeners listeners, MemoryShare memory) {
+        this.memory = memory;
         this.loop = loop;
         this.store = store;
         this.listeners = listeners;
@@ -79,11 +82,17 @@ public final class Coordinator {
                 request.protocols().stream()
                         .map(offered -> new Member.Protocol(offered.name(), offered.metadata()))
                         .toList());
-        return with(caller, request.groupId(), true, group -> group.join(request, terms));
+        return with(caller, request.groupId(), true, group -> {
+            reserve(terms.bytes(), request.memberId().isEmpty());
+            return group.join(request, terms);
+        });
     }
 
     public CompletableFuture<SyncGroupResponseData> sync(Caller caller, SyncGroupRequestData request) {
-        return with(caller, request.groupId(), false, group -> group.sync(request));
+        return with(caller, request.groupId(), false, group -> {
+            reserve(request.assignments().stream().mapToLong(each -> each.assignment().length).sum(), false);
+            return group.sync(request);
+        });
     }
 
     public CompletableFuture<HeartbeatResponseData> heartbeat(Caller caller, HeartbeatRequestData request) {
@@ -183,11 +192,21 @@ public final class Coordinator {
         } else if (groups.size() + loading.size() >= MAX_GROUPS) {
             throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
         }
+        reserve(Group.OBJECT_BYTES, true);
         groups.remove(name);
         CompletableFuture<Void> loaded = new CompletableFuture<>();
         loading.put(name, loaded);
         Futures.pipe(takeOver(name, create).whenComplete((done, thrown) -> loading.remove(name)), loaded);
         return loaded;
+    }
+
+    /** Counts bytes until the next tick has counted the groups again. Newcomers leave a quarter for rebalances. */
+    private void reserve(long bytes, boolean newcomer) {
+        if (bytes > 0 && memory.usedBytes() + bytes > memory.limitBytes() / 4 * (newcomer ? 3 : 4)) {
+            memory.noteShortage();
+            throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
+        }
+        memory.take(bytes);
     }
 
     private CompletableFuture<Void> takeOver(String name, boolean create) {
@@ -218,5 +237,6 @@ public final class Coordinator {
                 group.tick();
             }
         }
+        memory.take(groups.values().stream().mapToLong(Group::bytes).sum() - memory.usedBytes());
     }
 }

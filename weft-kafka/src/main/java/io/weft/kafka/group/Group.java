@@ -46,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The oldest member leads. Refusals are thrown as Kafka's exceptions. At its limits it refuses new members.
  */
 final class Group {
+    static final int OBJECT_BYTES = 2 << 10;
+
     private static final int MAX_MEMBERS = 2048;
     private static final int MAX_METADATA_BYTES = 16 << 20;
     /** Lets members that start together share one rebalance. */
@@ -205,6 +207,15 @@ final class Group {
 
     boolean isEmpty() {
         return members.isEmpty();
+    }
+
+    /** About what it takes on the heap. */
+    long bytes() {
+        long bytes = OBJECT_BYTES + order.bytes();
+        for (Member member : members.values()) {
+            bytes += member.terms.bytes() + member.assignment.length;
+        }
+        return bytes;
     }
 
     boolean isDeposed() {

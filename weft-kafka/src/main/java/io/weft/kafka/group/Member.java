@@ -30,7 +30,19 @@ final class Member {
             String host,
             int sessionMs,
             int rebalanceMs,
-            List<Protocol> protocols) {}
+            List<Protocol> protocols) {
+        private static final int OBJECT_BYTES = 512;
+        private static final int PROTOCOL_BYTES = 96;
+
+        /** About what a member with these terms takes on the heap. */
+        long bytes() {
+            long bytes = OBJECT_BYTES + instanceId.length() + clientId.length();
+            for (Protocol offered : protocols) {
+                bytes += PROTOCOL_BYTES + offered.name.length() + offered.metadata.length;
+            }
+            return bytes;
+        }
+    }
 
     record Protocol(String name, byte[] metadata) {}
 

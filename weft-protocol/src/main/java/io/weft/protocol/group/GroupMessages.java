@@ -165,7 +165,7 @@ public final class GroupMessages {
             long fence,
             List<Offset> offsets) {}
 
-    /** Asks for the groups of one shard, from a bucket on. Only those that the sender has the right to are named. */
+    /** Asks for the groups of some buckets, from the given one on. Only those that the sender has the right to are named. */
     public record ListGroups(int firstBucket) implements Request<GroupNames> {}
 
     public record GroupNames(List<String> names, int endBucket) {}

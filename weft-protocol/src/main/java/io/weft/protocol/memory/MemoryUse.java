@@ -27,6 +27,7 @@ public enum MemoryUse {
     PUBLISHERS(Pool.HEAP, 12, "publishers and their names"),
     GROUPS(Pool.HEAP, 17, "groups"),
     KAFKA_REQUESTS(Pool.HEAP, 6, "requests of Kafka's clients"),
+    KAFKA_SCANS(Pool.HEAP, 10, "batches that are expanded for Kafka's consumers"),
     KAFKA_GROUPS(Pool.HEAP, 4, "members of Kafka's groups");
 
     final Pool pool;

@@ -12,7 +12,10 @@ public record Reply<R>(Session session, int id, Class<R> type, Runnable onUsed) 
 
     /** The same way back, which runs a task once it has been used. */
     public Reply<R> then(Runnable task) {
-        return new Reply<>(session, id, type, task);
+        return new Reply<>(session, id, type, () -> {
+            onUsed.run();
+            task.run();
+        });
     }
 
     public void send(R value) {

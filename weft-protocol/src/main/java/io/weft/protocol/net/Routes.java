@@ -1,5 +1,7 @@
 package io.weft.protocol.net;
 
+import org.jspecify.annotations.Nullable;
+import io.weft.protocol.memory.MemoryShare;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
@@ -14,16 +16,27 @@ import java.util.function.Consumer;
 
 /** What one side of a {@link Session} does with the requests, notices and raw frames that it gets. */
 public final class Routes {
+    /** Requests up to this size are bounded by their number alone. */
+    private static final int SMALL_REQUEST_BYTES = 512;
+
+    /** A list of short names grows about this much when it is decoded. */
+    private static final int DECODED_GROWTH = 6;
+
     private final IntObjectMap<BiConsumer<Session, ByteBuf>> requests = new IntObjectHashMap<>();
     private final IntObjectMap<BiConsumer<Session, ByteBuf>> notices = new IntObjectHashMap<>();
     private final Map<FrameType, BiConsumer<Session, ByteBuf>> frames = new EnumMap<>(FrameType.class);
     private Consumer<Session> onWritable = session -> {};
     private BiConsumer<Session, Failure> onClose = (session, cause) -> {};
+    private @Nullable MemoryShare requestMemory;
     private int maxRequestBytes = Connection.MAX_FRAME_BYTES;
 
-    /** Fails larger requests as invalid, without decoding them. */
-    public Routes limitRequests(int bytes) {
+    /**
+     * Fails larger requests as invalid, without decoding them. Any that is not small draws on {@code memory} until it is
+     * answered, and fails as unavailable if there is no room.
+     */
+    public Routes limitRequests(int bytes, MemoryShare memory) {
         maxRequestBytes = bytes;
+        requestMemory = memory;
         return this;
     }
 
@@ -43,8 +56,28 @@ public final class Routes {
                                 "a request may have " + maxRequestBytes + " bytes: send less at once");
                 return;
             }
-            handler.accept(body, new Reply<>(session, id, replyType));
+            Reply<R> reply = new Reply<>(session, id, replyType);
+            if (requestMemory == null || body.readableBytes() <= SMALL_REQUEST_BYTES) {
+                handler.accept(body, reply);
+            } else {
+                handleWithin(requestMemory, handler, body, reply);
+            }
         });
+    }
+
+    private static <R> void handleWithin(
+            MemoryShare memory, BiConsumer<ByteBuf, Reply<R>> handler, ByteBuf body, Reply<R> reply) {
+        long bytes = (long) DECODED_GROWTH * body.readableBytes();
+        if (!memory.tryTake(bytes)) {
+            reply.fail(memory.refusal(Failure.Code.UNAVAILABLE, "try again"));
+            return;
+        }
+        try {
+            handler.accept(body, reply.then(() -> memory.giveBack(bytes)));
+        } catch (MalformedException e) {
+            memory.giveBack(bytes);
+            throw e;
+        }
     }
 
     /** Handles a record that expects no reply. */

@@ -1,0 +1,138 @@
+package io.weft.core.shard;
+
+import org.jspecify.annotations.Nullable;
+import io.weft.core.cluster.ClusterView;
+import io.weft.core.host.NodeSettings;
+import io.weft.protocol.front.Buckets;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
+import java.util.Map;
+
+/**
+ * One shard's part of its node's memory for publishers, holds and groups.
+ *
+ * <p>A takeover cannot refuse what was committed, so the bound holds for each shard alone: it gets as much as leaves room
+ * for all the other buckets that its node may come to own or stand by for. In a small cluster that is every bucket.
+ * Sequencers are taken to have the same memory.
+ */
+final class ShardMemory {
+    /** A row with room to grow, and the few outcomes that a publisher may always keep. */
+    private static final int PUBLISHER_BYTES = 192;
+
+    private static final int NAME_BYTES = 512;
+    private static final int OUTCOME_BYTES = 32;
+    private static final int HOLD_BYTES = 128;
+
+    /** A node has its even part as owner and again as standby, and may have twice that until shards are balanced. */
+    private static final int EVEN_PARTS = 4;
+
+    private final SequencerContext context;
+    private final BucketRange buckets;
+    private final MemoryShare publishers;
+    private final MemoryShare holds;
+    private final MemoryShare groups;
+    private @Nullable Map<?, ?> members;
+    private double part;
+    private long countedPublisherBytes;
+    private long countedHoldBytes;
+    private long countedGroupBytes;
+    private boolean outcomesSpent;
+
+    ShardMemory(SequencerContext context, BucketRange buckets) {
+        this.context = context;
+        this.buckets = buckets;
+        this.publishers = context.host().memory().share(MemoryUse.PUBLISHERS);
+        this.holds = context.host().memory().share(MemoryUse.HOLDS);
+        this.groups = context.host().memory().share(MemoryUse.GROUPS);
+    }
+
+    /** Half of the memory for publishers goes to their rows, and a quarter each to names and outcomes. */
+    int maxPublishers() {
+        return fitting(context.settings().maxPublishers(), quota(publishers) / 2 / PUBLISHER_BYTES);
+    }
+
+    int maxNames() {
+        return fitting(context.settings().maxNames(), quota(publishers) / 4 / NAME_BYTES);
+    }
+
+    int maxHolds() {
+        return fitting(context.settings().maxHolds(), quota(holds) / HOLD_BYTES);
+    }
+
+    /** A bucket may have the usual number, unless the shard's outcomes took all their memory at the last count. */
+    int maxOutcomesInBucket(int usual) {
+        return outcomesSpent ? fitting(usual, maxOutcomes() / buckets.size()) : usual;
+    }
+
+    boolean hasRoomForGroups(int bytes, int percent) {
+        boolean fits = groupBytes() + bytes <= quota(groups) / 100 * percent;
+        if (!fits) {
+            groups.noteShortage();
+        }
+        return fits;
+    }
+
+    /** Notes a refusal that the settings alone would not have made. */
+    void onRefused(boolean name) {
+        if (name ? maxNames() < context.settings().maxNames() : maxPublishers() < context.settings().maxPublishers()) {
+            publishers.noteShortage();
+        }
+    }
+
+    /** Counts what the shard has now. */
+    void count(int held) {
+        long rows = 0;
+        long names = 0;
+        long outcomes = 0;
+        for (int bucket = buckets.first(); bucket < buckets.end(); bucket++) {
+            rows += buckets.publishers.size(bucket);
+            names += buckets.get(bucket).names();
+            outcomes += Math.max(0, buckets.publishers.outcomes(bucket) - buckets.publishers.size(bucket));
+        }
+        outcomesSpent = outcomes >= maxOutcomes();
+        report(rows * PUBLISHER_BYTES + names * NAME_BYTES + outcomes * OUTCOME_BYTES, (long) held * HOLD_BYTES, groupBytes());
+    }
+
+    void release() {
+        report(0, 0, 0);
+    }
+
+    private void report(long publisherBytes, long holdBytes, long groupBytes) {
+        publishers.take(publisherBytes - countedPublisherBytes);
+        holds.take(holdBytes - countedHoldBytes);
+        groups.take(groupBytes - countedGroupBytes);
+        countedPublisherBytes = publisherBytes;
+        countedHoldBytes = holdBytes;
+        countedGroupBytes = groupBytes;
+    }
+
+    private long groupBytes() {
+        long bytes = 0;
+        for (int bucket = buckets.first(); bucket < buckets.end(); bucket++) {
+            bytes += buckets.get(bucket).hasTenantState() ? buckets.get(bucket).tenantState().memoryBytes() : 0;
+        }
+        return bytes;
+    }
+
+    private long maxOutcomes() {
+        return quota(publishers) / 4 / OUTCOME_BYTES;
+    }
+
+    private long quota(MemoryShare share) {
+        ClusterView view = context.cluster().view();
+        if (view.members() != members) {
+            members = view.members();
+            long sequencers = view.members().values().stream()
+                    .filter(member -> member.has(NodeSettings.Role.SEQUENCER) && !member.draining())
+                    .count();
+            long left = Math.max(1, sequencers - context.host().settings().get(NodeSettings.FAULTS));
+            double own = (double) buckets.size() / Buckets.COUNT;
+            part = own / Math.min(1, Math.max((double) EVEN_PARTS / left, 2 * own));
+        }
+        return (long) (share.limitBytes() * part);
+    }
+
+    private static int fitting(int usual, long room) {
+        return (int) Math.min(usual, room);
+    }
+}
