@@ -1,8 +1,5 @@
 package io.weft.cli;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.Iterator;
 import io.weft.cli.pipe.Place;
 import io.weft.client.GroupInfo;
 import io.weft.client.Weft;
@@ -10,11 +7,14 @@ import io.weft.client.WeftException;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package io.weft.core;
 
-import io.weft.protocol.memory.MemoryUse;
 import io.weft.core.access.Doorman;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
@@ -40,6 +39,7 @@ import io.weft.core.shard.ShardSettings;
 import io.weft.core.summary.SummaryService;
 import io.weft.core.summary.SummaryTable;
 import io.weft.protocol.admin.AccessMessages.KeyId;
+import io.weft.protocol.memory.MemoryUse;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;

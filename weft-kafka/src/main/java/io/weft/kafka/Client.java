@@ -1,6 +1,5 @@
 package io.weft.kafka;
 
-import io.netty.channel.ChannelOutboundBuffer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -9,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.fetch.Fetcher;
@@ -190,7 +190,10 @@ final class Client extends ChannelInboundHandlerAdapter {
     }
 
     boolean wantsMore() {
-        return holding == null && !retiring && exchanges.size() < MAX_REQUESTS && (draining || (channel.isWritable() && !keepsOthersWaiting()));
+        return holding == null
+                && !retiring
+                && exchanges.size() < MAX_REQUESTS
+                && (draining || (channel.isWritable() && !keepsOthersWaiting()));
     }
 
     private boolean keepsOthersWaiting() {
@@ -370,7 +373,9 @@ final class Client extends ChannelInboundHandlerAdapter {
             long before = unsentBytes();
             lane.loop().schedule(UNREAD_NS, () -> {
                 watchesUnread = false;
-                if (keepsOthersWaiting() && unsentBytes() == before && lane.loop().nowNs() - usedNs >= UNREAD_NS) {
+                if (keepsOthersWaiting()
+                        && unsentBytes() == before
+                        && lane.loop().nowNs() - usedNs >= UNREAD_NS) {
                     abort(new IOException("it does not read its responses, and others wait for the memory"));
                 } else {
                     watchUnread();

@@ -1,6 +1,5 @@
 package io.weft.kafka;
 
-import io.weft.protocol.memory.MemoryUse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Weft;
@@ -15,6 +14,7 @@ import io.weft.kafka.group.Takeovers;
 import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.TopicAdmin;
 import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +56,8 @@ final class Control {
         topics = new TopicTable(loop, weft, options.nodeId(), options.shared());
         discovery = new Discovery(options.clusterId(), listeners, topics);
         topicAdmin = new TopicAdmin(topics, options.shared());
-        coordinator = new Coordinator(loop, weft.groups(), listeners, options.memory().share(MemoryUse.KAFKA_GROUPS));
+        coordinator =
+                new Coordinator(loop, weft.groups(), listeners, options.memory().share(MemoryUse.KAFKA_GROUPS));
         offsets = new Offsets(weft.groups(), coordinator, topics);
         groupAdmin = new GroupAdmin(weft.groups(), coordinator);
         loop.execute(new Sweeper(loop, weft.groups(), coordinator, options.shared())::sweepLater);

@@ -1,7 +1,5 @@
 package io.weft.kafka;
 
-import io.weft.protocol.memory.MemoryUse;
-import io.weft.protocol.memory.MemoryShare;
 import io.weft.client.Log;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
@@ -11,6 +9,8 @@ import io.weft.kafka.fetch.Fetcher;
 import io.weft.kafka.fetch.PartitionSummaries;
 import io.weft.kafka.produce.Producer;
 import io.weft.kafka.produce.Unpacker;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.netty.NettyLoop;
 import java.util.List;
 
@@ -29,7 +29,12 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
                 control,
                 new Budget(loop, requests, 2 * options.threads()),
                 new Producer.Context(
-                        loop, weft, control.listeners, control.topics, new Unpacker(), new Budget(loop, requests, 2 * options.threads())),
+                        loop,
+                        weft,
+                        control.listeners,
+                        control.topics,
+                        new Unpacker(),
+                        new Budget(loop, requests, 2 * options.threads())),
                 new Fetcher.Context(
                         loop,
                         log,

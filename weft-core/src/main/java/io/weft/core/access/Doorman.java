@@ -1,10 +1,5 @@
 package io.weft.core.access;
 
-import io.weft.protocol.admin.AccessMessages.Rights;
-import java.util.stream.Stream;
-import io.weft.protocol.wire.Done;
-import io.weft.protocol.net.Reply;
-import io.weft.protocol.memory.MemoryShare;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
@@ -13,10 +8,14 @@ import io.weft.protocol.admin.AccessMessages;
 import io.weft.protocol.admin.AccessMessages.AddUser;
 import io.weft.protocol.admin.AccessMessages.ListUsers;
 import io.weft.protocol.admin.AccessMessages.RevokeUser;
+import io.weft.protocol.admin.AccessMessages.Rights;
 import io.weft.protocol.admin.AccessMessages.User;
 import io.weft.protocol.admin.AccessMessages.Users;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +118,9 @@ public final class Doorman {
         refresh(
                 joined,
                 () -> {
-                    if (memory.usedBytes() + bytes(request.user()) > memory.limitBytes()) {
+                    User user = request.user();
+                    boolean isRepeat = byProof.containsKey(proof(user.tokenHash(), user.name()));
+                    if (!isRepeat && memory.usedBytes() + bytes(user) > memory.limitBytes()) {
                         reply.fail(memory.refusal(Failure.Code.FULL, "revoke some, or use prefixes such as orders.*"));
                     } else {
                         joined.askRoot(request, reply::send, reply::fail);

@@ -1,6 +1,5 @@
 package io.weft.core.cluster;
 
-import io.weft.protocol.memory.MemoryUse;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.protocol.admin.AdminMessages.Drain;
@@ -11,6 +10,7 @@ import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;

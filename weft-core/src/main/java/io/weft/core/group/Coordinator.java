@@ -1,6 +1,5 @@
 package io.weft.core.group;
 
-import java.util.function.BooleanSupplier;
 import io.weft.core.root.Refusal;
 import io.weft.core.segment.Shortage;
 import io.weft.core.shard.Tenant;
@@ -34,6 +33,7 @@ import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 
 /**
  * Answers requests about groups in the shards. It checks each against the bucket's state and records the change, if
@@ -278,7 +278,8 @@ public final class Coordinator implements Tenant<GroupTable> {
         }
     }
 
-    private static void checkQuota(Owned<GroupTable> bucket, String name, boolean join, List<String> topics, List<Offset> offsets) {
+    private static void checkQuota(
+            Owned<GroupTable> bucket, String name, boolean join, List<String> topics, List<Offset> offsets) {
         Group group = existingOrNew(bucket, name);
         boolean isNew = bucket.state().get(name) == null;
         int growth = group.growthBytes(topics, offsets) + (isNew ? group.bytes() : 0);
@@ -288,7 +289,8 @@ public final class Coordinator implements Tenant<GroupTable> {
                     "there is no room for group " + name + " to grow: delete groups or offsets that are not in use");
         }
         int memory = group.memoryGrowthBytes(join, topics, offsets) + (isNew ? GroupTable.memoryBytes(name, group) : 0);
-        if (memory > 0 && !bucket.hasMemory(memory, isNew && !GroupMessages.isReserved(name) ? NEW_GROUPS_PERCENT : 100)) {
+        if (memory > 0
+                && !bucket.hasMemory(memory, isNew && !GroupMessages.isReserved(name) ? NEW_GROUPS_PERCENT : 100)) {
             throw new Refusal(
                     Failure.Code.FULL,
                     "the sequencers have no memory for group " + name

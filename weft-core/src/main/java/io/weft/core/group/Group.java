@@ -1,6 +1,5 @@
 package io.weft.core.group;
 
-import java.util.function.UnaryOperator;
 import io.netty.buffer.ByteBufUtil;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,13 +121,16 @@ final class Group {
     }
 
     GroupState state() {
-        return state(offsets.values().stream()
-                .filter(offset -> !Dropped.isMark(offset))
-                .toList(), table -> whole(table).clone());
+        return state(
+                offsets.values().stream()
+                        .filter(offset -> !Dropped.isMark(offset))
+                        .toList(),
+                table -> whole(table).clone());
     }
 
     private GroupState state(List<Offset> named, UnaryOperator<long[]> shape) {
-        return new GroupState(shared, topics, generation, ids(), shape.apply(owners), shape.apply(positions), fence, named);
+        return new GroupState(
+                shared, topics, generation, ids(), shape.apply(owners), shape.apply(positions), fence, named);
     }
 
     /** At least its size when it is saved. */

@@ -1,6 +1,5 @@
 package io.weft.core.group;
 
-import java.util.function.BooleanSupplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,7 +160,10 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     @Override
     public void save(ByteBuf out) {
         boolean mayPack = upgraded.getAsBoolean();
-        out.writeByte(mayPack ? PACKED_VERSION : VERSION).writeLong(revision).writeLong(deletedAt).writeInt(groups.size());
+        out.writeByte(mayPack ? PACKED_VERSION : VERSION)
+                .writeLong(revision)
+                .writeLong(deletedAt)
+                .writeInt(groups.size());
         groups.forEach((name, group) -> Wire.write(out, Group.Saved.class, group.save(name, mayPack)));
         out.writeInt(deleted.size());
         deleted.forEach((name, fence) -> Wire.write(out, Deleted.class, new Deleted(name, fence)));

@@ -49,7 +49,13 @@ final class Orderer {
     private int heldInFrame;
     private int repeatedInFrame;
 
-    Orderer(SequencerContext context, BucketRange buckets, ShardMemory memory, Slices slices, OpenSegments segments, long startNs) {
+    Orderer(
+            SequencerContext context,
+            BucketRange buckets,
+            ShardMemory memory,
+            Slices slices,
+            OpenSegments segments,
+            long startNs) {
         this.loop = context.loop();
         this.settings = context.settings();
         this.metrics = context.metrics();
@@ -217,7 +223,9 @@ final class Orderer {
         }
         // A name also keeps up to a window of its earlier identities' outcomes.
         int window = Outcomes.WINDOW_BATCHES * (table.has(row, Publishers.NAMED) ? 2 : 1);
-        return kept < window && table.outcomes(Buckets.ofPublisher(descriptor.publisher)) < memory.maxOutcomesInBucket(MAX_OUTCOMES_IN_BUCKET);
+        return kept < window
+                && table.outcomes(Buckets.ofPublisher(descriptor.publisher))
+                        < memory.maxOutcomesInBucket(MAX_OUTCOMES_IN_BUCKET);
     }
 
     private void scheduleSweep() {

@@ -1,12 +1,12 @@
 package io.weft.core.shard;
 
-import org.jspecify.annotations.Nullable;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.host.NodeSettings;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's part of its node's memory for publishers, holds and groups.
@@ -74,7 +74,9 @@ final class ShardMemory {
 
     /** Notes a refusal that the settings alone would not have made. */
     void onRefused(boolean name) {
-        if (name ? maxNames() < context.settings().maxNames() : maxPublishers() < context.settings().maxPublishers()) {
+        if (name
+                ? maxNames() < context.settings().maxNames()
+                : maxPublishers() < context.settings().maxPublishers()) {
             publishers.noteShortage();
         }
     }
@@ -90,7 +92,10 @@ final class ShardMemory {
             outcomes += Math.max(0, buckets.publishers.outcomes(bucket) - buckets.publishers.size(bucket));
         }
         outcomesSpent = outcomes >= maxOutcomes();
-        report(rows * PUBLISHER_BYTES + names * NAME_BYTES + outcomes * OUTCOME_BYTES, (long) held * HOLD_BYTES, groupBytes());
+        report(
+                rows * PUBLISHER_BYTES + names * NAME_BYTES + outcomes * OUTCOME_BYTES,
+                (long) held * HOLD_BYTES,
+                groupBytes());
     }
 
     void release() {
@@ -109,7 +114,9 @@ final class ShardMemory {
     private long groupBytes() {
         long bytes = 0;
         for (int bucket = buckets.first(); bucket < buckets.end(); bucket++) {
-            bytes += buckets.get(bucket).hasTenantState() ? buckets.get(bucket).tenantState().memoryBytes() : 0;
+            bytes += buckets.get(bucket).hasTenantState()
+                    ? buckets.get(bucket).tenantState().memoryBytes()
+                    : 0;
         }
         return bytes;
     }

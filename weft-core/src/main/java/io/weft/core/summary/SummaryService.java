@@ -16,6 +16,7 @@ import io.weft.core.summary.TallyMessages.AskTally;
 import io.weft.core.summary.TallyMessages.PartitionTopics;
 import io.weft.core.summary.TallyMessages.StoredSummary;
 import io.weft.core.summary.TallyMessages.Tallied;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
@@ -59,7 +60,7 @@ public final class SummaryService {
         scanned = host.metrics().counter("weft.summary.scanned");
         brokers = new Sessions(loop, new Routes());
         Routes routes = new Routes()
-                .limitRequests(MAX_REQUEST_BYTES)
+                .limitRequests(MAX_REQUEST_BYTES, host.memory().share(MemoryUse.REQUESTS))
                 .onRequest(AskTally.class, this::tally)
                 .onRequest(SetPartitions.class, this::setPartitions)
                 .onRequest(AskSummaries.class, this::summarize);

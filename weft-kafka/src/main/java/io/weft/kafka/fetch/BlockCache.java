@@ -1,16 +1,12 @@
 package io.weft.kafka.fetch;
 
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.Executor;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.weft.protocol.net.Loop;
+import io.weft.client.Weft;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.memory.MemoryBudget;
-import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.memory.MemoryShare;
-import io.weft.client.Weft;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Loop;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -19,6 +15,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +53,12 @@ public final class BlockCache {
 
     /** Threads are kept, since each has a cache of the allocator that its blocks would keep alive after it. */
     private final Executor threads = new ThreadPoolExecutor(
-            0, Integer.MAX_VALUE, Long.MAX_VALUE, TimeUnit.NANOSECONDS, new SynchronousQueue<>(), new DefaultThreadFactory("kafka-scan", true));
+            0,
+            Integer.MAX_VALUE,
+            Long.MAX_VALUE,
+            TimeUnit.NANOSECONDS,
+            new SynchronousQueue<>(),
+            new DefaultThreadFactory("kafka-scan", true));
 
     private final TreeMap<Long, Block> blocks = new TreeMap<>();
     private final Set<Block> byAge = new LinkedHashSet<>();

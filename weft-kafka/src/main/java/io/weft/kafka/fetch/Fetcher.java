@@ -41,6 +41,8 @@ public final class Fetcher {
     /** How long a fetch that has enough goes on filling itself while it is behind the log's end. */
     private static final long FILL_NS = 25_000_000;
 
+    private static final long ROOM_NS = 1_000_000_000;
+
     private final Context context;
     /** What the last fetch found of each of its partitions. So a quiet one is never read twice, nor passed by a trim. */
     private Map<TopicPartition, Vacant> vacant = Map.of();
@@ -84,6 +86,7 @@ public final class Fetcher {
                         .thenApply(done -> bounds))
                 .handle((bounds, thrown) -> new Fetch(principal, request, bounds))
                 .thenCompose(fetch -> fetch.gather()
+                        .thenCompose(done -> fetch.awaitRoom())
                         .thenApply(done -> fetch.answer(encode))
                         .whenComplete((encoded, thrown) -> fetch.release()));
     }
@@ -186,6 +189,17 @@ public final class Fetcher {
                 context.loop().schedule(FILL_NS, () -> started.step(false));
             }
             return ended;
+        }
+
+        /** A fetch that found no memory for its first record is answered empty, when asking again is worth it. */
+        CompletableFuture<Void> awaitRoom() {
+            CompletableFuture<Void> waited = new CompletableFuture<>();
+            Runnable end = () -> waited.complete(null);
+            if (!room.starved || room.takenBytes > 0 || context.unsent().hasRoomOrElse(end)) {
+                return completedFuture(null);
+            }
+            context.loop().schedule(ROOM_NS, end);
+            return waited;
         }
 
         private boolean hasEnough() {

@@ -1,6 +1,5 @@
 package io.weft.kafka.fetch;
 
-import io.netty.util.concurrent.FastThreadLocalThread;
 import io.weft.client.Reader;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;

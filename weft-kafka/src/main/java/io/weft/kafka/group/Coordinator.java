@@ -1,6 +1,5 @@
 package io.weft.kafka.group;
 
-import io.weft.protocol.memory.MemoryShare;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.GroupInfo;
@@ -11,6 +10,7 @@ import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.Register;
 import io.weft.protocol.group.GroupMessages;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.wire.Failure;
@@ -90,7 +90,11 @@ public final class Coordinator {
 
     public CompletableFuture<SyncGroupResponseData> sync(Caller caller, SyncGroupRequestData request) {
         return with(caller, request.groupId(), false, group -> {
-            reserve(request.assignments().stream().mapToLong(each -> each.assignment().length).sum(), false);
+            reserve(
+                    request.assignments().stream()
+                            .mapToLong(each -> each.assignment().length)
+                            .sum(),
+                    false);
             return group.sync(request);
         });
     }

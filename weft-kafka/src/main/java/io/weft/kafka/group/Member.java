@@ -25,12 +25,7 @@ final class Member {
 
     /** What it last joined with. The instance id is empty unless it is a static member. */
     record Terms(
-            String instanceId,
-            String clientId,
-            String host,
-            int sessionMs,
-            int rebalanceMs,
-            List<Protocol> protocols) {
+            String instanceId, String clientId, String host, int sessionMs, int rebalanceMs, List<Protocol> protocols) {
         private static final int OBJECT_BYTES = 512;
         private static final int PROTOCOL_BYTES = 96;
 

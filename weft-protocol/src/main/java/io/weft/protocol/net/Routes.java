@@ -1,10 +1,9 @@
 package io.weft.protocol.net;
 
-import org.jspecify.annotations.Nullable;
-import io.weft.protocol.memory.MemoryShare;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Request;
@@ -13,6 +12,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What one side of a {@link Session} does with the requests, notices and raw frames that it gets. */
 public final class Routes {

@@ -6,7 +6,6 @@ import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalNode;
 import io.weft.testing.process.Saboteur.Fault;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +15,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -135,41 +133,11 @@ public final class Soak implements Callable<Integer> {
     }
 
     private static void sample(Duration now, LocalNode node) throws IOException {
-        long pid = node.process().orElseThrow().pid();
         System.out.printf(
-                "%5d s  memory of node %d: %d MiB resident, %d KiB of live heap, %d descriptors; of the clients: %d KiB%n",
+                "%5d s  memory of node %d: %s; of the clients: %d KiB%n",
                 now.toSeconds(),
                 node.id(),
-                residentBytes(pid) >> 20,
-                liveHeapBytes(pid) >> 10,
-                descriptors(pid),
-                liveHeapBytes(ProcessHandle.current().pid()) >> 10);
-    }
-
-    private static long residentBytes(long pid) throws IOException {
-        return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
-                .filter(line -> line.startsWith("VmRSS:"))
-                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
-                .sum();
-    }
-
-    private static long descriptors(long pid) throws IOException {
-        try (Stream<Path> open = Files.list(Path.of("/proc/" + pid + "/fd"))) {
-            return open.count();
-        }
-    }
-
-    /** The last number of a class histogram, which follows a full collection. */
-    private static long liveHeapBytes(long pid) throws IOException {
-        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-        // A JVM stands still while it writes its histogram, so this one could not empty a pipe of its own.
-        Path file = Files.createTempFile("weft-histogram", ".txt");
-        Cli.finish(new ProcessBuilder(jcmd, String.valueOf(pid), "GC.class_histogram")
-                        .redirectOutput(file.toFile())
-                        .start())
-                .expect(0);
-        String histogram = Files.readString(file).strip();
-        Files.delete(file);
-        return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
+                Footprint.of(node),
+                Footprint.liveHeapBytes(ProcessHandle.current().pid()) >> 10);
     }
 }

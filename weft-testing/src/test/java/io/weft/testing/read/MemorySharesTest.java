@@ -1,0 +1,197 @@
+package io.weft.testing.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weft.client.GroupInfo;
+import io.weft.client.Publisher;
+import io.weft.client.Weft;
+import io.weft.protocol.admin.AccessMessages.AddUser;
+import io.weft.protocol.admin.AccessMessages.RevokeUser;
+import io.weft.protocol.admin.AccessMessages.Rights;
+import io.weft.protocol.admin.AccessMessages.User;
+import io.weft.protocol.group.GroupMessages.GroupNames;
+import io.weft.protocol.group.GroupMessages.ListGroups;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Session;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import io.weft.testing.cluster.SimCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Row 25 of the faults to survive, one share of a node's memory at a time. */
+class MemorySharesTest {
+    private final Scene scene = new Scene(1, 0);
+    private final SimCluster cluster = scene.cluster;
+
+    @Test
+    void groupsAreRefusedWhileThereIsStillRoomToJoinThemAndToTakeThemOver() {
+        limit(MemoryUse.GROUPS, 1 << 20);
+        scene.start().publish(10);
+        Weft weft = cluster.client("admin");
+        List<Integer> made = accepted(2_000, i -> weft.groups().resetAsync("g" + i, 3));
+        assertThat(made.size()).isBetween(1_000, 1_200);
+        assertThatThrownBy(() -> cluster.await(weft.groups().resetAsync("one-more", 0)))
+                .hasMessageContaining("no memory for group one-more");
+
+        App member = scene.app("member", reader -> reader.group("g0")).committing();
+        scene.assertRead(member, 3, sent -> true);
+        scene.run(10);
+        cluster.await(member.close());
+        double before = cluster.metric("weft.shard.checkpoint.bytes");
+        scene.run(2_000);
+        assertThat(cluster.metric("weft.shard.checkpoint.bytes") - before)
+                .as("two rounds of checkpoints")
+                .isBetween(1.0, 2.0 * 400 * made.size());
+
+        cluster.machines().forEach(machine -> machine.kill());
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        cluster.machine(1).kill();
+        assertThat(cluster.await(weft.groups().listAsync())).hasSameSizeAs(made);
+        assertThat(cluster.await(weft.groups().describeAsync("g0")).position()).hasValue(scene.end());
+        assertThat(cluster.await(weft.groups().describeAsync("g1")).position()).hasValue(3);
+        scene.run(200);
+        assertThat(shares(MemoryUse.GROUPS)
+                        .skip(1)
+                        .mapToLong(MemoryShare::usedBytes)
+                        .sum())
+                .isBetween(1L << 19, 1L << 20);
+    }
+
+    @Test
+    void groupsAreListedInPages() {
+        cluster.set("shards", "1").start();
+        Weft weft = cluster.client("admin");
+        List<String> names =
+                IntStream.range(0, 1_500).mapToObj(i -> "g".repeat(250) + i).toList();
+        assertThat(accepted(names.size(), i -> weft.groups().resetAsync(names.get(i), 0)))
+                .hasSameSizeAs(names);
+
+        assertThat(ask(new ListGroups(0)))
+                .isInstanceOfSatisfying(
+                        GroupNames.class,
+                        page -> assertThat(page.names().size()).isBetween(1, 600));
+        assertThat(cluster.await(weft.groups().listAsync()))
+                .isEqualTo(names.stream().sorted().toList());
+    }
+
+    @Test
+    void theLimitsOnPublishersAndNamesShrink() {
+        limit(MemoryUse.PUBLISHERS, 256 << 10);
+        cluster.start();
+        Weft weft = cluster.client("app");
+        Publisher early = cluster.await(weft.publisher().openAsync());
+        assertThat(accepted(300, i -> weft.publisher().name("n" + i).openAsync()))
+                .hasSize(128);
+        assertThat(accepted(1_000, i -> weft.publisher().openAsync()).size()).isBetween(300, 560);
+
+        assertThatThrownBy(() -> cluster.await(weft.publisher().name("late").openAsync()))
+                .hasMessageContaining("memory");
+        assertThat(cluster.await(early.publish("t", new byte[1]))).isZero();
+        assertThat(shortages(MemoryUse.PUBLISHERS)).isPositive();
+    }
+
+    @Test
+    void readsAndCopiesTakeTurnsAndGiveAllBack() {
+        List<MemoryUse> uses = List.of(MemoryUse.FEED_READS, MemoryUse.DISK_READS, MemoryUse.APPENDS);
+        uses.forEach(use -> limit(use, 4 << 10));
+        cluster.set("relay.cache.bytes", "16KiB");
+        scene.valueBytes(1_000).start().publish(1_000);
+        cluster.machines().forEach(machine -> machine.kill());
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        scene.publish(200);
+        App idle = scene.app("idle", reader -> reader.keyShare(0, 2).bufferBytes(1024))
+                .polling(false);
+        List<App> apps = IntStream.range(0, 8)
+                .mapToObj(i -> scene.app(
+                        "app" + i, reader -> reader.topics("topic-" + i).from(100L * i)))
+                .toList();
+        for (int i = 0; i < apps.size(); i++) {
+            String topic = "topic-" + i;
+            scene.assertRead(apps.get(i), 100L * i, sent -> sent.topic().equals(topic));
+        }
+        Stream.concat(apps.stream(), Stream.of(idle)).forEach(app -> cluster.await(app.close()));
+
+        assertThat(uses).allMatch(use -> shortages(use) > 0);
+        scene.runUntil(
+                "all is given back",
+                () -> uses.stream().flatMap(this::shares).allMatch(share -> share.usedBytes() == 0));
+    }
+
+    @Test
+    void largeRequestsWaitForEachOther() {
+        limit(MemoryUse.REQUESTS, 64 << 10);
+        cluster.start();
+        Weft weft = cluster.client("app");
+        Map<String, GroupInfo.Offset> large = Map.of("p", new GroupInfo.Offset(1, "n".repeat(20_000)));
+
+        assertThat(accepted(12, i -> weft.groups().commitOffsetsAsync("g" + i, 0, large)))
+                .hasSize(12);
+        assertThat(shortages(MemoryUse.REQUESTS)).isPositive();
+        assertThat(shares(MemoryUse.REQUESTS)).allMatch(share -> share.usedBytes() == 0);
+    }
+
+    @Test
+    void usersAreRefusedUntilOneIsRevoked() {
+        limit(MemoryUse.USERS, 3 << 10);
+        cluster.start();
+        IntFunction<User> user = i -> new User("u" + i, "", new Rights(List.of("t"), List.of(), List.of(), false));
+        assertThat(ask(new AddUser(user.apply(1), 0))).isEqualTo(new Done());
+        assertThat(ask(new AddUser(user.apply(2), 0))).isEqualTo(new Done());
+        assertThat(ask(new AddUser(user.apply(2), 0))).as("a repeat").isEqualTo(new Done());
+        assertThat(ask(new AddUser(user.apply(3), 0)))
+                .isInstanceOfSatisfying(
+                        Failure.class, why -> assertThat(why.message()).contains("no memory for more users"));
+
+        ask(new RevokeUser("u1"));
+        assertThat(ask(new AddUser(user.apply(3), 1))).isEqualTo(new Done());
+    }
+
+    private void limit(MemoryUse use, long bytes) {
+        cluster.machines().forEach(machine -> machine.limitMemory(use, bytes));
+    }
+
+    private Stream<MemoryShare> shares(MemoryUse use) {
+        return cluster.machines().stream()
+                .map(machine -> Objects.requireNonNull(machine.host()).memory().share(use));
+    }
+
+    private long shortages(MemoryUse use) {
+        return shares(use).mapToLong(MemoryShare::shortages).sum();
+    }
+
+    /** Makes all the calls at once, and returns the numbers of those that succeeded. */
+    private List<Integer> accepted(int calls, IntFunction<CompletableFuture<?>> call) {
+        List<CompletableFuture<Boolean>> made = IntStream.range(0, calls)
+                .mapToObj(i -> call.apply(i).handle((value, thrown) -> thrown == null))
+                .toList();
+        return IntStream.range(0, calls)
+                .filter(i -> cluster.await(made.get(i)))
+                .boxed()
+                .toList();
+    }
+
+    private Object ask(Request<?> request) {
+        CompletableFuture<Object> answer = new CompletableFuture<>();
+        Loop loop = cluster.clientMachine("asker").newLoop();
+        Endpoint front = new Endpoint(cluster.machine(1).address(), Service.FRONT);
+        loop.execute(() -> Session.connect(loop, front, new Routes())
+                .call(request, Scene.PATIENCE.toNanos(), answer::complete, answer::complete));
+        return cluster.await(answer);
+    }
+}
