@@ -23,8 +23,10 @@ record Fingerprint(long from, long to, long sum) {
         return HASH.hash(bytes, 0, bytes.length, 0);
     }
 
+    /** A CR at the end does not count: the last line of a file with CRLF may get its own only when the file grows. */
     static long hash(long topicHash, byte @Nullable [] key, byte[] value, int offset, int length) {
-        return HASH.hash(value, offset, length, key == null ? topicHash : HASH.hash(key, 0, key.length, topicHash));
+        int counted = length > 0 && value[offset + length - 1] == '\r' ? length - 1 : length;
+        return HASH.hash(value, offset, counted, key == null ? topicHash : HASH.hash(key, 0, key.length, topicHash));
     }
 
     /** With one more message at its end. */

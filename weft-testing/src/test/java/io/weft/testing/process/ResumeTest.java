@@ -83,6 +83,14 @@ class ResumeTest {
         assertThat(client.log().bounds().end()).isEqualTo(first + 400_000);
     }
 
+    @Test
+    void aFileWithCrLfAndNoneAtItsEndResumesWhenItHasGrown() throws Exception {
+        String resume = "publish --name d --resume --topic d";
+        weft.feed("größe\r\n世界", resume).expect(0);
+        weft.feed("größe\r\n世界\r\n3", resume).expect(0);
+        assertThat(weft.run("read --topic d").expect(0).out()).isEqualTo("größe\r\n世界\n3\n");
+    }
+
     /** A program that keeps no note leaves a name just as release 0.1 did. */
     @Test
     void linesWithNoFingerprintAreCheckedAgainstWhatTheLogStillHolds() throws Exception {
