@@ -1,10 +1,7 @@
 package io.weft.cli.pipe;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import it.unimi.dsi.fastutil.HashCommon;
-import net.jpountz.xxhash.XXHash64;
-import net.jpountz.xxhash.XXHashFactory;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,21 +9,24 @@ import org.jspecify.annotations.Nullable;
  * message and its number, so those of neighbouring ranges add up. It is stored, so the hashing must never change.
  */
 record Fingerprint(long from, long to, long sum) {
-    private static final XXHash64 HASH = XXHashFactory.fastestJavaInstance().hash64();
-
     static Fingerprint emptyAt(long count) {
         return new Fingerprint(count, count, 0);
     }
 
     static long hash(String topic) {
-        byte[] bytes = topic.getBytes(UTF_8);
-        return HASH.hash(bytes, 0, bytes.length, 0);
+        return HashCommon.mix((long) topic.hashCode());
     }
 
     /** A CR at the end does not count: the last line of a file with CRLF may get its own only when the file grows. */
     static long hash(long topicHash, byte @Nullable [] key, byte[] value, int offset, int length) {
         int counted = length > 0 && value[offset + length - 1] == '\r' ? length - 1 : length;
-        return HASH.hash(value, offset, counted, key == null ? topicHash : HASH.hash(key, 0, key.length, topicHash));
+        return topicHash + (crc(value, offset, counted) << Integer.SIZE) + (key == null ? -1 : crc(key, 0, key.length));
+    }
+
+    private static long crc(byte[] bytes, int offset, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, offset, length);
+        return crc.getValue();
     }
 
     /** With one more message at its end. */
