@@ -1,36 +1,81 @@
 package io.weft.cli;
 
 import io.weft.client.Weft;
+import io.weft.protocol.batch.Topics;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(description = "Lists the topics. A topic is created by its first message.")
+@Command(
+        description =
+                "Lists the topics, or deletes those that hold no messages. A topic is created by its first message.")
 final class TopicsCommand implements Callable<Integer> {
     @Mixin
     private ServerOptions server = new ServerOptions();
 
-    @Parameters(arity = "0..1", paramLabel = "list", description = "The only action, and the default.")
+    @Parameters(index = "0", arity = "0..1", paramLabel = "list|delete", description = "Default: list.")
     private String action = "list";
+
+    @Parameters(index = "1..*", paramLabel = "TOPIC", description = "The topics to delete.")
+    private List<String> named = new ArrayList<>();
+
+    @Option(names = "--empty", description = "With delete: every topic that holds no messages.")
+    private boolean empty;
 
     @Option(names = "--json", description = "Prints JSON.")
     private boolean json;
 
     @Override
     public Integer call() throws IOException {
-        UsageException.require(action.equals("list"), "topics can only be listed: publish to one to create it");
+        boolean deletes = action.equals("delete");
+        UsageException.require(
+                deletes || action.equals("list"), "topics can be listed or deleted: publish to one to create it");
+        UsageException.require(
+                deletes ? named.isEmpty() == empty : named.isEmpty() && !empty,
+                "use `weft topics list`, `weft topics delete TOPIC...` or `weft topics delete --empty`");
+        UsageException.require(named.stream().allMatch(Topics::isValid), "that is no topic's name: see `weft topics`");
         try (Weft weft = server.connect()) {
             List<String> topics = weft.topics();
-            if (json) {
-                Output.json(topics);
+            if (deletes) {
+                delete(weft, topics);
             } else {
-                topics.forEach(System.out::println);
+                print(topics);
             }
         }
         return 0;
+    }
+
+    private void delete(Weft weft, List<String> listed) throws IOException {
+        List<String> unknown = without(named, listed);
+        if (!unknown.isEmpty()) {
+            throw new IllegalStateException("there is no topic " + String.join(", ", unknown) + ": see `weft topics`");
+        }
+        List<String> deleted =
+                weft.admin().deleteEmptyTopics(empty ? listed : named).join();
+        print(deleted);
+        List<String> kept = without(named, deleted);
+        if (!kept.isEmpty()) {
+            throw new IllegalStateException("the log may still hold messages of " + String.join(", ", kept)
+                    + ": wait for retention, or run `weft admin trim`");
+        }
+    }
+
+    private static List<String> without(List<String> topics, List<String> others) {
+        Set<String> left = Set.copyOf(others);
+        return topics.stream().filter(topic -> !left.contains(topic)).toList();
+    }
+
+    private void print(List<String> topics) throws IOException {
+        if (json) {
+            Output.json(topics);
+        } else {
+            topics.forEach(System.out::println);
+        }
     }
 }

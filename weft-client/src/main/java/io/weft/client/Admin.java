@@ -8,17 +8,22 @@ import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
+import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.admin.SettingsMessages.ChangeSettings;
 import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.protocol.admin.SettingsMessages.ListSettings;
 import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.protocol.admin.SettingsMessages.SettingsList;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Watches and changes a cluster. Get it from {@link Weft#admin()}. No call blocks, each may be repeated safely, and a
@@ -26,14 +31,17 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Admin {
     private static final long TIMEOUT_NS = 10_000_000_000L;
+    private static final int TOPICS_AT_ONCE = 1000;
     private static final long STATUS_TIMEOUT_NS = 5_000_000_000L;
 
     /** A node may take this long to find that the root has no leader. */
     private static final long ATTEMPT_NS = 2_000_000_000L;
 
     private final ClientContext context;
+    private final Supplier<Log> log;
 
-    Admin(ClientContext context) {
+    Admin(ClientContext context, Supplier<Log> log) {
+        this.log = log;
         this.context = context;
     }
 
@@ -61,6 +69,35 @@ public final class Admin {
         return change(new Trim(position))
                 .thenApply(Trimmed::start)
                 .thenCompose(start -> start < position ? trim(position) : CompletableFuture.completedFuture(start));
+    }
+
+    /**
+     * Deletes those of the topics of which the log holds no message, which makes room under {@code topics.max}, and returns
+     * them. A topic's next message creates it again.
+     */
+    public CompletableFuture<List<String>> deleteEmptyTopics(List<String> topics) {
+        List<Partitioned> all = topics.stream()
+                .distinct()
+                .map(topic -> new Partitioned(topic, 1))
+                .toList();
+        CompletableFuture<List<String>> deleted = CompletableFuture.completedFuture(List.of());
+        for (int from = 0; from < all.size(); from += TOPICS_AT_ONCE) {
+            List<Partitioned> some = all.subList(from, Math.min(all.size(), from + TOPICS_AT_ONCE));
+            deleted = deleted.thenCompose(earlier -> deleteIfEmpty(some)
+                    .thenApply(more ->
+                            Stream.concat(earlier.stream(), more.stream()).toList()));
+        }
+        return deleted;
+    }
+
+    private CompletableFuture<List<String>> deleteIfEmpty(List<Partitioned> topics) {
+        return log.get().summarizeAsync(topics).thenCompose(summaries -> {
+            List<String> empty = IntStream.range(0, topics.size())
+                    .filter(i -> summaries.get(i).contents(0).countFrom(0) == 0)
+                    .mapToObj(i -> topics.get(i).topic())
+                    .toList();
+            return change(new DeleteTopics(empty)).thenApply(done -> empty);
+        });
     }
 
     /** Starts moving a node's shards, copies and vote to other nodes. {@link #status} shows what is left. */

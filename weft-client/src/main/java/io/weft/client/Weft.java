@@ -125,7 +125,7 @@ public final class Weft implements AutoCloseable {
     }
 
     public Admin admin() {
-        return new Admin(contexts().get(0));
+        return new Admin(contexts().get(0), this::log);
     }
 
     public ReaderBuilder reader() {

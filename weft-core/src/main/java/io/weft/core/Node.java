@@ -140,11 +140,11 @@ public final class Node {
         Catalog catalog = root.add(new Catalog(root.state(), host.settings()));
         Checkpoints checkpoints = root.add(new Checkpoints(catalog));
         root.add(new EpochLog(host, agent, root, catalog, checkpoints::lowestReplayEpoch));
-        root.add(new TopicRegistry());
+        TopicRegistry topics = root.add(new TopicRegistry(root.state()));
         root.add(new UserTable(host.settings()));
         root.add(new NodeKeys(root.state()));
         root.add(new SettingsRegistry(root.state()));
-        root.add(new SummaryTable(root.state(), summaries));
+        topics.onDeleted(root.add(new SummaryTable(root.state(), summaries, topics::relist))::forget);
         root.start(machine -> RaftConsensus.start(host, root.loop(), machine));
     }
 }

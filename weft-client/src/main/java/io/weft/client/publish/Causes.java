@@ -52,7 +52,8 @@ final class Causes {
             case Reports.TOO_MANY_TOPICS ->
                 new Failure(
                         Code.FULL,
-                        "no room for the new topic '" + topic(batch, value) + "': use another, or raise topics.max");
+                        "no room for the new topic '" + topic(batch, value)
+                                + "': run `weft topics delete --empty`, or raise topics.max");
             case Reports.DISKS_FULL ->
                 new Failure(
                         Code.FULL, "the brokers' disks are full: run `weft admin trim`, set retention, or add brokers");

@@ -9,6 +9,7 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.segment.Pusher;
 import io.weft.core.shard.ShardRequests;
 import io.weft.core.summary.RecentBatches;
+import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
@@ -55,13 +56,14 @@ public final class Broker {
         agent.onJoined(() -> host.serve(Service.BROKER, lanes));
     }
 
-    /** Has any node, broker or not, open and close publishers and list topics. */
+    /** Has any node, broker or not, open and close publishers, and list and delete topics. */
     public static void addFrontRoutes(FrontRoutes front) {
         Broker broker = new Broker();
         front.onRequest(OpenPublisher.class, broker::open);
         front.onRequest(ClosePublisher.class, broker::close);
         front.onRequest(DeleteName.class, broker::delete);
         front.onRequest(NameNote.class, broker::note);
+        front.forwardAdmin(DeleteTopics.class, request -> new TopicRegistry.UnlistTopics(request.topics()));
         front.onRequest(ListTopics.class, new Turnstile<>(1, Broker::listTopics));
     }
 

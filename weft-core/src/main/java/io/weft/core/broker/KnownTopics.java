@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The topics that one lane has seen. A new one is registered with the root while its batch goes ahead, so no
@@ -21,17 +22,40 @@ final class KnownTopics {
     private final Cluster cluster;
     private final Set<String> registered = new HashSet<>();
     private final Set<String> pending = new LinkedHashSet<>();
+    private Object facts = List.of();
+    private TopicRegistry.@Nullable TopicsDeleted deleted;
+    /** Counts deletions and changes of the quota, each of which voids the answer that is on its way. */
+    private long changes;
+
     private int quota;
     private boolean registering;
     private boolean full;
 
     KnownTopics(Cluster cluster) {
         this.cluster = cluster;
+        cluster.onChange(this::onView);
     }
 
     void setQuota(int topics) {
-        full &= topics <= quota;
-        quota = topics;
+        if (topics != quota) {
+            full &= topics < quota;
+            quota = topics;
+            changes++;
+        }
+    }
+
+    private void onView() {
+        if (cluster.view().facts() == facts) {
+            return;
+        }
+        facts = cluster.view().facts();
+        TopicRegistry.TopicsDeleted latest = cluster.view().fact(TopicRegistry.TopicsDeleted.class);
+        if (latest != null && !latest.equals(deleted)) {
+            deleted = latest;
+            registered.clear();
+            full = false;
+            changes++;
+        }
     }
 
     /** Notes a use of a topic, and returns whether it is allowed. */
@@ -48,11 +72,11 @@ final class KnownTopics {
 
     private void register() {
         List<String> topics = List.copyOf(pending);
-        int asked = quota;
+        long changesBefore = changes;
         cluster.askRoot(
-                new TopicRegistry.RegisterTopics(topics, asked),
+                new TopicRegistry.RegisterTopics(topics, quota),
                 all -> {
-                    if (asked == quota) {
+                    if (changes == changesBefore) {
                         onRegistered(topics, all);
                     } else {
                         register();

@@ -1,24 +1,56 @@
 package io.weft.core.broker;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.cluster.Upgrade;
+import io.weft.core.cluster.ViewChange;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
+import io.weft.core.root.RootState;
 import io.weft.protocol.publish.ListTopics;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Wire;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
-/** The root's list of the topics that have been published to, up to a quota. Nothing about ordering depends on it. */
+/** The root's list of the topics that have been published to and not deleted since, up to a quota. Nothing about ordering depends on it. */
 public final class TopicRegistry implements RootPart {
     private static final int VERSION = 1;
 
+    private final RootState root;
     private final SortedSet<String> topics = new TreeSet<>();
+    private Consumer<String> onDeleted = topic -> {};
 
     /** Lists the topics that fit. The reply is empty while there is room left, and otherwise names every topic. */
     record RegisterTopics(List<String> topics, int quota) implements Request<ListTopics.Names> {}
+
+    record UnlistTopics(List<String> topics) implements Request<Done>, Upgrade.Required {}
+
+    /** A fact of the view, by which lanes notice that what they know of the topics is out of date. */
+    record TopicsDeleted(long viewVersion) {}
+
+    public TopicRegistry(RootState root) {
+        this.root = root;
+    }
+
+    public void onDeleted(Consumer<String> listener) {
+        onDeleted = listener;
+    }
+
+    /**
+     * From a command: the log holds a message of this topic. It may have been on its way, through a lane that knew the topic,
+     * while the topic was deleted.
+     */
+    public void relist(String topic) {
+        if (!topics.contains(topic)
+                && topics.size() < SettingsInForce.of(root.view()).get(BrokerSettings.TOPICS_MAX)) {
+            topics.add(topic);
+        }
+    }
 
     @Override
     public String name() {
@@ -28,6 +60,7 @@ public final class TopicRegistry implements RootPart {
     @Override
     public void register(Requests requests) {
         requests.command(RegisterTopics.class, this::add);
+        requests.command(UnlistTopics.class, this::delete);
         requests.query(ListTopics.class, request -> names());
     }
 
@@ -50,6 +83,16 @@ public final class TopicRegistry implements RootPart {
             }
         }
         return topics.size() < request.quota() ? new ListTopics.Names(List.of()) : names();
+    }
+
+    private Done delete(UnlistTopics command) {
+        List<String> deleted = command.topics.stream().filter(topics::contains).toList();
+        if (!deleted.isEmpty()) {
+            deleted.forEach(topics::remove);
+            deleted.forEach(onDeleted);
+            root.change(ViewChange.FactSet.of(new TopicsDeleted(root.view().version())));
+        }
+        return new Done();
     }
 
     private ListTopics.Names names() {

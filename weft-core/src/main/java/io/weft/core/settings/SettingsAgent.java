@@ -21,6 +21,7 @@ import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.protocol.admin.SettingsMessages.SettingsList;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Failure;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -135,9 +136,20 @@ public final class SettingsAgent {
                 }));
     }
 
-    private void onChange(Settings now) {
-        Settings before = inForce;
-        inForce = now;
+    /** A broker's own limit takes the place of that of all. */
+    private Settings forThisNode(Settings settings) {
+        Map<String, String> values = new HashMap<>(settings.values());
+        String limit = values.get(StoreSettings.retentionBytesKey(own.get(NodeSettings.NODE_ID)));
+        if (limit != null) {
+            values.put(StoreSettings.RETENTION_BYTES.key(), limit);
+        }
+        return new Settings(values);
+    }
+
+    private void onChange(Settings changed) {
+        Settings before = forThisNode(inForce);
+        Settings now = forThisNode(changed);
+        inForce = changed;
         for (SharedSetting shared : SharedSetting.ALL) {
             Setting<? extends Number> setting = shared.setting();
             if (now.get(setting).equals(before.get(setting))) {

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class SummaryTable implements RootPart {
 
     private final RootState root;
     private final SummaryService service;
+    private final Consumer<String> onKept;
     private final Map<String, TopicTracks> topics = new TreeMap<>();
     private final Holes holes = new Holes();
     private long covered;
@@ -61,7 +63,9 @@ public final class SummaryTable implements RootPart {
     /** Positions that must be read from the log. */
     record Range(long from, long to) {}
 
-    public SummaryTable(RootState root, SummaryService service) {
+    /** {@code onKept} gets the topic of messages that have just been summarized, unless they are trimmed already. */
+    public SummaryTable(RootState root, SummaryService service, Consumer<String> onKept) {
+        this.onKept = onKept;
         this.root = root;
         this.service = service;
     }
@@ -106,6 +110,17 @@ public final class SummaryTable implements RootPart {
         tracks = saved.topics.stream()
                 .mapToInt(topic -> 1 + topic.partitions().size())
                 .sum();
+    }
+
+    /** Drops a deleted topic's track, unless Kafka's clients have offsets that only it can judge. */
+    public void forget(String name) {
+        TopicTracks topic = topics.get(name);
+        if (topic != null
+                && topic.partitioning == 0
+                && topic.whole.endBelow(Long.MAX_VALUE) <= root.view().start()) {
+            topics.remove(name);
+            tracks--;
+        }
     }
 
     long covered() {
@@ -186,6 +201,9 @@ public final class SummaryTable implements RootPart {
         for (NamedTrack named : added) {
             if (named.partition() == WHOLE_TOPIC) {
                 add(topic(named.topic()).whole, named.track());
+                if (named.track().end() > root.view().start()) {
+                    onKept.accept(named.topic());
+                }
                 for (int run = 0; run < named.track().runs(); run++) {
                     latestMs = Math.max(latestMs, named.track().latestMs(run));
                 }

@@ -86,6 +86,19 @@ class AdminCommandsTest {
         assertThat(logs()).contains("Trimmed 3 messages, up to position 3, because of retention.time, which is 1s");
     }
 
+    @Test
+    void aTopicCanBeDeletedOnceItHoldsNoMessages() throws IOException {
+        weft.feed(LINES, "publish --topic old").expect(0);
+        weft.feed(LINES, "publish --topic new").expect(0);
+        assertThat(weft.run("topics delete old").expect(1).err()).contains("may still hold messages of old");
+        weft.run("admin trim 6").expect(0);
+        assertThat(weft.run("topics delete old").expect(0).lines()).containsExactly("old");
+        assertThat(weft.run("topics delete old").expect(1).err()).contains("there is no topic old");
+        weft.run("topics delete").expect(2);
+        assertThat(weft.run("topics delete --empty").expect(0).lines()).hasSize(1);
+        assertThat(weft.run("topics").expect(0).lines()).containsExactly("new");
+    }
+
     private String logs() throws IOException {
         StringBuilder all = new StringBuilder();
         for (LocalNode node : cluster.nodes()) {
