@@ -1,6 +1,7 @@
 package io.weft.client.context;
 
 import io.weft.protocol.front.Describe;
+import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
@@ -183,12 +184,12 @@ final class FrontCalls {
             } else if (failure.code() == Failure.Code.UNAVAILABLE) {
                 lastHeardNs = nowNs;
             }
-            long pauseNs = Math.min(FIRST_PAUSE_NS << Math.min(attempts, 16), MAX_PAUSE_NS);
+            long pauseNs = Backoff.pauseNs(FIRST_PAUSE_NS, MAX_PAUSE_NS, attempts);
             // The last attempt gets time to fail for a reason of its own, which is the one that the caller is told.
             if (nowNs + 2 * pauseNs >= deadlineNs) {
                 fail(lastFailure);
             } else {
-                loop.schedule(pauseNs / 2 + loop.random().nextLong(pauseNs / 2), this::attempt);
+                loop.schedule(Backoff.jitterNs(pauseNs, loop.random()), this::attempt);
             }
         }
 

@@ -3,6 +3,7 @@ package io.weft.core.broker;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.shard.Answers;
 import io.weft.core.shard.Descriptors;
+import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardLink implements Receiver {
     private static final long MS = 1_000_000L;
-    private static final long MAX_PAUSE_NS = 16 * MS;
     private static final long STALLED_NS = 100 * MS;
     private static final long SILENT_NS = 2_000 * MS;
     /** The slots of this many answers are read ahead of their use, so that their cache misses overlap. */
@@ -41,7 +41,7 @@ final class ShardLink implements Receiver {
     private @Nullable ByteBuf frame;
     private int lastFrameBytes;
     private Loop.@Nullable Timer retry;
-    private long pauseNs = MS;
+    private final Backoff backoff = new Backoff(MS, 16 * MS);
     private boolean reconnecting;
     private int units;
     private int unanswered;
@@ -160,7 +160,7 @@ final class ShardLink implements Receiver {
                 retryLater();
             } else {
                 answered = true;
-                pauseNs = MS;
+                backoff.reset();
                 slot.released = Answers.isReleased(body, at);
                 listener.onAnswer(slot, code, Answers.value(body, at));
             }
@@ -180,8 +180,7 @@ final class ShardLink implements Receiver {
 
     private void retryLater() {
         if (retry == null) {
-            retry = loop.schedule(pauseNs, this::retry);
-            pauseNs = Math.min(pauseNs * 2, MAX_PAUSE_NS);
+            retry = loop.schedule(backoff.nextNs(), this::retry);
         }
     }
 

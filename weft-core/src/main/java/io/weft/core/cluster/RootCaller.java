@@ -1,5 +1,6 @@
 package io.weft.core.cluster;
 
+import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
@@ -83,7 +84,7 @@ final class RootCaller {
         private final long deadlineNs;
         private final Consumer<R> onReply;
         private final Consumer<Failure> onFailure;
-        private long pauseNs = FIRST_PAUSE_NS;
+        private final Backoff backoff = new Backoff(FIRST_PAUSE_NS, LONGEST_PAUSE_NS);
 
         /** What happens to any attempt but the latest is ignored. */
         private int latest;
@@ -130,17 +131,16 @@ final class RootCaller {
             if (failure.isPassing()) {
                 cluster.doubtRootLeader();
             }
-            if (!failure.isPassing() || deadlineNs - loop.nowNs() < pauseNs) {
+            if (!failure.isPassing() || deadlineNs - loop.nowNs() < backoff.peekNs()) {
                 finish();
                 onFailure.accept(failure);
                 return;
             }
-            loop.schedule(loop.random().nextLong(pauseNs / 2, pauseNs), () -> {
+            loop.schedule(backoff.nextNs(loop.random()), () -> {
                 if (attempt == latest) {
                     attempt();
                 }
             });
-            pauseNs = Math.min(LONGEST_PAUSE_NS, 2 * pauseNs);
         }
 
         private void finish() {

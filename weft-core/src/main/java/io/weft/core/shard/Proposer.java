@@ -6,6 +6,7 @@ import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.SliceBody;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentWriter;
+import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
@@ -52,7 +53,7 @@ final class Proposer {
     private int creditBytes;
 
     private boolean pausing;
-    private long pauseNs = FIRST_PAUSE_NS;
+    private final Backoff backoff = new Backoff(FIRST_PAUSE_NS, LONGEST_PAUSE_NS);
     private boolean stopped;
 
     private static final class Pending {
@@ -193,7 +194,7 @@ final class Proposer {
             throw new IllegalStateException("one slice got both " + granted.grant + " and " + grant);
         }
         granted.grant = grant;
-        pauseNs = FIRST_PAUSE_NS;
+        backoff.reset();
         while (!pending.isEmpty() && pending.get(0).grant != null) {
             Pending first = pending.remove(0);
             first.slice.bytes().release();
@@ -222,13 +223,12 @@ final class Proposer {
         int pausedRound = ++round;
         proposed = 0;
         pausing = true;
-        cluster.loop().schedule(pauseNs, () -> {
+        cluster.loop().schedule(backoff.nextNs(), () -> {
             if (round == pausedRound) {
                 pausing = false;
                 propose();
             }
         });
-        pauseNs = Math.min(LONGEST_PAUSE_NS, 2 * pauseNs);
     }
 
     private void storeAgain(long closedSegment) {
