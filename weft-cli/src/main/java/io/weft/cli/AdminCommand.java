@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         description = "Changes a running cluster: its settings, its nodes, its shards and the start of its log.",
-        subcommands = {ClusterSettingsCommand.class, TrimCommand.class})
+        subcommands = {ClusterSettingsCommand.class, TrimCommand.class, RecoverCommand.class, BackupCommand.class})
 final class AdminCommand {
     private static final long POLL_MS = 200;
     private static final String NO_WAIT = "Returns once the change has begun.";
@@ -174,32 +174,6 @@ final class AdminCommand {
             throw new IllegalStateException("node " + node + " can no longer take a shard: see `weft status`");
         }
         return shard.node() == node ? "" : "node " + node + " to take shard " + id;
-    }
-
-    @Command(
-            description = {
-                "Starts the root without the voters that it waits for.",
-                "If only they have the latest entries, acknowledged messages are lost and their positions are given out"
-                        + " again. Start the missing voters instead if you can. Stop the nodes that do not vote first."
-            })
-    void recover(
-            @Mixin ServerOptions server,
-            @Option(names = "--accept-data-loss", description = "Confirms that you accept this risk.")
-                    boolean accepted) {
-        try (Weft weft = server.builder().connectLazily()) {
-            Status.Report report = weft.admin().status().join();
-            if (report.rootLeader() != 0) {
-                throw new IllegalStateException(
-                        "node " + report.rootLeader() + " leads the root, so there is nothing to recover");
-            }
-            if (!accepted) {
-                throw new UsageException("the cluster waits for " + report.waitingFor()
-                        + ". Going on may lose acknowledged messages and give their positions out again."
-                        + " To accept that, add --accept-data-loss");
-            }
-            weft.admin().recover().join();
-            System.err.println("The voters that are running will go on if they are a majority. See `weft status`.");
-        }
     }
 
     /** Polls until nothing is left, and tells the user each time that what is left changes. */

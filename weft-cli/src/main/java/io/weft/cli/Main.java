@@ -6,6 +6,7 @@ import io.weft.cli.pipe.PublishCommand;
 import io.weft.cli.pipe.ReadCommand;
 import io.weft.cli.setup.CertificateCommand;
 import io.weft.cli.setup.InitCommand;
+import io.weft.cli.setup.RestoreCommand;
 import io.weft.cli.setup.TokensCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,6 +43,7 @@ public final class Main {
         commands.put("demo", DemoCommand.class);
         commands.put("cluster", ClusterCommand.class);
         commands.put("init", InitCommand.class);
+        commands.put("restore", RestoreCommand.class);
         commands.put("node", NodeCommand.class);
         commands.put("settings", SettingsCommand.class);
         commands.put("status", StatusCommand.class);

@@ -5,6 +5,8 @@ import io.weft.client.Weft;
 import io.weft.client.WeftException;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.wire.Failure;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +64,27 @@ final class TrimCommand implements Runnable {
                 }
             }
             System.out.println(weft.admin().trim(position).join());
+            if (position == status.end() && status.rootLeader() != 0 && !status.ready()) {
+                goOnAfterLoss(weft);
+            }
+        }
+    }
+
+    /** With every message given up, only lost checkpoints and epochs can still stop the log. No disk is left to bring them back. */
+    private static void goOnAfterLoss(Weft weft) {
+        Status.Report status = weft.admin().status().join();
+        if (status.ready()
+                || !status.waitingFor().contains("`weft admin recover`")
+                || !status.nodes().stream().allMatch(Status.Node::up)) {
+            return;
+        }
+        try {
+            RecoverCommand.recoverSegments(weft, plan -> {
+                PlanText.lines(plan).forEach(System.err::println);
+                return plan.lostMessages() == 0 && plan.downNodes().isEmpty();
+            });
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

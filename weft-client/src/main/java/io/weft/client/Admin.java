@@ -9,6 +9,10 @@ import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.admin.DeleteTopics;
+import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
+import io.weft.protocol.admin.RecoveryMessages.PlanRecovery;
+import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
+import io.weft.protocol.admin.RecoveryMessages.RootRemains;
 import io.weft.protocol.admin.SettingsMessages.ChangeSettings;
 import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.protocol.admin.SettingsMessages.ListSettings;
@@ -17,10 +21,12 @@ import io.weft.protocol.admin.SettingsMessages.SettingsList;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +42,8 @@ public final class Admin {
 
     /** A node may take this long to find that the root has no leader. */
     private static final long ATTEMPT_NS = 2_000_000_000L;
+
+    private static final long POLL_NS = 200_000_000L;
 
     private final ClientContext context;
     private final Supplier<Log> log;
@@ -131,6 +139,50 @@ public final class Admin {
      */
     public CompletableFuture<Done> recover() {
         return ask(new Recover(), TIMEOUT_NS);
+    }
+
+    /** While the root waits for an operator: how far the best log of the running voters goes, which {@link #recover} keeps. */
+    public CompletableFuture<RootRemains> rootRemains() {
+        return Weft.start(
+                context.loop(),
+                (onReply, onFailure) -> context.ask(new AskRootRemains(), TIMEOUT_NS, TIMEOUT_NS, onReply, onFailure));
+    }
+
+    /**
+     * Finds out what is lost with the segments that have no copy left, and changes nothing. It may read the whole epoch
+     * log. It fails as {@code FENCED} if the cluster changes meanwhile: plan again.
+     *
+     * @param onWork hears what is being done or waited for, whenever that changes
+     */
+    public CompletableFuture<PlannedRecovery> planRecovery(Consumer<String> onWork) {
+        return CompletableFuture.supplyAsync(() -> context.loop().random().nextLong(), context.loop())
+                .thenCompose(ticket -> poll(new PlanRecovery(ticket, false), "", onWork)
+                        .thenApply(plan -> new PlannedRecovery(plan, () -> accept(ticket, onWork))));
+    }
+
+    /** The new history usually ends this client before the answer can reach it. */
+    private CompletableFuture<Done> accept(long ticket, Consumer<String> onWork) {
+        return poll(new PlanRecovery(ticket, true), "", onWork)
+                .thenApply(plan -> new Done())
+                .exceptionallyCompose(thrown -> thrown.getCause() instanceof WeftException failure
+                                && failure.code() == Failure.Code.OTHER_HISTORY
+                        ? CompletableFuture.completedFuture(new Done())
+                        : CompletableFuture.failedFuture(thrown));
+    }
+
+    private CompletableFuture<RecoveryPlan> poll(PlanRecovery request, String told, Consumer<String> onWork) {
+        return ask(request, TIMEOUT_NS).thenCompose(state -> {
+            if (state.plan() != null) {
+                return CompletableFuture.completedFuture(state.plan());
+            }
+            if (!state.work().equals(told)) {
+                onWork.accept(state.work());
+            }
+            return Weft.<Done>start(
+                            context.loop(),
+                            (onDue, never) -> context.loop().schedule(POLL_NS, () -> onDue.accept(new Done())))
+                    .thenCompose(due -> poll(request, state.work(), onWork));
+        });
     }
 
     /** Learns of the present nodes too, so that this client outlasts the ones that it was first given. */

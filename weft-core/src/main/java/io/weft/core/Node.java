@@ -24,6 +24,8 @@ import io.weft.core.host.Settings;
 import io.weft.core.index.EpochLog;
 import io.weft.core.index.IndexServer;
 import io.weft.core.index.IndexSettings;
+import io.weft.core.recovery.BackupSource;
+import io.weft.core.recovery.Recovery;
 import io.weft.core.relay.Feed;
 import io.weft.core.relay.RelaySettings;
 import io.weft.core.root.Root;
@@ -100,6 +102,7 @@ public final class Node {
         Broker.addFrontRoutes(front);
         GroupRoutes.addTo(front);
         KeyReporter.addFrontRoutes(front);
+        Recovery.addFrontRoutes(front);
         Feed.start(host, agent, front);
         front.start();
         agent.start();
@@ -137,14 +140,21 @@ public final class Node {
 
     private void startRoot(SummaryService summaries) {
         Root root = new Root(host, agent);
+        root.addAll(each -> addParts(each, summaries));
+        root.start(machine -> RaftConsensus.start(host, root.loop(), machine));
+    }
+
+    /** It must start nothing, since it is also used for a root that only previews a log. */
+    private void addParts(Root root, SummaryService summaries) {
         Catalog catalog = root.add(new Catalog(root.state(), host.settings()));
         Checkpoints checkpoints = root.add(new Checkpoints(catalog));
-        root.add(new EpochLog(host, agent, root, catalog, checkpoints::lowestReplayEpoch));
+        EpochLog log = root.add(new EpochLog(host, agent, root, catalog, checkpoints::lowestReplayEpoch));
         TopicRegistry topics = root.add(new TopicRegistry(root.state()));
         root.add(new UserTable(host.settings()));
         root.add(new NodeKeys(root.state()));
         root.add(new SettingsRegistry(root.state()));
         topics.onDeleted(root.add(new SummaryTable(root.state(), summaries, topics::relist))::forget);
-        root.start(machine -> RaftConsensus.start(host, root.loop(), machine));
+        root.add(new Recovery(host, agent, root, catalog, checkpoints, log, new Coordinator(agent::isUpgraded)));
+        BackupSource.addTo(root, catalog);
     }
 }

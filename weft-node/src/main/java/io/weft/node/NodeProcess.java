@@ -4,6 +4,8 @@ import io.weft.core.Node;
 import io.weft.core.consensus.NewLog;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
+import io.weft.core.recovery.BackupFolder;
+import io.weft.core.recovery.Restore;
 import io.weft.node.watch.Site;
 import io.weft.node.watch.WebDoor;
 import io.weft.protocol.net.Loop;
@@ -11,6 +13,7 @@ import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.Transport;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +32,13 @@ public final class NodeProcess {
     public static boolean init(Configuration configuration) throws IOException {
         try (ProcessHost host = new ProcessHost(configuration)) {
             return Node.init(host);
+        }
+    }
+
+    /** Fills a node's empty folders from a backup. */
+    public static Restore.Restored restore(Configuration configuration, Path backup) throws IOException {
+        try (ProcessHost host = new ProcessHost(configuration)) {
+            return Restore.node(host, new BackupFolder(new FileDisk(backup)));
         }
     }
 

@@ -63,14 +63,18 @@ final class Window {
 
     /** Ends in one of the callbacks, unless it is cancelled first. If all was pushed, that happens within this call. */
     void fetch(Fetcher fetcher, Ahead ahead, Consumer<Chunk> onChunk, Consumer<Failure> onFailure) {
+        long[] positions = dropHoles();
         long[] order = sortedByPlace();
-        long[] positions = positions();
         Chunk chunk = new Chunk(from, to, order.length, buffers);
         Consumer<Failure> fail = failure -> {
             cancel();
             onFailure.accept(failure);
         };
         unplaced = order.length;
+        if (unplaced == 0) {
+            over = true;
+            onChunk.accept(chunk);
+        }
         gapBytesLeft = 2 * bytes + MAX_GAP_BYTES;
         for (int next = 0; next < order.length && !over; ) {
             int at = at(order[next]);
@@ -150,13 +154,21 @@ final class Window {
         return true;
     }
 
-    private long[] positions() {
+    /** Leaves only the entries of batches, and returns their positions. */
+    private long[] dropHoles() {
         long[] positions = new long[entries.readableBytes() / Entries.BYTES];
         long position = firstEntryPosition;
-        for (int entry = 0; entry < positions.length; entry++) {
-            positions[entry] = position;
-            position += Entries.messages(entries, entry * Entries.BYTES);
+        int kept = 0;
+        for (int at = 0; at < entries.writerIndex(); at += Entries.BYTES) {
+            if (Entries.segment(entries, at) != Entries.HOLE) {
+                if (at != kept * Entries.BYTES) {
+                    entries.setBytes(kept * Entries.BYTES, entries, at, Entries.BYTES);
+                }
+                positions[kept++] = position;
+            }
+            position += Entries.messages(entries, at);
         }
+        entries.writerIndex(kept * Entries.BYTES);
         return positions;
     }
 
@@ -166,7 +178,7 @@ final class Window {
      */
     private long[] sortedByPlace() {
         long[] order = new long[entries.readableBytes() / Entries.BYTES];
-        int mask = Integer.highestOneBit(order.length * 2 - 1) - 1;
+        int mask = Integer.highestOneBit(Math.max(1, order.length * 2 - 1)) - 1;
         long[] segments = new long[mask + 1];
         for (int entry = 0; entry < order.length; entry++) {
             long key = Entries.segment(entries, entry * Entries.BYTES) + 1;

@@ -43,6 +43,8 @@ public final class Doorman {
     private static final long ASK_PAUSE_NS = 20_000_000;
 
     private static final int MAX_WAITING = 50_000;
+    private static final String WITHOUT_ROOT =
+            ". Users are kept by the root. While that has no leader, `weft status` and `weft admin recover` work with a node's certificate in place of a token: --tls-cert node-1.pem --tls-key node-1.key";
 
     // What a user takes on the heap, here and in the root together.
     private static final int USER_BYTES = 1024;
@@ -147,7 +149,8 @@ public final class Doorman {
             return;
         }
         if (cluster == null || waiting.size() >= MAX_WAITING) {
-            visit.onRefused.accept(cannotCheck(cluster == null ? "it has not joined its cluster" : "it is busy"));
+            visit.onRefused.accept(
+                    cannotCheck(cluster == null ? "it has not joined its cluster" + WITHOUT_ROOT : "it is busy"));
             return;
         }
         waiting.add(visit);
@@ -182,7 +185,7 @@ public final class Doorman {
                                     Failure.Code.DENIED,
                                     "the token or certificate is not known here, or was revoked. See `weft tokens list`"));
                 },
-                failure -> decide(joined, asked, cannotCheck(failure.message())));
+                failure -> decide(joined, asked, cannotCheck(failure.message() + WITHOUT_ROOT)));
     }
 
     private void decide(Cluster joined, List<Visit> asked, Failure ifUnknown) {

@@ -23,6 +23,7 @@ import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.segment.Shortage;
+import io.weft.protocol.index.Entries;
 import io.weft.protocol.segment.Locate;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Done;
@@ -54,6 +55,7 @@ public final class Catalog implements RootPart {
     private final UnclosedSegments unclosed;
     private final Retention retention;
     private final Copies copies;
+    private final Losses losses;
 
     /** Only the leader's work reads the settings. */
     public Catalog(RootState root, Settings settings) {
@@ -62,6 +64,7 @@ public final class Catalog implements RootPart {
         this.unclosed = new UnclosedSegments(root, this::onClosed);
         this.retention = new Retention(root, closed);
         this.copies = new Copies(root, closed, unclosed, retention);
+        this.losses = new Losses(root, closed, unclosed, copies);
     }
 
     /** Whether {@link #reference} would take a record of this segment. */
@@ -83,6 +86,17 @@ public final class Catalog implements RootPart {
     /** Gives up, now or when they close, the segments of a kind that have no mark as high as this. It cannot be undone. */
     public void releaseBelow(Kind kind, long mark) {
         retention.raiseFloor(kind, mark);
+    }
+
+    /** From a command: closes the segments of a kind other than batches, so that nothing more can be referred to in them. */
+    public void closeAll(Kind kind) {
+        root.view().unclosedSegments().values().stream()
+                .filter(segment -> segment.kind() == kind)
+                .forEach(segment -> unclosed.startClosing(segment.id()));
+    }
+
+    public Losses losses() {
+        return losses;
     }
 
     /** How many segments have no copy left that the catalog knows of. */
@@ -229,6 +243,15 @@ public final class Catalog implements RootPart {
     }
 
     private Locate.Replicas locate(Locate request) {
+        if (request.segment() == Entries.HOLE) {
+            throw new Refusal(
+                    Failure.Code.NOT_FOUND,
+                    "a recovery has given these messages up: seek past them, or upgrade the client, which passes over them");
+        }
+        if (request.fresh() && losses.isShortened(request.segment())) {
+            // The reader may want bytes that are gone, which only the index can tell it.
+            throw new Refusal(Failure.Code.TRIMMED, "a recovery has shortened segment " + request.segment());
+        }
         SegmentInfo open = root.view().unclosedSegments().get(request.segment());
         IntList nodes = open != null ? nodes(open) : closed.holders(request.segment());
         if (nodes == null) {
@@ -270,7 +293,7 @@ public final class Catalog implements RootPart {
 
     private String lossMessage() {
         return "the log has stopped because " + closed.orphans() + " segments have lost all their copies: bring back a"
-                + " disk that had them, or give up the messages so far with `weft admin trim`";
+                + " disk that had them, or run `weft admin recover`, which first says what it would give up";
     }
 
     private boolean isUp(Replica replica) {

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -92,6 +93,31 @@ final class ClosedSegments {
         list(segment, group(nodes));
     }
 
+    void shorten(long segment, int length, IntList nodes) {
+        unlist(segment);
+        page(segment).lengths[row(segment)] = length;
+        list(segment, group(nodes));
+    }
+
+    /** Takes segments out of turn, which costs a pass over all the others. */
+    void remove(LongSet segments) {
+        for (LongHeapPriorityQueue heap : byMark) {
+            LongArrayList all = new LongArrayList(heap.size());
+            while (!heap.isEmpty()) {
+                all.add(heap.dequeueLong());
+            }
+            all.longStream().filter(segment -> !segments.contains(segment)).forEach(heap::enqueue);
+        }
+        segments.forEach(this::drop);
+    }
+
+    private void drop(long segment) {
+        unlist(segment);
+        if (--page(segment).rows == 0) {
+            pages.remove(pageNumber(segment));
+        }
+    }
+
     /** The lowest mark of a kind, or {@link Long#MAX_VALUE} if it has no segments. */
     long lowestMark(Kind kind) {
         LongHeapPriorityQueue heap = byMark[kind.ordinal()];
@@ -100,11 +126,7 @@ final class ClosedSegments {
 
     void removeBelow(Kind kind, long mark) {
         while (lowestMark(kind) < mark) {
-            long segment = byMark[kind.ordinal()].dequeueLong();
-            unlist(segment);
-            if (--page(segment).rows == 0) {
-                pages.remove(pageNumber(segment));
-            }
+            drop(byMark[kind.ordinal()].dequeueLong());
         }
     }
 

@@ -180,7 +180,7 @@ final class Copies {
         }
     }
 
-    private boolean counts(int node) {
+    boolean counts(int node) {
         Standing standing = standings.get(node);
         return standing != null && standing.inventoried && root.view().isUp(node, standing.incarnation);
     }

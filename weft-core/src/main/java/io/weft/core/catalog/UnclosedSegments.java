@@ -79,6 +79,12 @@ final class UnclosedSegments {
         return progress.containsKey(segment);
     }
 
+    /** A segment as it would be if it closed now. */
+    Closed soFar(SegmentInfo info) {
+        Progress known = progress.get(info.id());
+        return new Closed(info.id(), info.kind(), known.length, known.mark);
+    }
+
     boolean reference(long segment, int end, long mark) {
         Progress known = progress.get(segment);
         if (known != null) {

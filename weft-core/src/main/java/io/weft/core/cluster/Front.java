@@ -8,6 +8,8 @@ import io.weft.protocol.admin.AdminMessages.Recover;
 import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.AdminMessages.Trim;
+import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
+import io.weft.protocol.admin.RecoveryMessages.RootRemains;
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.memory.MemoryUse;
@@ -18,12 +20,14 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 
 /** The {@code FRONT} service, which every node runs from its start: a client's first stop, and the operator's. */
 public final class Front implements FrontRoutes {
     private static final long RECOVER_NS = 1_000_000_000L;
+    private static final long PREVIEW_NS = 5_000_000_000L;
     /** Far below a frame, since a request grows when it is passed on: threefold if its text is not valid UTF-8. */
     private static final int MAX_REQUEST_BYTES = 2 << 20;
 
@@ -41,6 +45,9 @@ public final class Front implements FrontRoutes {
         this.status = new StatusDesk(host.settings(), cluster);
         routes.onRequest(Status.class, (request, reply) -> status.answer(reply));
         routes.onRequest(Recover.class, this::recover);
+        routes.onRequest(
+                AskRootRemains.class,
+                (AskRootRemains ask, Reply<RootRemains> reply) -> whenRestarted(reply, () -> askVoters(ask, reply)));
         onRequest(
                 Describe.class,
                 (Cluster joined, Describe request, Reply<Describe.Topology> reply) -> reply.send(describe()));
@@ -96,14 +103,18 @@ public final class Front implements FrontRoutes {
         return new Describe.Topology(view.version(), servers);
     }
 
-    /** A node that joined the earlier history stops at the new one. If a voter did, the root would be left waiting again. */
     private void recover(Recover request, Reply<Done> reply) {
+        whenRestarted(reply, () -> tellVoters(request, reply));
+    }
+
+    /** A node that joined the earlier history stops at the new one. If a voter did, the root would be left waiting again. */
+    private void whenRestarted(Reply<?> reply, Runnable task) {
         if (!FrontRoutes.isAdmin(reply)) {
             return;
         }
         OneCall.sendToAll(loop(), status.voters(), Service.FRONT, new Describe(), RECOVER_NS, joined -> {
             if (joined.isEmpty()) {
-                tellVoters(request, reply);
+                task.run();
             } else {
                 reply.fail(
                         Failure.Code.INVALID,
@@ -111,6 +122,22 @@ public final class Front implements FrontRoutes {
                                 + " If `weft status` shows that it waits, restart them, so that they forget what a recovery gives up");
             }
         });
+    }
+
+    private void askVoters(AskRootRemains ask, Reply<RootRemains> reply) {
+        OneCall.sendToAll(
+                loop(),
+                status.voters(),
+                Service.ROOT,
+                ask,
+                PREVIEW_NS,
+                logs -> logs.values().stream()
+                        .max(Comparator.comparingInt(RootRemains::term).thenComparingLong(RootRemains::index))
+                        .ifPresentOrElse(
+                                reply::send,
+                                () -> reply.fail(
+                                        Failure.Code.INVALID,
+                                        "no voter that this node can reach is waiting with a log: see `weft status`")));
     }
 
     /** Every voter that can be reached is told, and one that waits is enough. */

@@ -1,6 +1,7 @@
 package io.weft.core.cluster;
 
 import io.weft.protocol.front.Status;
+import io.weft.protocol.net.History;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import java.util.List;
@@ -35,6 +36,9 @@ public final class MemberMessages {
     public record Accuse(int watcher, long incarnation, List<Long> silent, long ticket) implements Request<Heard> {}
 
     public record Heard(long ticket, boolean counted) {}
+
+    /** A broker has a segment that the root has forgotten, and may give it up. So a new history begins, once. */
+    public record AcceptRollback(History ending, long random) implements Request<Done>, Upgrade.Required {}
 
     /** Asks the leader for the state of the cluster. */
     public record AskReport() implements Request<Status.Report> {}

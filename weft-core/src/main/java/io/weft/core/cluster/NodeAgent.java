@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's membership of the cluster. It owns what the node knows (its incarnation, the view and the root's leader) and
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * node look dead.
  */
 public final class NodeAgent implements Agent {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeAgent.class);
+
     private final Host host;
     private final Loop loop;
     private final Loop controlLoop;
@@ -211,6 +215,9 @@ public final class NodeAgent implements Agent {
             if (host.historyGate().history().anyBranch().excludes(history)) {
                 haltForRecovery();
                 return;
+            }
+            if (!history.equals(host.historyGate().history())) {
+                LOG.info("Node {} has the history {}", joiner.self().id(), history);
             }
             host.historyGate().enter(history);
         }

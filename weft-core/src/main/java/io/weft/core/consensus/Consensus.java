@@ -3,6 +3,7 @@ package io.weft.core.consensus;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The root's replicated log, with the restart rule for voters behind it. All calls and callbacks, and the state machine,
@@ -40,6 +41,13 @@ public interface Consensus {
 
     /** On the leader: a number that rises with each recovery that may have dropped committed entries. */
     int era();
+
+    /** While this voter waits: applies all of its log to a blank machine, and says how far that goes. Otherwise null. */
+    @Nullable
+    LogEnd preview(StateMachine blank);
+
+    /** The last entry of a log. A later term, and then a higher index, makes a better one. */
+    record LogEnd(int term, long index) {}
 
     /** A node that votes. */
     record Voter(int node, String address) {}

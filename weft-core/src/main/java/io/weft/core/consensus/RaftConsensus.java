@@ -311,6 +311,20 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
+    public @Nullable LogEnd preview(StateMachine blank) {
+        Image own = restart == null ? null : restart.image();
+        if (own == null) {
+            return null;
+        }
+        Applier applier = new Applier(blank);
+        applier.load(own.base().index(), own.snapshot());
+        own.entries().stream()
+                .filter(entry -> entry.data() != null)
+                .forEach(entry -> applier.apply(entry.index(), Objects.requireNonNull(entry.data())));
+        return new LogEnd(own.summary().lastTerm(), own.summary().lastIndex());
+    }
+
+    @Override
     public int era() {
         return replica == null ? 0 : replica.library().term() / Restart.ERA_TERMS;
     }

@@ -23,6 +23,12 @@ public final class Granted extends SliceCursor {
         slice.writeBody(out);
     }
 
+    /** Appends a slice of no shard, which is one hole, to an epoch that has been begun. */
+    public static void writeHole(ByteBuf out, int messages) {
+        ByteBuf body = Slice.hole(messages);
+        writeInline(out.writeZero(HEADER_BYTES - Integer.BYTES).writeInt(messages), body, 0, body.readableBytes());
+    }
+
     /** Appends the current slice, with the body that it has now, to an epoch that has been begun. */
     public void write(ByteBuf out) {
         writeBody(out.writeBytes(bytes, start, HEADER_BYTES));

@@ -3,6 +3,7 @@ package io.weft.core.epoch;
 import static io.weft.protocol.wire.MalformedException.require;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.weft.protocol.index.Entries;
 
 /**
@@ -18,6 +19,15 @@ public final class Slice {
 
     public static void writeHeader(ByteBuf out, int entries) {
         out.writeByte(VERSION).writeInt(entries);
+    }
+
+    /** A slice that stands for a lost one: one hole, and no records. */
+    public static ByteBuf hole(int messages) {
+        ByteBuf out = Unpooled.buffer();
+        writeHeader(out, 1);
+        Entries.write(out, 0, 0, 0, messages);
+        Entries.setHole(out, HEADER_BYTES);
+        return out;
     }
 
     /** Where the entries end, and the shard's records begin, in the slice at an index. */

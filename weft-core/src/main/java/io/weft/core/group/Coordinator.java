@@ -69,6 +69,11 @@ public final class Coordinator implements Tenant<GroupTable> {
     }
 
     @Override
+    public String subjectOf(byte[] record) {
+        return GroupTable.decode(record).group();
+    }
+
+    @Override
     public void addRoutes(Routes routes, Lane<GroupTable> lane) {
         route(routes, lane, JoinGroup.class, Coordinator::join);
         route(routes, lane, KeepMember.class, Coordinator::keep);

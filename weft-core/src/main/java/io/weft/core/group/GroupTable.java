@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.shard.Tenant;
+import io.weft.protocol.admin.RecoveryMessages.SetBack;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.Change;
@@ -18,6 +19,7 @@ import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -69,6 +71,10 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         return ByteBufUtil.getBytes(out);
     }
 
+    static Change decode(byte[] record) {
+        return Wire.read(checkVersion(Unpooled.wrappedBuffer(record), VERSION), Change.class);
+    }
+
     @Nullable
     Group get(String name) {
         return groups.get(name);
@@ -113,7 +119,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
 
     @Override
     public void apply(byte[] record) {
-        Change change = Wire.read(checkVersion(Unpooled.wrappedBuffer(record), VERSION), Change.class);
+        Change change = decode(record);
         groupsMemoryBytes -= memoryBytes(change.group(), groups.get(change.group()));
         make(change);
         count(change.group());
@@ -155,6 +161,14 @@ public final class GroupTable implements Tenant.State<GroupTable> {
                 keep(new Deleted(change.group(), Math.min(group.fence(), Long.MAX_VALUE - 1) + 1));
             }
         }
+    }
+
+    @Override
+    public Map<String, Long> positions() {
+        Map<String, Long> positions = new TreeMap<>();
+        groups.forEach((name, group) -> positions.put(
+                name, group.lowestPosition() == GroupMessages.NO_POSITION ? SetBack.OFFSETS : group.lowestPosition()));
+        return positions;
     }
 
     @Override

@@ -15,6 +15,9 @@ final class Archive {
     /** Finds the first epoch that reaches a value. One of the spans must reach it. */
     Lookup find(List<Span> spans, Key key, long value) {
         Span span = spans.get(key.searchSpans(spans, value));
+        if (span.isGap()) {
+            return new Lookup.Found(List.of(span.gapEpoch()));
+        }
         ArchiveRecord record = records.get(span.ref());
         if (record == null) {
             return records.isTrimmed(span.ref()) ? Lookup.Missing.TRIMMED : Lookup.Missing.NOT_YET;

@@ -102,6 +102,13 @@ final class Archiver {
     private void onStored(long token, long segment, int offset, int length) {
         declare(Shortage.NONE);
         Span span = Objects.requireNonNull(underWay).storedAt(new RecordRef(segment, offset, length));
+        if (!log.directory()
+                .spans()
+                .containsAll(Objects.requireNonNull(underWay).spans())) {
+            // A recovery has replaced some of the page's spans, or a trim has dropped them.
+            underWay = null;
+            return;
+        }
         leadership.submit(
                 new AddSpan(span),
                 done -> {

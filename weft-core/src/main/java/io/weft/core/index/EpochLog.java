@@ -1,6 +1,7 @@
 package io.weft.core.index;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.ShardInfo;
@@ -112,6 +113,41 @@ public final class EpochLog implements RootPart {
                 new Archiver(host, cluster, leadership, this).start();
             }
         });
+    }
+
+    public long firstEpoch() {
+        return firstEpoch;
+    }
+
+    /** A copy for another loop. */
+    public EpochSalvage.Taken take() {
+        List<Epoch> copies = unarchived(Long.MAX_VALUE).stream()
+                .map(epoch -> epoch.copyTo(Unpooled.buffer(epoch.encodedBytes())))
+                .toList();
+        return new EpochSalvage.Taken(directory(), copies, start());
+    }
+
+    /** Whether the damaged spans have not been folded into a page since, and the new blocks can still be referred to. */
+    public boolean canMend(EpochSalvage.Mend mend) {
+        return mend.replacements().stream()
+                        .map(EpochSalvage.Replacement::damaged)
+                        .allMatch(span -> span.endEpoch() <= firstEpoch || spans.contains(span))
+                && mend.stored().stream()
+                        .allMatch(span -> catalog.isOpen(span.ref().segment()));
+    }
+
+    /** From a command. Closing the segments keeps out any page of the damaged spans that is on its way. */
+    public void mend(EpochSalvage.Mend mend) {
+        mend.stored().forEach(span -> catalog.reference(span.ref(), span.endEpoch() - 1));
+        for (EpochSalvage.Replacement replacement : mend.replacements()) {
+            int index = spans.indexOf(replacement.damaged());
+            if (index >= 0) {
+                spans.remove(index);
+                spans.addAll(index, replacement.spans());
+            }
+        }
+        spans.subList(0, Key.NUMBER.searchSpans(spans, firstEpoch)).clear();
+        catalog.closeAll(Kind.EPOCHS);
     }
 
     Directory directory() {

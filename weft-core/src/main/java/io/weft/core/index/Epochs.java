@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Granted;
+import io.weft.core.epoch.Slice;
 import io.weft.core.index.EpochMessages.AskDirectory;
 import io.weft.core.index.EpochMessages.Directory;
 import io.weft.core.segment.Shortage;
@@ -30,6 +31,7 @@ final class Epochs {
     private final EpochWindow window;
     private final Archive archive;
     private final RecordCache<ByteBuf> slices;
+    private final LostEntries lost;
     private final Granted cursor = new Granted();
     private Directory directory = new Directory(0, 0, List.of());
     private boolean askingDirectory;
@@ -39,6 +41,10 @@ final class Epochs {
         this.window = window;
         this.cacheBytes = cacheBytes;
         this.onProgress = onProgress;
+        this.lost = new LostEntries(cluster, () -> {
+            directory = new Directory(0, 0, List.of());
+            onProgress.run();
+        });
         Fetcher fetcher = new Fetcher(cluster.loop(), places);
         this.archive = new Archive(fetcher, cacheBytes, onProgress);
         this.slices = new RecordCache<>(fetcher, cacheBytes, this::keep, ByteBuf::release, onProgress);
@@ -112,8 +118,10 @@ final class Epochs {
     void open(Granted slice) {
         RecordRef stored = slice.stored();
         if (stored != null) {
-            slice.setBody(Objects.requireNonNull(slices.get(stored)));
+            slice.setBody(
+                    lost.isLost(stored) ? Slice.hole(slice.messages()) : Objects.requireNonNull(slices.get(stored)));
         }
+        lost.mask(slice);
     }
 
     /** An epoch that lies beyond the number or position that was looked for means that the right one is gone. */
@@ -130,7 +138,7 @@ final class Epochs {
         cursor.start(epoch);
         while (epoch.storedBytes() > 0 && cursor.next()) {
             RecordRef stored = cursor.stored();
-            complete &= stored == null || !wanted.test(cursor) || slices.get(stored) != null;
+            complete &= stored == null || !wanted.test(cursor) || lost.isLost(stored) || slices.get(stored) != null;
         }
         return complete;
     }
@@ -139,7 +147,7 @@ final class Epochs {
         cursor.start(epoch);
         while (cursor.next()) {
             RecordRef stored = cursor.stored();
-            if (stored != null && slices.isTrimmed(stored)) {
+            if (stored != null && !lost.isLost(stored) && slices.isTrimmed(stored)) {
                 return true;
             }
         }
@@ -155,6 +163,7 @@ final class Epochs {
             return;
         }
         askingDirectory = true;
+        long recoveries = lost.recoveries();
         Runnable again = () -> cluster.loop().schedule(DIRECTORY_PAUSE_NS, () -> {
             askingDirectory = false;
             onProgress.run();
@@ -162,7 +171,7 @@ final class Epochs {
         cluster.askRoot(
                 new AskDirectory(),
                 fresh -> {
-                    directory = fresh;
+                    directory = recoveries == lost.recoveries() ? fresh : directory;
                     again.run();
                     onProgress.run();
                 },

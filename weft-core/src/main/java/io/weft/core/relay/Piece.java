@@ -51,7 +51,7 @@ record Piece(long first, long end, int count, ByteBuf items) {
             return new Piece(first, end, count, items.retainedSlice());
         }
         int start = 0;
-        while (Chunks.endPosition(items, start) <= from) {
+        while (start < items.writerIndex() && Chunks.endPosition(items, start) <= from) {
             start = Chunks.nextItem(items, start);
         }
         int stop = start;

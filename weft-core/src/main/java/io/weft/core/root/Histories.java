@@ -2,21 +2,21 @@ package io.weft.core.root;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Lineage;
+import io.weft.core.cluster.MemberMessages.AcceptRollback;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.protocol.net.History;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Objects;
 
 /**
  * Begins the cluster's histories: one with the cluster, and one whenever the root's log has been recovered. It keeps true
  * that a recovered root serves nothing in the earlier history, and uses no identity or segment id of that again.
  */
 final class Histories implements RootPart {
-    private static final Logger LOG = LoggerFactory.getLogger(Histories.class);
+
     private static final long RETRY_NS = 100_000_000;
 
     /** Serials have 37 bits. A cluster starts anywhere in the first quarter, above any that release 0.1 has reached. */
@@ -28,12 +28,16 @@ final class Histories implements RootPart {
     /** Names the history of a new cluster or a new era, unless that has been done. {@code log} is drawn at random. */
     record BeginHistory(int era, long log) implements Request<Done> {}
 
+    private static final int BRANCHES = 999_999_999;
+
     private final RootMachine machine;
     private final Members members;
+    private final Shards shards;
     private int era;
     private boolean pending;
 
-    Histories(RootMachine machine, Members members) {
+    Histories(RootMachine machine, Members members, Shards shards) {
+        this.shards = shards;
         this.machine = machine;
         this.members = members;
     }
@@ -46,6 +50,12 @@ final class Histories implements RootPart {
     @Override
     public void register(Requests requests) {
         requests.command(BeginHistory.class, this::begin);
+        requests.command(AcceptRollback.class, command -> {
+            if (Lineage.of(machine.view(), members.clusterId()).history().equals(command.ending())) {
+                branch(command.random());
+            }
+            return new Done();
+        });
     }
 
     /** Call it before {@link #lead}, with the era of the leader's term. */
@@ -86,14 +96,25 @@ final class Histories implements RootPart {
         } else if (known == null) {
             set(new Lineage(History.inherited(members.clusterId()), command.era, 0, History.NONE, 0));
         } else if (known.era() < command.era) {
-            long firstSerial = known.firstSerial() + SERIAL_STEP + command.log % SERIAL_STEP;
-            set(new Lineage(history, command.era, firstSerial, known.history(), machine.end()));
-            LOG.warn("A recovery has begun the history {} at position {}", history, machine.end());
+            follow(known, history, command.era, command.log);
             members.endAll();
-            skipSegmentIds();
         }
         pending &= command.era < era;
         return new Done();
+    }
+
+    /** From a command: begins a history that the nodes follow without stopping. It is drawn, in case this is a restored copy. */
+    void branch(long random) {
+        Lineage known = Objects.requireNonNull(machine.view().fact(Lineage.class));
+        int branch = (int) ((known.history().branch() + random % (BRANCHES - 1)) % BRANCHES) + 1;
+        follow(known, new History(known.history().log(), branch), known.era(), random);
+        shards.renewAll();
+    }
+
+    private void follow(Lineage known, History next, int nextEra, long random) {
+        long firstSerial = known.firstSerial() + SERIAL_STEP + random % SERIAL_STEP;
+        set(new Lineage(next, nextEra, firstSerial, known.history(), machine.end()));
+        skipSegmentIds();
     }
 
     /**

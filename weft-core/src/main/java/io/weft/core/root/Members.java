@@ -36,6 +36,9 @@ final class Members implements RootPart {
     /** Ends the {@link Upgrade}, if every member runs this release. */
     record FinishUpgrade() implements Request<Done> {}
 
+    /** The first command after a backup's state. The nodes are to join afresh, wherever they are now. */
+    record Restored(String clusterId) implements Request<Done> {}
+
     /** {@code drained} is the operator's wish, which outlasts incarnations. */
     private record Note(int node, long process, boolean drained) {}
 
@@ -63,6 +66,7 @@ final class Members implements RootPart {
         requests.command(Depart.class, this::depart);
         requests.command(Drain.class, this::drain);
         requests.command(Forget.class, this::forget);
+        requests.command(Restored.class, this::restored);
         requests.command(FinishUpgrade.class, this::finishUpgrade);
     }
 
@@ -173,6 +177,25 @@ final class Members implements RootPart {
     private Done declareDead(DeclareDead command) {
         if (machine.view().isUp(command.node(), command.incarnation())) {
             end(member(command.node()));
+        }
+        return new Done();
+    }
+
+    private Done restored(Restored command) {
+        clusterId = command.clusterId;
+        endAll();
+        for (Member old : machine.view().members().values()) {
+            machine.change(new ViewChange.MemberSet(new Member(
+                    old.id(),
+                    old.incarnation(),
+                    "",
+                    "",
+                    old.machine(),
+                    old.rack(),
+                    old.roles(),
+                    false,
+                    old.draining(),
+                    false)));
         }
         return new Done();
     }

@@ -2,6 +2,7 @@ package io.weft.core.root;
 
 import io.micrometer.core.instrument.Gauge;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.cluster.ClusterView;
@@ -25,6 +26,8 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.protocol.admin.AdminMessages.Recover;
 import io.weft.protocol.admin.AdminMessages.Remove;
+import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
+import io.weft.protocol.admin.RecoveryMessages.RootRemains;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
@@ -56,20 +59,26 @@ public final class Root implements Requests {
     private final RootMachine machine = new RootMachine();
     private final Members members = new Members(machine);
     private final Shards shards = new Shards(machine);
-    private final Histories histories = new Histories(machine, members);
+    private final Histories histories = new Histories(machine, members, shards);
     private final ViewFeed feed;
     private final ShardProbe probe;
+    private Consumer<Root> addParts = blank -> {};
+    private List<Voter> voters = List.of();
     private @Nullable Spell spell;
     private @Nullable Coroner coroner;
 
     public Root(Host host, NodeAgent agent) {
+        this(host, agent, host.newLoop("root"));
+        machine.observe(this::onApplied);
+    }
+
+    private Root(Host host, NodeAgent agent, Loop loop) {
         this.host = host;
         this.agent = agent;
-        this.loop = host.newLoop("root");
+        this.loop = loop;
         this.node = host.settings().get(NodeSettings.NODE_ID);
         this.feed = new ViewFeed(loop, machine, agent);
         this.probe = new ShardProbe(loop, machine);
-        machine.observe(this::onApplied);
         add(members);
         add(shards);
         add(histories);
@@ -83,11 +92,40 @@ public final class Root implements Requests {
         return machine;
     }
 
+    /** From a command: begins a new history in which no position is given out again, and fences every shard. */
+    public void branchHistory(long random) {
+        histories.branch(random);
+    }
+
     /** Every voter must add the same parts in the same order. */
     public <P extends RootPart> P add(P part) {
         machine.add(part);
         part.register(this);
         return part;
+    }
+
+    /** Adds parts through a function, which also serves to build the blank root in which a waiting log is previewed. */
+    public void addAll(Consumer<Root> parts) {
+        addParts = parts;
+        parts.accept(this);
+    }
+
+    /** The entry that makes a backup's state that of a cluster with this id. */
+    public static byte[] restoredEntry(String clusterId) {
+        return Entry.encode(
+                1, 0, 0, Unpooled.EMPTY_BUFFER, 0, List.of(Entry.Command.of(new Members.Restored(clusterId))));
+    }
+
+    /** The whole state, as a snapshot holds it. */
+    public byte[] snapshot() {
+        ByteBuf out = Unpooled.buffer();
+        machine.save(out);
+        machine.blocks().forEach(out::writeBytes);
+        return ByteBufUtil.getBytes(out);
+    }
+
+    public List<Integer> voters() {
+        return voters.stream().map(Voter::node).toList();
     }
 
     /** {@code open} is called on the root's loop. */
@@ -195,6 +233,16 @@ public final class Root implements Requests {
                 reply.send(new Done());
             }
         });
+        routes.onRequest(AskRootRemains.class, (AskRootRemains ask, Reply<RootRemains> reply) -> {
+            Root blank = new Root(host, agent, loop);
+            addParts.accept(blank);
+            Consensus.LogEnd last = consensus.preview(blank.machine);
+            if (last == null) {
+                reply.fail(Failure.Code.UNAVAILABLE, "node " + node + " does not wait with a log");
+            } else {
+                reply.send(new RootRemains(last.term(), last.index(), blank.machine.end(), blank.machine.wallMs()));
+            }
+        });
         routes.onRequest(StepDown.class, (stepDown, reply) -> {
             if (spell == null) {
                 reply.send(new Done());
@@ -255,6 +303,7 @@ public final class Root implements Requests {
     }
 
     private void onConsensusChange(Consensus consensus) {
+        voters = consensus.voters();
         if (consensus.isLeader() && spell == null) {
             lead(consensus);
         } else if (!consensus.isLeader() && spell != null) {
@@ -278,14 +327,15 @@ public final class Root implements Requests {
         coroner = detector;
         detector.start();
         new ShardPlanner(leading, machine, shards, consensus, settings.get(ClusterSettings.SHARDS)).start();
-        VoterKeeper voters = new VoterKeeper(
+        VoterKeeper keeper = new VoterKeeper(
                 leading, machine, members, consensus, settings.get(ClusterSettings.VOTER_REPLACE_AFTER));
-        voters.start();
+        keeper.start();
         SettingsInForce.Follower changes = new SettingsInForce.Follower(host.settings(), inForce -> {
             detector.setTimeout(inForce.get(ClusterSettings.FAILURE_TIMEOUT));
-            voters.setReplaceAfter(inForce.get(ClusterSettings.VOTER_REPLACE_AFTER));
+            keeper.setReplaceAfter(inForce.get(ClusterSettings.VOTER_REPLACE_AFTER));
         });
         leading.onViewChange(() -> changes.onView(machine.view()));
+        new SilentShards(leading, machine).start();
         machine.parts().forEach(part -> part.lead(leading));
     }
 
@@ -295,10 +345,10 @@ public final class Root implements Requests {
         leading.submit(
                 new Members.TakeLead(node, settings.get(NodeSettings.CLUSTER_ID), settings.get(NodeSettings.FAULTS)),
                 led -> {
-                    List<String> voters =
+                    List<String> addresses =
                             consensus.voters().stream().map(Voter::address).toList();
-                    agent.onLeading(
-                            new Leader(led.spell(), led.viewVersion(), node, NodeSettings.address(settings), voters));
+                    agent.onLeading(new Leader(
+                            led.spell(), led.viewVersion(), node, NodeSettings.address(settings), addresses));
                 },
                 failure -> loop.schedule(settings.get(ClusterSettings.FAILURE_TIMEOUT) / Pinger.TICKS, () -> {
                     if (leading.isActive()) {

@@ -88,6 +88,11 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         observer = newObserver;
     }
 
+    /** How many slices a shard has had granted in its present generation. */
+    long grantedSlices(ShardInfo shard) {
+        return turns.grantedSlices(shard);
+    }
+
     void setFaults(int clusterFaults) {
         faults = clusterFaults;
     }

@@ -93,7 +93,7 @@ final class ShardProbe {
         return "shard " + first.id() + " on node " + first.node() + others
                 + (probe == null || probe.isRefused
                         ? ", which no publisher can use until its state is loaded. If this lasts, its checkpoints or"
-                                + " epochs have no copy within reach: bring back a disk that had them"
+                                + " epochs have no copy within reach: bring back a disk that had them, or run `weft admin recover`"
                         : ", which has committed nothing in " + PATIENCE_NS / 1_000_000
                                 + " ms: check that node, and the disks of the voters and the brokers");
     }

@@ -29,7 +29,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Shards implements RootPart {
     /** A shard as it is to be, on one incarnation of a node. */
-    record Slot(int shard, int firstBucket, int endBucket, int node, long incarnation) {}
+    record Slot(int shard, int firstBucket, int endBucket, int node, long incarnation) {
+        static Slot of(ShardInfo shard) {
+            return new Slot(shard.id(), shard.firstBucket(), shard.endBucket(), shard.node(), shard.incarnation());
+        }
+    }
 
     /** Puts slots in the place of the given generations, unless one of those or of the slots' nodes has gone. */
     record Rearrange(List<Long> generations, List<Slot> slots) implements Request<Done> {}
@@ -128,6 +132,13 @@ final class Shards implements RootPart {
         state.change(new ViewChange.ShardsSet(made, removed));
         chooseStandbys(null);
         return new Done();
+    }
+
+    /** From a command: gives every shard a new generation where it is. */
+    void renewAll() {
+        state.change(new ViewChange.ShardsSet(
+                state.view().shards().stream().map(Slot::of).map(this::begin).toList(), List.of()));
+        chooseStandbys(null);
     }
 
     private ShardInfo begin(Slot slot) {

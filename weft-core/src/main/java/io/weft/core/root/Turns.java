@@ -6,6 +6,7 @@ import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,10 @@ final class Turns {
     Turn of(Proposal slice) {
         Turn turn = turns.get(slice.shard());
         return turn != null && turn.shard.generation() == slice.generation() ? turn : null;
+    }
+
+    long grantedSlices(ShardInfo shard) {
+        return Objects.requireNonNull(turns.get(shard.id())).next;
     }
 
     long lowestViewVersion() {

@@ -62,11 +62,16 @@ final class CopyChecker {
     }
 
     boolean isIntact(Closed segment) throws IOException {
-        int offset = 0;
-        while (offset != BAD && offset < segment.length()) {
-            offset = check(segment.id(), segment.length(), offset);
+        return intactEnd(segment.id(), 0, segment.length()) == segment.length();
+    }
+
+    /** Where the undamaged records that start at an offset end, up to a length. */
+    int intactEnd(long segment, int offset, int length) throws IOException {
+        int end = offset;
+        for (int next = offset; next != BAD && end < length; end = Math.max(end, next)) {
+            next = check(segment, length, end);
         }
-        return offset != BAD;
+        return end;
     }
 
     /**

@@ -5,10 +5,15 @@ import io.micrometer.core.instrument.Gauge;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.Lineage;
+import io.weft.core.cluster.MemberMessages.AcceptRollback;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.segment.FreeFiles.Use;
+import io.weft.core.segment.StoreMessages.AskIntact;
+import io.weft.core.segment.StoreMessages.Intact;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import java.io.IOException;
@@ -24,6 +29,8 @@ import java.util.function.LongConsumer;
 public final class Store {
     /** One append lane can feed many readers, whose sends cost more than its writes. */
     private static final int FETCH_LOOPS_FOR_A_LANE = 4;
+
+    private static final long RETRY_NS = 50_000_000;
 
     private final Host host;
     private final Agent agent;
@@ -58,6 +65,19 @@ public final class Store {
     }
 
     private void startSystem(Cluster cluster) {
+        boolean rolledBack = Arrays.stream(shelf.segments())
+                .anyMatch(segment -> segment >= cluster.view().nextSegment());
+        Lineage lineage = cluster.view().fact(Lineage.class);
+        if (rolledBack && lineage != null && host.settings().get(StoreSettings.ACCEPT_LOSS)) {
+            // The new history skips the forgotten segments' ids, so the keeper finds them gone.
+            Runnable again = () -> cluster.loop().schedule(RETRY_NS, () -> startSystem(cluster));
+            cluster.askRoot(
+                    new AcceptRollback(
+                            lineage.history(), cluster.loop().random().nextLong(1, Long.MAX_VALUE)),
+                    done -> again.run(),
+                    failure -> again.run());
+            return;
+        }
         if (!agreesWithRoot(cluster.view())) {
             return;
         }
@@ -71,7 +91,13 @@ public final class Store {
         Repairer repairer = new Repairer(host, cluster, shelf, keeper, checker, keeperDisk, bulkDisk);
         Routes routes = new AppendLane(host, cluster, shelf, Use.SYSTEM, "store-system")
                 .routes()
-                .onRequest(StoreMessages.Repair.class, repairer::onOrder);
+                .onRequest(StoreMessages.Repair.class, repairer::onOrder)
+                .onRequest(
+                        AskIntact.class,
+                        (AskIntact ask, Reply<Intact> reply) -> bulkDisk.submit(
+                                () -> new Intact(checker.intactEnd(ask.segment(), ask.offset(), ask.length())),
+                                reply::send,
+                                failure -> reply.fail(AppendLane.failure(failure))));
         serveFetches(segment -> loop.execute(() -> scrubber.suspect(segment)));
         for (int i = 0; i < lanes; i++) {
             startAppendLane("store-" + i, new Host.Lane(loop, routes));

@@ -27,6 +27,12 @@ public final class StoreMessages {
     /** Asks a replica that was full whether it takes appends on this lane again. It fails as full if not. */
     public record AskRoom() implements Request<Done> {}
 
+    /** Asks how far the records of a broker's copy are undamaged, from one that starts at an offset up to a length. */
+    public record AskIntact(long segment, int offset, int length) implements Request<Intact> {}
+
+    /** {@code end} is the offset that was asked about if there is no good record there. */
+    public record Intact(int end) {}
+
     /** The root's leader asks a broker to copy a closed segment. The answer comes once the catalog lists the copy. */
     public record Repair(long segment, Kind kind, int length, long mark) implements Request<Done> {}
 }

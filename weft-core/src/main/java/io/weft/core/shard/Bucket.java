@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,13 @@ final class Bucket {
 
     int names() {
         return names.size();
+    }
+
+    /** How many messages each name that is not temporary has had ordered. */
+    Map<String, Long> counts() {
+        return names.values().stream()
+                .filter(name -> name.term == 0)
+                .collect(Collectors.toMap(Name::text, this::ordered));
     }
 
     /** Whether an identity belonged to a name that has been opened again since. */

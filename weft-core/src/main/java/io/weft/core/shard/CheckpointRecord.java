@@ -3,14 +3,19 @@ package io.weft.core.shard;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The layout of a checkpoint: a version byte, each bucket after its length, and then the grants that resolve the
  * provisional positions in them. So buckets are written at once, while the slice that they reflect is still in flight.
+ * An owner ends it with what the root is told about it, so that a recovery can use one that the root has moved on from.
  */
 final class CheckpointRecord {
     private static final int VERSION = 1;
+    private static final int TRAILER_BYTES = 40;
+    private static final long TRAILER_MARK = 0xC4EC_9017_7A11_0001L;
 
     private final ByteBuf out = Unpooled.buffer().writeByte(VERSION);
     private final Grants grants;
@@ -33,9 +38,32 @@ final class CheckpointRecord {
     }
 
     /** Call this once every slice that the buckets reflect has been granted. */
-    byte[] finish() {
+    byte[] finish(int firstBucket, int endBucket, long generation, long sliceNumber, long epoch) {
         grants.save(out, firstUngranted);
-        return ByteBufUtil.getBytes(out);
+        out.writeInt(firstBucket)
+                .writeInt(endBucket)
+                .writeLong(generation)
+                .writeLong(sliceNumber)
+                .writeLong(epoch);
+        return ByteBufUtil.getBytes(out.writeLong(TRAILER_MARK));
+    }
+
+    /** The payload for one bucket that has no provisional positions. */
+    static byte[] of(Bucket bucket) {
+        CheckpointRecord record = new CheckpointRecord(new Grants());
+        record.add(bucket);
+        record.grants.save(record.out, 0);
+        return ByteBufUtil.getBytes(record.out);
+    }
+
+    /** What a stored payload says of itself, or null if it does not. */
+    static Checkpoints.@Nullable Checkpoint describe(ByteBuf payload, RecordRef ref) {
+        if (payload.readableBytes() < TRAILER_BYTES
+                || payload.getLong(payload.writerIndex() - Long.BYTES) != TRAILER_MARK) {
+            return null;
+        }
+        ByteBuf in = payload.slice(payload.writerIndex() - TRAILER_BYTES, TRAILER_BYTES);
+        return new Checkpoints.Checkpoint(in.readInt(), in.readInt(), in.readLong(), in.readLong(), in.readLong(), ref);
     }
 
     /** Fills the empty buckets of a run from its checkpoint's payload. */

@@ -99,7 +99,7 @@ final class Checkpointer {
 
     private void onGranted(Step step, long epoch) {
         if (unstored.size() < MAX_UNSTORED) {
-            byte[] bytes = step.record.finish();
+            byte[] bytes = step.record.finish(step.first, step.end, shard.generation(), step.sliceNumber, epoch);
             unstored.put(step.sliceNumber, new Unstored(step.first, step.end, epoch));
             writer.append(bytes, step.sliceNumber);
             context.metrics().checkpointBytes().increment(bytes.length);

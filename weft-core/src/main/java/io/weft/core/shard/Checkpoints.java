@@ -2,6 +2,7 @@ package io.weft.core.shard;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.Catalog;
+import io.weft.core.epoch.Granted;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
@@ -35,6 +36,15 @@ public final class Checkpoints implements RootPart {
     /** A stored record with the state of a run of buckets just after a slice, which was granted in {@code epoch}. */
     public record Checkpoint(
             int firstBucket, int endBucket, long generation, long sliceNumber, long epoch, RecordRef ref) {
+        /** A recovery's checkpoint of one bucket, which takes in every slice below an epoch and none of that. */
+        static Checkpoint before(int bucket, long epoch, RecordRef ref) {
+            return new Checkpoint(bucket, bucket + 1, 0, 0, epoch, ref);
+        }
+
+        boolean covers(long sliceEpoch, Granted slice) {
+            return sliceEpoch < epoch || covers(slice.generation(), slice.sliceNumber());
+        }
+
         /** Whether this takes in a slice of one of its buckets. A bucket's generations only rise. */
         boolean covers(long otherGeneration, long otherSliceNumber) {
             return generation != otherGeneration ? generation > otherGeneration : sliceNumber >= otherSliceNumber;
@@ -47,7 +57,18 @@ public final class Checkpoints implements RootPart {
     public record AskCheckpoints(int firstBucket, int endBucket) implements Request<Latest> {}
 
     /** In order of their buckets. A bucket that is in no run has no checkpoint, and is replayed from epoch 0. */
-    public record Latest(List<Run> runs) {}
+    public record Latest(List<Run> runs) {
+        public long epochOf(int bucket) {
+            return runs.stream()
+                    .filter(run -> run.firstBucket <= bucket && bucket < run.endBucket)
+                    .mapToLong(run -> run.checkpoint.epoch)
+                    .findAny()
+                    .orElse(0);
+        }
+    }
+
+    /** A recovery's checkpoint, in place of the one of {@code replacedEpoch}. One that is set back passes over all slices so far. */
+    public record Rebuilt(int bucket, long replacedEpoch, boolean setBack, long epoch, RecordRef ref) {}
 
     /** The buckets for which a checkpoint is the last one. */
     public record Run(int firstBucket, int endBucket, Checkpoint checkpoint) {}
@@ -59,6 +80,26 @@ public final class Checkpoints implements RootPart {
     /** The lowest epoch that a takeover of any bucket would replay. It never goes back. */
     public long lowestReplayEpoch() {
         return lowestReplayEpoch;
+    }
+
+    public Latest all() {
+        return latest(0, Buckets.COUNT);
+    }
+
+    public boolean canReplace(List<Rebuilt> rebuilt) {
+        Latest now = all();
+        return rebuilt.stream()
+                .allMatch(each -> now.epochOf(each.bucket) == each.replacedEpoch && catalog.isOpen(each.ref.segment()));
+    }
+
+    /** From a command that has given every shard a new generation, which begins at {@code nextEpoch}. */
+    public void replace(List<Rebuilt> rebuilt, long nextEpoch) {
+        for (Rebuilt each : rebuilt) {
+            Checkpoint checkpoint = Checkpoint.before(each.bucket, each.setBack ? nextEpoch : each.epoch, each.ref);
+            catalog.reference(each.ref, checkpoint.epoch);
+            byBucket[each.bucket] = checkpoint;
+        }
+        findLowest();
     }
 
     @Override
@@ -94,7 +135,9 @@ public final class Checkpoints implements RootPart {
         }
         for (int bucket = checkpoint.firstBucket; bucket < checkpoint.endBucket; bucket++) {
             Checkpoint last = byBucket[bucket];
-            if (last == null || !last.covers(checkpoint.generation, checkpoint.sliceNumber)) {
+            if (last == null
+                    || (checkpoint.epoch >= last.epoch
+                            && !last.covers(checkpoint.generation, checkpoint.sliceNumber))) {
                 byBucket[bucket] = checkpoint;
             }
         }

@@ -50,6 +50,14 @@ final class Follower {
         return attempt.buckets;
     }
 
+    /** A bucket's committed state, if its checkpoint has been loaded and passed. */
+    ShardRequests.BucketCopy copy(int bucket) {
+        Checkpoints.Checkpoint loaded = attempt.loaded[bucket - firstBucket];
+        return hasReached(loaded == null ? 0 : loaded.epoch() + 1)
+                ? new ShardRequests.BucketCopy(attempt.nextEpoch, CheckpointRecord.of(attempt.buckets.get(bucket)))
+                : ShardRequests.BucketCopy.NONE;
+    }
+
     /** The bucket whose checkpoint was the oldest when they were loaded. */
     int stalestBucket() {
         return attempt.stalestBucket;
@@ -137,7 +145,7 @@ final class Follower {
             slice.start(epoch);
             while (slice.next()) {
                 if (slice.overlaps(firstBucket, endBucket)) {
-                    SliceRecords.replay(slice, buckets, prefetcher, lacks);
+                    SliceRecords.replay(slice, buckets, prefetcher, lacks, skipped -> {});
                 }
             }
             nextEpoch++;
@@ -149,7 +157,7 @@ final class Follower {
                 return false;
             }
             Checkpoints.Checkpoint checkpoint = loaded[bucket - firstBucket];
-            return checkpoint == null || !checkpoint.covers(slice.generation(), slice.sliceNumber());
+            return checkpoint == null || !checkpoint.covers(nextEpoch, slice);
         }
 
         @Override

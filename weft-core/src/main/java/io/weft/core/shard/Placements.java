@@ -9,6 +9,7 @@ import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,8 @@ final class Placements {
     private final Map<Range, Loop.Timer> askedFor = new LinkedHashMap<>();
     /** Generations of this loop that wait for their followers, and since when. */
     private Map<ShardInfo, Long> takeovers = new LinkedHashMap<>();
+
+    private long firstIdentity;
 
     private record Range(int first, int end) {
         static Range of(ShardInfo shard) {
@@ -74,7 +77,21 @@ final class Placements {
         return follow(range).hasReached(ask.sinceEpoch());
     }
 
+    ShardRequests.BucketCopy copy(int bucket) {
+        return followers.entrySet().stream()
+                .filter(follower -> follower.getKey().first <= bucket && bucket < follower.getKey().end)
+                .map(follower -> follower.getValue().copy(bucket))
+                .max(Comparator.comparingLong(ShardRequests.BucketCopy::epoch))
+                .orElse(ShardRequests.BucketCopy.NONE);
+    }
+
     void reconcile() {
+        long first = context.firstIdentity();
+        if (first != firstIdentity) {
+            // A recovery may have replaced the checkpoints that these began with.
+            firstIdentity = first;
+            List.copyOf(followers.keySet()).forEach(this::unfollow);
+        }
         Member self = context.cluster().self();
         List<ShardInfo> owned = new ArrayList<>();
         List<Range> wanted = new ArrayList<>(askedFor.keySet());

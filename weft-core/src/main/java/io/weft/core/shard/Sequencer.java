@@ -108,6 +108,10 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
                 .onRequest(ShardRequests.Close.class, this::onClose)
                 .onRequest(ShardRequests.Delete.class, this::onDelete)
                 .onRequest(ShardRequests.Note.class, this::onNote)
+                .onRequest(
+                        ShardRequests.CopyBucket.class,
+                        (ShardRequests.CopyBucket ask, Reply<ShardRequests.BucketCopy> reply) -> reply.send(
+                                placements == null ? ShardRequests.BucketCopy.NONE : placements.copy(ask.bucket())))
                 .onRequest(AskWarm.class, this::onAskWarm);
     }
 

@@ -14,6 +14,14 @@ import io.weft.protocol.wire.Request;
 public final class ShardRequests {
     private ShardRequests() {}
 
+    /** A recovery asks a standby for a bucket that it has in memory. */
+    record CopyBucket(int bucket) implements Request<BucketCopy> {}
+
+    /** A checkpoint's payload, with every slice below an epoch. */
+    record BucketCopy(long epoch, byte[] payload) {
+        static final BucketCopy NONE = new BucketCopy(0, new byte[0]);
+    }
+
     public record Open(long principal, OpenPublisher request) implements Request<OpenPublisher.Result> {}
 
     public record Close(long principal, ClosePublisher request) implements Request<Done> {}

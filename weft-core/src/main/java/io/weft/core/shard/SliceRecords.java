@@ -8,6 +8,7 @@ import io.weft.protocol.index.Entries;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -42,8 +43,9 @@ final class SliceRecords {
         Wire.write(out.writeByte(NOTE), NameNote.class, note);
     }
 
-    /** Applies a granted slice to the buckets that are wanted and do not have it already. */
-    static void replay(Granted slice, BucketRange buckets, Prefetcher prefetcher, IntPredicate lacks) {
+    /** Applies a granted slice to the buckets that are wanted and do not have it already. {@code onSkipped} gets the others' changes. */
+    static void replay(
+            Granted slice, BucketRange buckets, Prefetcher prefetcher, IntPredicate lacks, Consumer<Change> onSkipped) {
         ByteBuf in = slice.body().slice(slice.bodyIndex(), slice.bodyBytes());
         in.readerIndex(Slice.entriesEnd(in, 0));
         Publishers table = buckets.publishers;
@@ -59,6 +61,8 @@ final class SliceRecords {
                 Change change = Wire.read(in, Change.class);
                 if (lacks.test(change.bucket())) {
                     buckets.get(change.bucket()).apply(change);
+                } else {
+                    onSkipped.accept(change);
                 }
                 continue;
             }

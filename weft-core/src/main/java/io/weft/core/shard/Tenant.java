@@ -6,6 +6,7 @@ import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public interface Tenant<S extends Tenant.State<S>> {
     /** An empty state. It is made when the bucket is first used. */
     S newState();
+
+    /** The name of what a record changes, for a recovery's plan. */
+    String subjectOf(byte[] record);
 
     /** Adds the tenant's requests to the {@code SHARD} service of one sequencer loop. */
     void addRoutes(Routes routes, Lane<S> lane);
@@ -36,6 +40,9 @@ public interface Tenant<S extends Tenant.State<S>> {
 
         /** About what it takes on the heap. It must be quick to say. */
         int memoryBytes();
+
+        /** What it holds, each with its position or {@code SetBack.OFFSETS}, for a recovery's plan. */
+        Map<String, Long> positions();
 
         /** Runs about every 100 ms on the owner alone, for timeouts. Soft state starts afresh with each owner. */
         void onTick(Owned<S> bucket);

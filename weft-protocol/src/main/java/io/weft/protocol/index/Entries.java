@@ -1,6 +1,7 @@
 package io.weft.protocol.index;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.segment.Records;
 
 /**
  * The layout of an entry, which says where one ordered batch lies and how many positions it takes.
@@ -10,7 +11,15 @@ import io.netty.buffer.ByteBuf;
 public final class Entries {
     public static final int BYTES = 20;
 
+    /** In place of a segment: a recovery has given up the batches at these positions, and a reader passes over them. */
+    public static final long HOLE = 0;
+
     private Entries() {}
+
+    /** Makes the entry at an index a hole. It keeps a length that a reader of release 0.1 can ask for, and be refused. */
+    public static void setHole(ByteBuf bytes, int index) {
+        bytes.setLong(index, HOLE).setInt(index + 8, 0).setInt(index + 12, Records.HEADER_BYTES);
+    }
 
     /** The offset and the length are those of the batch's record, header included. */
     public static void write(ByteBuf out, long segment, int offset, int length, int messages) {

@@ -11,7 +11,7 @@ import java.util.UUID;
  *
  * @param log drawn afresh whenever positions may be given out again. It is negative in a cluster that release 0.1
  *     created, where it follows from the cluster's id
- * @param branch how many recoveries have given up parts of this log since
+ * @param branch 0, or drawn by the last recovery that gave up parts of this log
  */
 public record History(long log, int branch) {
     private static final int ANY_BRANCH = -1;

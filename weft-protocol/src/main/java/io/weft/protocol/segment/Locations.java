@@ -58,6 +58,7 @@ final class Locations {
             found(segment, addresses, waiters);
         } else {
             asked.remove(segment);
+            known.remove(segment);
             waiters.forEach(waiter -> waiter.onFailure.accept(failure));
         }
     }

@@ -205,7 +205,7 @@ public final class SimCluster {
         });
     }
 
-    private Settings settings(int id) {
+    public Settings settings(int id) {
         Map<String, String> values = new HashMap<>(common);
         values.putAll(ownSettings.get(id - 1));
         return new Settings(values);

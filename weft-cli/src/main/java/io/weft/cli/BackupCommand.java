@@ -1,0 +1,59 @@
+package io.weft.cli;
+
+import io.weft.client.Weft;
+import io.weft.core.host.Steps;
+import io.weft.core.recovery.Backup;
+import io.weft.core.recovery.BackupFolder;
+import io.weft.node.FileDisk;
+import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
+import io.weft.protocol.admin.RecoveryMessages.Snapshot;
+import io.weft.protocol.net.History;
+import io.weft.protocol.net.netty.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "backup",
+        description = {
+            "Copies the running cluster, as it is at one moment, into a folder.",
+            "If that has an earlier backup, only what is new is copied, and the earlier one is replaced."
+        })
+final class BackupCommand implements Callable<Integer> {
+    @Mixin
+    private ServerOptions server = new ServerOptions();
+
+    @Parameters(paramLabel = "DIR")
+    private Path folder = Path.of("");
+
+    @Override
+    public Integer call() throws IOException {
+        String history;
+        try (Weft weft = server.connect()) {
+            history = weft.history();
+        }
+        List<String> seeds =
+                Arrays.stream(server.servers().split(",")).map(String::strip).toList();
+        BackupFolder target = new BackupFolder(new FileDisk(folder));
+        try (Transport transport = new Transport(server.credentials(), Throwable::printStackTrace)) {
+            Snapshot taken = Backup.take(transport.newLoop("weft-backup"), seeds, History.parse(history), target)
+                    .join();
+            System.out.printf(
+                    "%s has the log from %d to %d of history %s, in %,d bytes%n",
+                    folder,
+                    taken.start(),
+                    taken.end(),
+                    taken.history(),
+                    taken.segments().stream().mapToLong(SegmentCopy::length).sum());
+            return 0;
+        } catch (CompletionException e) {
+            throw new IOException("no new backup was made: " + Steps.cause(e).message(), e);
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.weft.cli;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
+import io.weft.protocol.admin.RecoveryMessages.RootRemains;
+import io.weft.protocol.admin.RecoveryMessages.SetBack;
+import io.weft.protocol.front.Buckets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** A recovery's plan, for people. */
+final class PlanText {
+    private static final int MOST_LISTED = 50;
+
+    private PlanText() {}
+
+    static List<String> lines(String id, RootRemains best) {
+        return List.of(
+                "Plan " + id + ": go on from the best log that the running voters have.",
+                "It ends at position " + best.end() + ", at " + Instant.ofEpochMilli(best.wallMs())
+                        + ", and all up to there is kept.",
+                "If the missing logs went further, it gives up every message from position " + best.end()
+                        + " on, and every later change to groups, names, users and settings. Those positions are given out again.");
+    }
+
+    static List<String> lines(RecoveryPlan plan) {
+        List<String> lines = new ArrayList<>();
+        lines.add("Plan " + plan.id() + ": " + plan.lostSegments() + " segments have no whole copy"
+                + (plan.downNodes().isEmpty() ? "." : ", unless brokers " + plan.downNodes() + " come back."));
+        lines.add("It gives up " + plan.lostMessages() + " of the " + (plan.end() - plan.start())
+                + " messages from position " + plan.start() + " to " + plan.end() + ". Readers will pass over them.");
+        list(lines, plan.lostPositions(), range -> "positions " + range.first() + " to " + (range.end() - 1));
+        if (plan.setBackBuckets().length + plan.emptiedBuckets().length == 0) {
+            lines.add("It keeps every group and every publisher's name as it is.");
+            return lines;
+        }
+        lines.add("Of the " + Buckets.COUNT + " hash ranges of groups and names, " + plan.setBackBuckets().length
+                + " go back to an earlier state and " + plan.emptiedBuckets().length
+                + " are emptied. Those in them that only the lost records mention cannot be listed, and are lost too.");
+        list(lines, plan.groups(), group -> "group " + quote(group.name()) + fate(group, "position"));
+        list(lines, plan.names(), name -> "name " + quote(name.name()) + fate(name, "a count of"));
+        return lines;
+    }
+
+    private static String fate(SetBack item, String unit) {
+        if (item.to() == SetBack.GONE) {
+            return " is lost";
+        }
+        return item.to() == SetBack.OFFSETS
+                ? " goes back to earlier offsets"
+                : " goes back to " + unit + " " + item.to();
+    }
+
+    /** A name may hold anything, and must not pass for a line of the plan. */
+    private static String quote(String name) {
+        return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(name)) + '"';
+    }
+
+    private static <T> void list(List<String> lines, List<T> items, Function<T, String> text) {
+        items.stream().limit(MOST_LISTED).map(item -> "  " + text.apply(item)).forEach(lines::add);
+        if (items.size() > MOST_LISTED) {
+            lines.add("  and " + (items.size() - MOST_LISTED) + " more, which `weft admin recover --json` lists");
+        }
+    }
+}

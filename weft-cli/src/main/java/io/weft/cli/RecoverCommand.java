@@ -1,0 +1,113 @@
+package io.weft.cli;
+
+import io.weft.client.PlannedRecovery;
+import io.weft.client.Weft;
+import io.weft.client.WeftException;
+import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
+import io.weft.protocol.admin.RecoveryMessages.RootRemains;
+import io.weft.protocol.front.Status;
+import io.weft.protocol.wire.Failure;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "recover",
+        description = {
+            "Says what a loss beyond f has cost, and with --accept-data-loss goes on without it in a new history.",
+            "Bring back the missing nodes or disks instead if you can."
+        })
+final class RecoverCommand implements Callable<Integer> {
+    private static final int MOST_PLANS = 30;
+
+    @Mixin
+    private ServerOptions server = new ServerOptions();
+
+    @Option(names = "--accept-data-loss", description = "Gives up what is lost, for good.")
+    private boolean accepted;
+
+    @Option(names = "--plan", paramLabel = "ID", description = "Goes on only if the loss is still that of this plan.")
+    private @Nullable String planId;
+
+    @Option(names = "--json", description = "Prints the plan as JSON, with its whole lists.")
+    private boolean json;
+
+    @Override
+    public Integer call() throws IOException {
+        try (Weft weft = server.builder().connectLazily()) {
+            Status.Report report = weft.admin().status().join();
+            if (report.rootLeader() == 0) {
+                recoverRoot(weft, report);
+            } else if (!recoverSegments(weft, this::decide)) {
+                throw new IllegalStateException("node " + report.rootLeader()
+                        + " leads the root, and every segment has a copy, so there is nothing to recover");
+            }
+        }
+        return 0;
+    }
+
+    /** Says whether to go on with a plan. */
+    interface Judge {
+        boolean accepts(RecoveryPlan plan) throws IOException;
+    }
+
+    /** Plans, and plans again for as long as the cluster changes under it. Returns whether it has recovered. */
+    static boolean recoverSegments(Weft weft, Judge judge) throws IOException {
+        for (int plans = 1; ; plans++) {
+            try {
+                PlannedRecovery recovery = weft.admin()
+                        .planRecovery(work -> System.err.println("The leader is " + work))
+                        .join();
+                if (recovery.plan().lostSegments() == 0 || !judge.accepts(recovery.plan())) {
+                    return false;
+                }
+                recovery.accept().join();
+                System.err.println("The log goes on in a new history. Restart its clients, and see `weft status`.");
+                return true;
+            } catch (CompletionException e) {
+                if (plans == MOST_PLANS
+                        || !(e.getCause() instanceof WeftException cause && cause.code() == Failure.Code.FENCED)) {
+                    throw e;
+                }
+                System.err.println("Planning again: " + Main.describe(e));
+            }
+        }
+    }
+
+    private boolean decide(RecoveryPlan plan) throws IOException {
+        if (json) {
+            Output.json(plan);
+        } else {
+            PlanText.lines(plan).forEach(System.out::println);
+        }
+        requireConsent(plan.id(), "Nothing has been changed");
+        return true;
+    }
+
+    private void recoverRoot(Weft weft, Status.Report report) throws IOException {
+        RootRemains best = weft.admin().rootRemains().join();
+        String id = best.term() + "-" + best.index();
+        if (json) {
+            Output.json(best);
+        } else {
+            PlanText.lines(id, best).forEach(System.out::println);
+        }
+        requireConsent(id, "The cluster waits for " + report.waitingFor());
+        weft.admin().recover().join();
+        System.err.println(
+                "The voters that are running will go on in a new history if they are a majority. If `weft status`"
+                        + " then says that segments are lost too, run this again.");
+    }
+
+    private void requireConsent(String id, String state) {
+        if (planId != null && !planId.equals(id)) {
+            throw new IllegalStateException(
+                    "the loss is no longer that of plan " + planId + ". Nothing has been changed");
+        }
+        UsageException.require(accepted, state + ". To give that up, add --accept-data-loss --plan " + id);
+    }
+}

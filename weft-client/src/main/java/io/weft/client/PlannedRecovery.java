@@ -1,0 +1,29 @@
+package io.weft.client;
+
+import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
+import io.weft.protocol.wire.Done;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A recovery that has been worked out, and has changed nothing yet. Get it from {@link Admin#planRecovery}. */
+public final class PlannedRecovery {
+    private final RecoveryPlan plan;
+    private final Supplier<CompletableFuture<Done>> accept;
+
+    PlannedRecovery(RecoveryPlan plan, Supplier<CompletableFuture<Done>> accept) {
+        this.plan = plan;
+        this.accept = accept;
+    }
+
+    public RecoveryPlan plan() {
+        return plan;
+    }
+
+    /**
+     * <b>Gives up for good</b> what the plan names, and begins a new history, which ends this client and all others. It
+     * fails as {@code FENCED}, and changes nothing, if the plan is a minute old or the cluster has changed under it.
+     */
+    public CompletableFuture<Done> accept() {
+        return accept.get();
+    }
+}

@@ -1,0 +1,43 @@
+package io.weft.core.consensus;
+
+import io.weft.core.consensus.Change.Base;
+import io.weft.core.consensus.Change.Piece;
+import io.weft.core.host.Disk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Gives a voter a log that starts from a backup. Every voter gets the same one. */
+public final class RestoredLog {
+    private RestoredLog() {}
+
+    public static boolean hasLog(Disk rootDisk) throws IOException {
+        return LogFile.exists(rootDisk.folder(LogStore.FOLDER));
+    }
+
+    /**
+     * The log is in the era after the backup's, so its first leader begins a new history. It names no addresses, so the
+     * voters find each other through their seeds, and never call the cluster that was backed up.
+     */
+    public static void write(
+            Disk rootDisk, String clusterId, List<Integer> voters, int era, byte[] state, byte[] firstEntry)
+            throws IOException {
+        int term = Math.multiplyExact(era + 1, Restart.ERA_TERMS);
+        long index = Image.FIRST_INDEX + 1;
+        Members members = new Members(
+                voters.stream().map(node -> new Identity(node, 1, "", node)).toList(), List.of());
+        List<Piece> pieces = new ArrayList<>();
+        for (int at = 0; at < state.length; at += Change.PAGE_BYTES) {
+            pieces.add(new Piece(Arrays.copyOfRange(state, at, Math.min(state.length, at + Change.PAGE_BYTES))));
+        }
+        Image image = new Image(
+                term,
+                new Base(index, term, index, members),
+                pieces,
+                List.of(new Change.Entry(index + 1, term, firstEntry, null)));
+        LogFile file = new LogFile(rootDisk.folder(LogStore.FOLDER), clusterId, 1, image, 0);
+        file.publish(List.of());
+        file.close();
+    }
+}

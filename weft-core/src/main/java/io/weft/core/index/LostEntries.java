@@ -1,0 +1,71 @@
+package io.weft.core.index;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.weft.core.catalog.GivenUp;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.ViewChange;
+import io.weft.core.epoch.Granted;
+import io.weft.core.epoch.Slice;
+import io.weft.protocol.index.Entries;
+import io.weft.protocol.segment.RecordRef;
+import java.util.SortedMap;
+
+/** Shows as holes whatever recoveries have given up, so that all who read slices agree on it. */
+final class LostEntries {
+    private final Cluster cluster;
+    private SortedMap<Integer, ViewChange.FactSet> facts = ClusterView.EMPTY.facts();
+    private GivenUp given = GivenUp.NOTHING;
+
+    /** {@code onRecovery} runs when more has been given up. */
+    LostEntries(Cluster cluster, Runnable onRecovery) {
+        this.cluster = cluster;
+        follow();
+        cluster.onChange(() -> {
+            long before = given.endEpoch();
+            follow();
+            if (given.endEpoch() > before) {
+                onRecovery.run();
+            }
+        });
+    }
+
+    /** Changes with each recovery. */
+    long recoveries() {
+        return given.endEpoch();
+    }
+
+    boolean isLost(RecordRef slice) {
+        return given.lacks(slice);
+    }
+
+    /** Gives a cursor a copy of its slice, if some of the batches are lost. */
+    void mask(Granted slice) {
+        if (slice.firstPosition() >= given.endPosition()) {
+            return;
+        }
+        ByteBuf copy = null;
+        int start = slice.bodyIndex();
+        int end = Slice.entriesEnd(slice.body(), start);
+        for (int at = start + Slice.HEADER_BYTES; at < end; at += Entries.BYTES) {
+            if (given.lacksEntry(slice.body(), at)) {
+                copy = copy != null
+                        ? copy
+                        : Unpooled.wrappedBuffer(ByteBufUtil.getBytes(slice.body(), start, slice.bodyBytes()));
+                Entries.setHole(copy, at - start);
+            }
+        }
+        if (copy != null) {
+            slice.setBody(copy);
+        }
+    }
+
+    private void follow() {
+        if (cluster.view().facts() != facts) {
+            facts = cluster.view().facts();
+            given = GivenUp.of(cluster.view());
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.weft.core.recovery;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.weft.core.host.Disk;
+import io.weft.core.segment.SegmentImport;
+import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
+import io.weft.protocol.admin.RecoveryMessages.Snapshot;
+import io.weft.protocol.segment.Records;
+import io.weft.protocol.wire.Wire;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A backup on disk: a manifest, which is one checked record with a version and a {@link Snapshot}, and a file of records
+ * for each segment. Only the manifest says what counts, and it is replaced last and at once. Every call blocks.
+ */
+public final class BackupFolder {
+    private static final int VERSION = 1;
+    private static final String MANIFEST = "manifest";
+    private static final String NEXT_MANIFEST = "manifest.new";
+    private static final String SUFFIX = ".records";
+    private static final int STEP_BYTES = 4 << 20;
+
+    private final Disk folder;
+
+    public BackupFolder(Disk folder) {
+        this.folder = folder;
+    }
+
+    /** Null if no backup has been finished here. */
+    public @Nullable Snapshot manifest() throws IOException {
+        if (!folder.list().contains(MANIFEST)) {
+            return null;
+        }
+        try (Disk.File file = folder.open(MANIFEST)) {
+            int size = Math.toIntExact(file.size());
+            ByteBuf bytes = Unpooled.buffer(size);
+            file.read(0, bytes, size);
+            if (size <= Records.HEADER_BYTES || !new Records().isIntact(bytes, 0, size, 0, 0)) {
+                throw new IOException("the backup's manifest is damaged");
+            }
+            if (bytes.skipBytes(Records.HEADER_BYTES).readByte() != VERSION) {
+                throw new IOException("the backup was made by a later version of Weft");
+            }
+            return Wire.read(bytes, Snapshot.class);
+        }
+    }
+
+    Disk.File open(long segment) throws IOException {
+        return folder.open(name(segment));
+    }
+
+    /** Makes a snapshot the backup, once all its segments are synced, and deletes the files that it does not need. */
+    void finish(Snapshot snapshot) throws IOException {
+        ByteBuf bytes = Unpooled.buffer().writeZero(Records.HEADER_BYTES).writeByte(VERSION);
+        Wire.write(bytes, Snapshot.class, snapshot);
+        int length = bytes.readableBytes() - Records.HEADER_BYTES;
+        Records.setHeader(bytes, 0, 0, 0, length, new Records().crc(bytes, Records.HEADER_BYTES, length));
+        folder.delete(NEXT_MANIFEST);
+        try (Disk.File file = folder.open(NEXT_MANIFEST)) {
+            file.write(0, bytes);
+            file.sync();
+        }
+        folder.syncFolder();
+        folder.rename(NEXT_MANIFEST, MANIFEST);
+        folder.syncFolder();
+        Set<String> needed =
+                snapshot.segments().stream().map(segment -> name(segment.id())).collect(Collectors.toSet());
+        for (String name : folder.list()) {
+            if (name.matches("[0-9a-f]{16}\\" + SUFFIX) && !needed.contains(name)) {
+                folder.delete(name);
+            }
+        }
+    }
+
+    /** Reads a segment in order, and fails at the first damage. */
+    void read(SegmentCopy segment, SegmentImport.Sink sink) throws IOException {
+        Records records = new Records();
+        ByteBuf bytes = Unpooled.buffer();
+        try (Disk.Reader file = folder.openUncached(name(segment.id()))) {
+            for (int offset = 0; offset < segment.length(); ) {
+                int left = segment.length() - offset;
+                int read = file.read(
+                        offset, bytes.clear().ensureWritable(Math.min(left, STEP_BYTES)), Math.min(left, STEP_BYTES));
+                int first = read < Records.HEADER_BYTES ? 0 : Records.claimedLength(bytes, 0);
+                if (first > read && first <= Math.min(left, Records.MAX_BYTES)) {
+                    file.read((long) offset + read, bytes.ensureWritable(first - read), first - read);
+                }
+                int intact = records.intactPrefix(bytes, segment.id(), offset);
+                if (intact == 0) {
+                    throw new IOException(
+                            "the backup's file " + name(segment.id()) + " is damaged at offset " + offset);
+                }
+                sink.accept(offset, bytes.slice(0, intact));
+                offset += intact;
+            }
+        }
+    }
+
+    private static String name(long segment) {
+        return HexFormat.of().toHexDigits(segment) + SUFFIX;
+    }
+}

@@ -1,0 +1,89 @@
+package io.weft.core.recovery;
+
+import io.weft.core.catalog.Catalog;
+import io.weft.core.catalog.Losses;
+import io.weft.core.cluster.Lineage;
+import io.weft.core.cluster.Upgrade;
+import io.weft.core.root.Refusal;
+import io.weft.core.root.Root;
+import io.weft.core.root.RootState;
+import io.weft.core.segment.SegmentInfo.Kind;
+import io.weft.protocol.admin.RecoveryMessages.ReadSnapshot;
+import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
+import io.weft.protocol.admin.RecoveryMessages.Snapshot;
+import io.weft.protocol.admin.RecoveryMessages.SnapshotPage;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Wire;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Hands out the leader's state to backups, a page at a time. It keeps one snapshot, so backups take turns. */
+public final class BackupSource {
+    private static final int PAGE_BYTES = 1 << 20;
+    private static final long KEPT_NS = 5_000_000_000L;
+
+    private final Root root;
+    private final Catalog catalog;
+    private long ticket;
+    private byte[] bytes = {};
+    private Loop.@Nullable Timer expiry;
+
+    private BackupSource(Root root, Catalog catalog) {
+        this.root = root;
+        this.catalog = catalog;
+    }
+
+    public static void addTo(Root root, Catalog catalog) {
+        root.query(ReadSnapshot.class, new BackupSource(root, catalog)::read);
+    }
+
+    private SnapshotPage read(ReadSnapshot request) {
+        if (bytes.length == 0 || request.ticket() != ticket) {
+            if (bytes.length > 0) {
+                throw new Refusal(Failure.Code.UNAVAILABLE, "another backup is reading the root's state");
+            }
+            if (request.offset() != 0) {
+                throw new Refusal(Failure.Code.TRIMMED, "the root no longer has that snapshot");
+            }
+            bytes = Wire.toBytes(Snapshot.class, take());
+            ticket = request.ticket();
+        }
+        int from = Math.max(0, Math.min(request.offset(), bytes.length));
+        int to = Math.min(bytes.length, from + PAGE_BYTES);
+        SnapshotPage page = new SnapshotPage(bytes.length, Arrays.copyOfRange(bytes, from, to));
+        if (expiry != null) {
+            expiry.cancel();
+        }
+        expiry = root.loop().schedule(to == bytes.length ? 0 : KEPT_NS, () -> bytes = new byte[0]);
+        return page;
+    }
+
+    private Snapshot take() {
+        RootState state = root.state();
+        Lineage lineage = state.view().fact(Lineage.class);
+        if (lineage == null) {
+            throw new Refusal(Failure.Code.INVALID, Upgrade.UNFINISHED.message());
+        }
+        List<Losses.Listed> listed = catalog.losses().list();
+        if (listed.stream().anyMatch(Losses.Listed::lost)) {
+            throw new Refusal(
+                    Failure.Code.INVALID, "some segments have no copy on a node that is up: see `weft status`");
+        }
+        List<SegmentCopy> segments = listed.stream()
+                .sorted(Comparator.comparing(each -> each.segment().kind() != Kind.CHECKPOINTS))
+                .map(each -> new SegmentCopy(each.segment().id(), each.segment().length(), each.nodes()))
+                .toList();
+        return new Snapshot(
+                lineage.history(),
+                lineage.era(),
+                state.faults(),
+                state.view().start(),
+                state.end(),
+                root.voters(),
+                segments,
+                root.snapshot());
+    }
+}

@@ -1,0 +1,279 @@
+package io.weft.core.recovery;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.catalog.Catalog;
+import io.weft.core.catalog.GivenUp;
+import io.weft.core.cluster.Agent;
+import io.weft.core.cluster.FrontRoutes;
+import io.weft.core.cluster.Lineage;
+import io.weft.core.cluster.Member;
+import io.weft.core.cluster.Upgrade;
+import io.weft.core.cluster.ViewChange;
+import io.weft.core.host.Host;
+import io.weft.core.host.Steps;
+import io.weft.core.index.EpochLog;
+import io.weft.core.index.EpochSalvage;
+import io.weft.core.root.Leadership;
+import io.weft.core.root.Refusal;
+import io.weft.core.root.Requests;
+import io.weft.core.root.Root;
+import io.weft.core.root.RootPart;
+import io.weft.core.root.RootState;
+import io.weft.core.shard.Checkpoints;
+import io.weft.core.shard.Tenant;
+import io.weft.protocol.admin.RecoveryMessages;
+import io.weft.protocol.admin.RecoveryMessages.PlanRecovery;
+import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
+import io.weft.protocol.admin.RecoveryMessages.RecoveryState;
+import io.weft.protocol.net.History;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The way on after segments have lost all their copies. The leader makes an {@link Inquiry}, and if the operator accepts
+ * its plan, one command gives up what is lost and begins a new history.
+ *
+ * <p>It keeps true that nothing is given up which the plan did not name: the command is refused if a holder has come
+ * back, or a checkpoint or the directory has changed under it. No position is given out again.
+ */
+public final class Recovery implements RootPart {
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+    private static final long TIDY_NS = 10_000_000_000L;
+
+    /** An inquiry that nobody has asked about for this long makes way for another. */
+    private static final long ABANDONED_NS = 5_000_000_000L;
+
+    private final Host host;
+    private final Agent agent;
+    private final Root root;
+    private final RootState state;
+    private final Catalog catalog;
+    private final Checkpoints checkpoints;
+    private final EpochLog log;
+    private final Tenant<?> tenant;
+    private @Nullable Leadership leadership;
+    private @Nullable Loop worker;
+    private @Nullable Job job;
+
+    /** {@code random} makes the new history's id. */
+    record GiveUp(
+            History ending,
+            long random,
+            List<GivenUp.Cut> cuts,
+            EpochSalvage.Mend epochs,
+            List<Checkpoints.Rebuilt> buckets)
+            implements Request<Done>, Upgrade.Required {}
+
+    /** Drops the {@link GivenUp} fact if nothing that is kept refers to it. */
+    record ForgetGivenUp() implements Request<Done>, Upgrade.Required {}
+
+    public Recovery(
+            Host host,
+            Agent agent,
+            Root root,
+            Catalog catalog,
+            Checkpoints checkpoints,
+            EpochLog log,
+            Tenant<?> tenant) {
+        this.host = host;
+        this.agent = agent;
+        this.root = root;
+        this.state = root.state();
+        this.catalog = catalog;
+        this.checkpoints = checkpoints;
+        this.log = log;
+        this.tenant = tenant;
+    }
+
+    public static void addFrontRoutes(FrontRoutes front) {
+        front.forwardAdmin(PlanRecovery.class, request -> request);
+        front.forwardAdmin(RecoveryMessages.ReadSnapshot.class, request -> request);
+    }
+
+    @Override
+    public String name() {
+        return "recovery";
+    }
+
+    @Override
+    public void register(Requests requests) {
+        requests.query(PlanRecovery.class, this::onAsked);
+        requests.command(GiveUp.class, this::giveUp);
+        requests.command(ForgetGivenUp.class, forget -> {
+            if (isOutlived()) {
+                state.change(ViewChange.FactSet.of(GivenUp.NOTHING));
+            }
+            return new Done();
+        });
+    }
+
+    @Override
+    public void lead(Leadership spell) {
+        leadership = spell;
+        spell.onEnd(this::dropJob);
+        spell.every(TIDY_NS, () -> {
+            if (isOutlived()) {
+                spell.submit(new ForgetGivenUp());
+            }
+            if (job != null && root.loop().nowNs() - job.askedNs > 6 * TIDY_NS) {
+                dropJob();
+            }
+        });
+    }
+
+    private boolean isOutlived() {
+        GivenUp given = GivenUp.of(state.view());
+        return given.segments().length > 0
+                && state.view().start() >= given.endPosition()
+                && log.firstEpoch() >= given.endEpoch();
+    }
+
+    private RecoveryState onAsked(PlanRecovery request) {
+        long nowNs = root.loop().nowNs();
+        if (job == null || job.ticket != request.ticket()) {
+            if (request.accept()) {
+                throw new Refusal(Failure.Code.FENCED, "the root has a new leader, or somebody else has asked since");
+            }
+            String obstacle = obstacle(nowNs);
+            if (!obstacle.isEmpty()) {
+                return new RecoveryState("waiting for " + obstacle, null);
+            }
+            dropJob();
+            job = new Job(request.ticket());
+        }
+        job.askedNs = nowNs;
+        return job.answer(request.accept());
+    }
+
+    private String obstacle(long nowNs) {
+        if (state.view().fact(Lineage.class) == null) {
+            throw new Refusal(Failure.Code.INVALID, Upgrade.UNFINISHED.message());
+        }
+        if (job != null && job.isWorking() && nowNs - job.askedNs < ABANDONED_NS) {
+            return "another inquiry to end";
+        }
+        Member self = state.view().members().get(state.view().leader());
+        return self == null || !self.up()
+                ? "the leader's node to join"
+                : catalog.losses().unsettled();
+    }
+
+    private void dropJob() {
+        if (job != null) {
+            job.close();
+            job = null;
+        }
+    }
+
+    private Done giveUp(GiveUp command) {
+        boolean current = command.ending.equals(
+                        Objects.requireNonNull(state.view().fact(Lineage.class)).history())
+                && command.cuts.stream().noneMatch(cut -> catalog.losses().isHeld(cut.segment()))
+                && log.canMend(command.epochs)
+                && checkpoints.canReplace(command.buckets);
+        if (!current) {
+            throw new Refusal(Failure.Code.FENCED, "the cluster has changed since the plan was made");
+        }
+        catalog.losses().cut(command.cuts);
+        log.mend(command.epochs);
+        state.change(
+                ViewChange.FactSet.of(GivenUp.of(state.view()).plus(command.cuts, state.end(), state.nextEpoch())));
+        root.branchHistory(command.random);
+        checkpoints.replace(command.buckets, state.nextEpoch());
+        return new Done();
+    }
+
+    /** All its state is in the view. */
+    @Override
+    public void save(ByteBuf out) {}
+
+    @Override
+    public void load(ByteBuf in) {}
+
+    /** One inquiry as the root's loop sees it. */
+    private final class Job {
+        final long ticket;
+        long askedNs;
+        private final Loop loop;
+        private final CompletableFuture<Inquiry> inquiry;
+        private final CompletableFuture<RecoveryPlan> plan;
+        private @Nullable CompletableFuture<Done> applied;
+
+        Job(long ticket) {
+            this.ticket = ticket;
+            Inquiry.Taken taken = new Inquiry.Taken(
+                    state.view(),
+                    state.end(),
+                    state.nextEpoch(),
+                    catalog.losses().list(),
+                    log.take(),
+                    checkpoints.all());
+            if (worker == null) {
+                worker = host.newLoop("recovery");
+            }
+            Loop on = worker;
+            this.loop = on;
+            this.inquiry = new CompletableFuture<>();
+            agent.onJoined(on, cluster -> inquiry.complete(new Inquiry(host, cluster, tenant, taken)));
+            this.plan = inquiry.thenComposeAsync(Inquiry::plan, on);
+        }
+
+        boolean isWorking() {
+            return !plan.isDone() || (applied != null && !applied.isDone());
+        }
+
+        RecoveryState answer(boolean accept) {
+            if (!plan.isDone()) {
+                return new RecoveryState("reading what is left", null);
+            }
+            RecoveryPlan made = outcome(plan);
+            if (!accept || made.lostSegments() == 0) {
+                return new RecoveryState("", made);
+            }
+            if (applied == null) {
+                applied = inquiry.thenComposeAsync(Inquiry::prepare, loop)
+                        .thenComposeAsync(command -> submit(command, made), root.loop());
+            }
+            if (!applied.isDone()) {
+                return new RecoveryState("storing what was rebuilt, which needs f+1 brokers with room", null);
+            }
+            outcome(applied);
+            return new RecoveryState("", made);
+        }
+
+        void close() {
+            inquiry.thenAcceptAsync(Inquiry::close, loop);
+        }
+
+        private CompletableFuture<Done> submit(GiveUp command, RecoveryPlan made) {
+            CompletableFuture<Done> done = new CompletableFuture<>();
+            Objects.requireNonNull(leadership).submit(command, done::complete, Steps.failing(done));
+            done.thenRun(() -> LOG.warn(
+                    "A recovery has given up {} messages, and set back {} groups and {} names",
+                    made.lostMessages(),
+                    made.groups().size(),
+                    made.names().size()));
+            return done.whenComplete((reply, thrown) -> close());
+        }
+
+        /** Whatever went wrong, this inquiry is over, and a new one may do better. */
+        private <T> T outcome(CompletableFuture<T> ended) {
+            try {
+                return ended.join();
+            } catch (CompletionException e) {
+                Failure cause = Steps.cause(e);
+                throw new Refusal(
+                        cause.code() == Failure.Code.INVALID ? cause.code() : Failure.Code.FENCED, cause.message());
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package io.weft.core.recovery;
+
+import io.weft.core.consensus.RestoredLog;
+import io.weft.core.host.Host;
+import io.weft.core.host.NodeSettings;
+import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.host.Settings;
+import io.weft.core.root.Root;
+import io.weft.core.segment.SegmentImport;
+import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
+import io.weft.protocol.admin.RecoveryMessages.Snapshot;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+
+/** Fills one node's empty folders with what the node of its id held when a backup was taken. */
+public final class Restore {
+    private Restore() {}
+
+    /** What a node was given. */
+    public record Restored(boolean voter, int segments, long start, long end) {}
+
+    public static Restored node(Host host, BackupFolder backup) throws IOException {
+        Settings settings = host.settings();
+        int node = settings.get(NodeSettings.NODE_ID);
+        Snapshot snapshot = backup.manifest();
+        if (snapshot == null) {
+            throw new IOException("that folder has no finished backup");
+        }
+        boolean voter = snapshot.voters().contains(node);
+        List<SegmentCopy> own = snapshot.segments().stream()
+                .filter(segment -> Arrays.stream(segment.nodes()).anyMatch(holder -> holder == node))
+                .toList();
+        if (settings.get(NodeSettings.FAULTS) != snapshot.faults()) {
+            throw new IOException("the backup is of a cluster with faults=" + snapshot.faults() + ": set that");
+        }
+        requireRole(settings, Role.ROOT, voter);
+        requireRole(settings, Role.BROKER, !own.isEmpty());
+        SegmentImport store = new SegmentImport(host);
+        if (RestoredLog.hasLog(host.rootDisk()) || !store.isEmpty()) {
+            throw new IOException(
+                    "node " + node + " has data already: empty its folders first, and do not run `weft init --config`");
+        }
+        for (SegmentCopy segment : own) {
+            store.add(segment.id(), segment.length(), sink -> backup.read(segment, sink));
+        }
+        store.finish();
+        if (voter) {
+            String clusterId = settings.get(NodeSettings.CLUSTER_ID);
+            RestoredLog.write(
+                    host.rootDisk(),
+                    clusterId,
+                    snapshot.voters(),
+                    snapshot.era(),
+                    snapshot.state(),
+                    Root.restoredEntry(clusterId));
+        }
+        return new Restored(voter, own.size(), snapshot.start(), snapshot.end());
+    }
+
+    private static void requireRole(Settings settings, Role role, boolean had) throws IOException {
+        if (had && !settings.get(NodeSettings.ROLES).contains(role)) {
+            throw new IOException("node " + settings.get(NodeSettings.NODE_ID) + " had the role "
+                    + role.name().toLowerCase(Locale.ROOT) + " in the backup: add it to roles");
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package io.weft.core.root;
+
+import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.ShardInfo;
+import io.weft.core.segment.SegmentInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * A batch segment closes once every shard has confirmed, and a broker takes its inventory only after that. A shard that
+ * cannot load, or whose slices are refused, never confirms, and would so hide the very loss that holds it up. A new
+ * generation counts as a confirmation, so the leader gives such a shard one, on the same node.
+ */
+final class SilentShards {
+    private static final long PERIOD_NS = 2_000_000_000L;
+
+    private final Leadership leadership;
+    private final RootMachine machine;
+    private Set<Long> closing = Set.of();
+    private Map<Long, Long> slices = Map.of();
+
+    SilentShards(Leadership leadership, RootMachine machine) {
+        this.leadership = leadership;
+        this.machine = machine;
+    }
+
+    void start() {
+        leadership.every(PERIOD_NS, this::check);
+    }
+
+    private void check() {
+        ClusterView view = machine.view();
+        Set<Long> closingBefore = closing;
+        Map<Long, Long> slicesBefore = slices;
+        closing = view.unclosedSegments().values().stream()
+                .filter(SegmentInfo::closing)
+                .map(SegmentInfo::id)
+                .collect(Collectors.toSet());
+        slices = view.shards().stream().collect(Collectors.toMap(ShardInfo::generation, machine::grantedSlices));
+        if (closing.stream().noneMatch(closingBefore::contains)) {
+            return;
+        }
+        for (ShardInfo shard : view.shards()) {
+            if (Objects.equals(slices.get(shard.generation()), slicesBefore.get(shard.generation()))) {
+                leadership.submit(new Shards.Rearrange(List.of(shard.generation()), List.of(Shards.Slot.of(shard))));
+            }
+        }
+    }
+}

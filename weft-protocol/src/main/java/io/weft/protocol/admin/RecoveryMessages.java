@@ -1,0 +1,104 @@
+package io.weft.protocol.admin;
+
+import io.weft.protocol.net.History;
+import io.weft.protocol.wire.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator asks after a loss beyond f, and for a backup. All need the admin right, and all may be repeated. */
+public final class RecoveryMessages {
+    private RecoveryMessages() {}
+
+    /**
+     * Has the root's leader find out what is lost, which changes nothing. Ask again until the work has ended.
+     *
+     * @param ticket a random number that names one such inquiry
+     * @param accept whether to go on without all that the inquiry's plan gives up
+     */
+    public record PlanRecovery(long ticket, boolean accept) implements Request<RecoveryState> {
+        @Override
+        public int release() {
+            return 2;
+        }
+    }
+
+    /** {@code work} says what is being done or waited for. Once it is empty, there is a plan. */
+    public record RecoveryState(String work, @Nullable RecoveryPlan plan) {}
+
+    /**
+     * All that a recovery gives up. Each list is cut short at some hundred thousand items, and the counts are exact.
+     *
+     * @param id the same for the same loss
+     * @param lostSegments how many have no whole copy on a node that is up. With none, there is nothing to recover
+     * @param downNodes brokers whose disks are taken to be gone
+     * @param lostPositions in order. Readers will pass over them, and they are never given out again
+     * @param groups those whose latest commits are lost
+     * @param names those of publishers whose latest counts are lost
+     * @param setBackBuckets hash ranges in which groups and names that only the lost records mention are lost too
+     * @param emptiedBuckets hash ranges in which all groups and names are lost, whether they could be listed or not
+     */
+    public record RecoveryPlan(
+            String id,
+            int lostSegments,
+            List<Integer> downNodes,
+            long start,
+            long end,
+            long lostMessages,
+            List<PositionRange> lostPositions,
+            List<SetBack> groups,
+            List<SetBack> names,
+            int[] setBackBuckets,
+            int[] emptiedBuckets) {}
+
+    /** The positions from {@code first} up to, and without, {@code end}. */
+    public record PositionRange(long first, long end) {}
+
+    /** A group with the position, or a name with the count, that it goes back to. */
+    public record SetBack(String name, long to) {
+        /** It is lost altogether. */
+        public static final long GONE = -1;
+
+        /** It goes back to earlier named offsets, as a Kafka group has, and has no position. */
+        public static final long OFFSETS = -2;
+    }
+
+    /** Asks what the voters that wait for an operator have. */
+    public record AskRootRemains() implements Request<RootRemains> {
+        @Override
+        public int release() {
+            return 2;
+        }
+    }
+
+    /** The best log's last term and entry, the next position by it, and the time of its last entry. */
+    public record RootRemains(int term, long index, long end, long wallMs) {}
+
+    /** Asks for a part of the root's state. A new ticket takes a new snapshot, which is kept for some seconds. */
+    public record ReadSnapshot(long ticket, int offset) implements Request<SnapshotPage> {
+        @Override
+        public int release() {
+            return 2;
+        }
+    }
+
+    /** Part of an encoded {@link Snapshot}. */
+    public record SnapshotPage(int totalBytes, byte[] bytes) {}
+
+    /**
+     * The root's state at one moment, and all the bytes that it refers to.
+     *
+     * @param segments in the order in which they are likely to be deleted
+     */
+    public record Snapshot(
+            History history,
+            int era,
+            int faults,
+            long start,
+            long end,
+            List<Integer> voters,
+            List<SegmentCopy> segments,
+            byte[] state) {}
+
+    /** A segment, as far as it is referred to, and the nodes that hold it. */
+    public record SegmentCopy(long id, int length, int[] nodes) {}
+}

@@ -1,0 +1,147 @@
+package io.weft.testing.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
+import io.weft.cli.local.LocalNode;
+import io.weft.client.Publisher;
+import io.weft.client.Weft;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** Backups, restores and recoveries of real nodes. */
+@Isolated
+class RecoveryCommandsTest {
+    @TempDir
+    private Path folder;
+
+    @Test
+    void aBackupUnderLoadRestoresAtOtherAddressesWhileTheOldClusterRuns() throws Exception {
+        Path backup = folder.resolve("backup");
+        try (LocalCluster cluster =
+                        LocalCluster.temporary(folder, new Layout().nodes(3).faults(1));
+                LocalCluster copy =
+                        LocalCluster.temporary(folder, new Layout().nodes(3).faults(1));
+                Weft weft = cluster.connect();
+                Publisher publisher = weft.publisher().name("counter").open()) {
+            AtomicBoolean running = new AtomicBoolean(true);
+            AtomicLong acknowledged = new AtomicLong();
+            Future<?> load = CompletableFuture.runAsync(
+                    () -> {
+                        for (long i = 0; running.get(); i++) {
+                            acknowledged.set(publisher
+                                    .publish("t", String.valueOf(i).getBytes(UTF_8))
+                                    .join());
+                        }
+                    },
+                    task -> new Thread(task).start());
+            Cli old = Cli.at(cluster.servers());
+            old.run("groups reset g --to 0").expect(0);
+            old.run("admin backup", backup).expect(0);
+            long confirmed = acknowledged.get();
+            old.run("admin backup", backup).expect(0);
+
+            for (LocalNode node : copy.nodes()) {
+                node.kill();
+                node.wipe();
+                old.run("restore --config", node.settingsFile(), backup).expect(0);
+            }
+            copy.up();
+            running.set(false);
+            load.get();
+
+            Cli restored = Cli.at(copy.servers());
+            List<String> lines = restored.run("read --group g").expect(0).lines();
+            assertThat(lines)
+                    .hasSizeGreaterThan((int) confirmed)
+                    .isEqualTo(IntStream.range(0, lines.size())
+                            .mapToObj(String::valueOf)
+                            .toList());
+            try (Weft after = copy.connect();
+                    Publisher resumed = after.publisher().name("counter").open()) {
+                assertThat(after.history()).isNotEqualTo(weft.history());
+                assertThat(resumed.orderedBefore()).isEqualTo(lines.size());
+                assertThat(resumed.publish("t", new byte[1]).join()).isEqualTo(lines.size());
+            }
+        }
+    }
+
+    @Test
+    void withEveryDiskLostThePlanNamesTheLossAndATrimOfAllGoesOn() throws Exception {
+        Layout layout = new Layout().nodes(5).faults(1);
+        IntStream.rangeClosed(1, 5).forEach(node -> layout.set(node, "roles", node <= 3 ? "root,sequencer" : "broker"));
+        try (LocalCluster cluster = LocalCluster.temporary(folder, layout)) {
+            Cli weft = Cli.at(cluster.node(1).address());
+            weft.feed("a\nb\nc\n", "publish").expect(0);
+            assertThat(weft.run("admin recover").expect(1).err()).contains("nothing to recover");
+
+            loseDisks(cluster);
+            Cli.Ran plan = weft.run("admin recover").expect(2);
+            assertThat(plan.out()).contains("gives up 3 of the 3 messages", "positions 0 to 2");
+            assertThat(weft.run("admin recover --accept-data-loss --plan 0")
+                            .expect(1)
+                            .err())
+                    .contains("no longer that of plan");
+            weft.run("admin recover --accept-data-loss").expect(0);
+            weft.feed("d\n", "publish").expect(0);
+            assertThat(weft.run("read").expect(0).lines()).containsExactly("d");
+
+            loseDisks(cluster);
+            weft.run("admin recover").expect(2);
+            weft.run("admin trim 4").expect(0);
+            assertThat(weft.feed("e\n", "publish --acks").expect(0).lines()).containsExactly("4");
+        }
+    }
+
+    @Test
+    void aTokenThatCannotBeCheckedIsToldWhatWorks() throws Exception {
+        try (LocalCluster cluster =
+                LocalCluster.temporary(folder, new Layout().nodes(3).faults(1).secure(true))) {
+            for (LocalNode node : cluster.nodes()) {
+                node.kill();
+            }
+            cluster.node(1).start();
+            cluster.node(2).start();
+            Cli secure = Cli.at(cluster.node(1).address())
+                    .with("WEFT_CA_FILE", cluster.folder().resolve("ca.pem"));
+            Cli token = secure.with("WEFT_TOKEN_FILE", cluster.folder().resolve("admin.token"));
+            Cli node = secure.with("WEFT_CERT_FILE", cluster.folder().resolve("node-1.pem"))
+                    .with("WEFT_KEY_FILE", cluster.folder().resolve("node-1.key"));
+            for (int tries = 0; !node.run("status").err().contains("run `weft admin recover`"); tries++) {
+                assertThat(tries).isLessThan(60);
+            }
+
+            assertThat(token.run("status").expect(1).err()).contains("--tls-cert node-1.pem");
+            assertThat(token.run("admin recover").expect(1).err()).contains("--tls-cert node-1.pem");
+            assertThat(node.run("admin recover --accept-data-loss").expect(0).out())
+                    .contains("ends at position 0");
+            token.feed("a\n", "publish").expect(0);
+        }
+    }
+
+    private static void loseDisks(LocalCluster cluster) throws IOException {
+        for (LocalNode node : cluster.nodes()) {
+            node.kill();
+        }
+        cluster.node(4).wipe();
+        cluster.node(5).wipe();
+        for (LocalNode node : cluster.nodes()) {
+            node.start();
+        }
+        Cli weft = Cli.at(cluster.node(1).address());
+        for (int tries = 0; !weft.run("status").out().contains("lost all their copies"); tries++) {
+            assertThat(tries).isLessThan(60);
+        }
+    }
+}

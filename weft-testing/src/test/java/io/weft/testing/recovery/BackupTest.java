@@ -1,0 +1,126 @@
+package io.weft.testing.recovery;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weft.client.Publisher;
+import io.weft.client.Weft;
+import io.weft.core.recovery.Backup;
+import io.weft.core.recovery.BackupFolder;
+import io.weft.core.recovery.Restore;
+import io.weft.protocol.admin.RecoveryMessages.Snapshot;
+import io.weft.protocol.front.Status;
+import io.weft.protocol.net.History;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimMachine;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups of a cluster under load, and their restores. */
+class BackupTest {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void aRestoreHasAllThatWasConfirmedWhenTheBackupBegan(int seed) throws IOException {
+        SimCluster cluster = new SimCluster(seed, 1 + seed % 2).set("segment.bytes", "16KiB");
+        cluster.addNode("broker");
+        if (seed >= 2) {
+            cluster.set("retention.time", "3s").set("shard.inline.bytes", "64");
+        }
+        Ledger ledger = new Ledger(cluster.start());
+        cluster.world().run(ofSeconds(4));
+        cluster.await(backUp(cluster));
+        cluster.world().run(ofSeconds(2));
+        long acknowledged = ledger.acknowledged.lastKey();
+        long[] counts = ledger.counts.clone();
+        long[] commits = ledger.commits.clone();
+        cluster.world().network().slow(cluster.clientMachine("vault"), Duration.ofMillis(40));
+        CompletableFuture<Snapshot> backup = backUp(cluster);
+        cluster.world().run(Duration.ofMillis(300));
+        cluster.machine(cluster.status().rootLeader()).kill();
+        Snapshot taken = cluster.await(backup);
+        cluster.world().run(ofSeconds(1));
+        ledger.stop();
+
+        cluster.machines().forEach(SimMachine::kill);
+        cluster.machines().forEach(machine -> machine.disk().wipe());
+        cluster.set("cluster.id", seed % 2 == 0 ? "simulated" : "another");
+        for (int id : cluster.ids()) {
+            restore(cluster, id);
+        }
+        cluster.ids().forEach(cluster::start);
+        Status.Report restored = cluster.awaitHealthy();
+
+        Weft weft = cluster.client("after");
+        cluster.await(weft.admin().changeSettings(Map.of("retention.time", "unlimited")));
+        assertThat(restored.end()).isEqualTo(taken.end()).isGreaterThan(acknowledged);
+        SortedMap<Long, String> log = Ledger.read(cluster, weft.reader(), taken.end());
+        assertThat(log).isNotEmpty().hasSize((int) (taken.end() - log.firstKey()));
+        assertThat(log.firstKey()).isBetween(taken.start(), seed >= 2 ? taken.end() : 0);
+        assertThat(log).containsAllEntriesOf(ledger.acknowledged.subMap(log.firstKey(), taken.end()));
+        for (int i = 0; i < Ledger.GROUPS; i++) {
+            assertThat(cluster.await(weft.groups().describeAsync(Ledger.group(i)))
+                            .position()
+                            .orElseThrow())
+                    .isBetween(commits[i], taken.end());
+        }
+        long ordered = 0;
+        for (int i = 0; i < Ledger.NAMES; i++) {
+            Publisher resumed =
+                    cluster.await(weft.publisher().name(Ledger.name(i)).openAsync());
+            assertThat(resumed.orderedBefore()).isGreaterThanOrEqualTo(counts[i]);
+            ordered += resumed.orderedBefore();
+            assertThat(cluster.await(resumed.publish("later", new byte[1]))).isEqualTo(taken.end() + i);
+        }
+        assertThat(ordered).isEqualTo(taken.end());
+        assertThat(cluster.await(weft.historyAsync()))
+                .isNotEqualTo(taken.history().toString());
+        assertThatThrownBy(() -> cluster.await(ledger.weft.log().boundsAsync()))
+                .hasMessageContaining("replaced or recovered");
+        assertThatThrownBy(() -> cluster.await(backUp(cluster))).hasMessageContaining("another history");
+    }
+
+    @Test
+    void aRestoreRefusesDataThatIsThereAndABackupThatIsDamaged() {
+        SimCluster cluster = new SimCluster(5, 1).start();
+        Ledger ledger = new Ledger(cluster);
+        cluster.world().run(ofSeconds(1));
+        ledger.stop();
+        Snapshot taken = cluster.await(backUp(cluster));
+        int holder = taken.segments().get(0).nodes()[0];
+        cluster.machines().forEach(SimMachine::kill);
+        assertThatThrownBy(() -> restore(cluster, holder)).hasMessageContaining("has data already");
+
+        cluster.machine(holder).disk().wipe();
+        cluster.clientMachine("vault")
+                .disk()
+                .flipBit(
+                        "backup/%016x.records".formatted(taken.segments().get(0).id()), 20);
+        assertThatThrownBy(() -> restore(cluster, holder)).hasMessageContaining("is damaged");
+    }
+
+    private static CompletableFuture<Snapshot> backUp(SimCluster cluster) {
+        List<String> seeds =
+                cluster.machines().stream().map(SimMachine::address).toList();
+        return Backup.take(cluster.clientMachine("vault").newLoop(), seeds, History.FIRST_MET, folder(cluster));
+    }
+
+    private static void restore(SimCluster cluster, int id) throws IOException {
+        try {
+            Restore.node(cluster.machine(id).start(cluster.settings(id)), folder(cluster));
+        } finally {
+            cluster.machine(id).cutPower();
+        }
+    }
+
+    private static BackupFolder folder(SimCluster cluster) {
+        return new BackupFolder(cluster.clientMachine("vault").disk().folder("backup"));
+    }
+}
