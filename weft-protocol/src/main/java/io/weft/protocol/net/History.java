@@ -42,9 +42,9 @@ public record History(long log, int branch) {
         return log != 0;
     }
 
-    /** Whether this is the history with which release 0.1 created its cluster. */
-    public boolean isInherited() {
-        return log < 0 && branch == 0;
+    /** Whether this may be the history with which release 0.1 created its cluster. */
+    private boolean isInherited() {
+        return log < 0 && (branch == 0 || branch == ANY_BRANCH);
     }
 
     /** What nodes expect of each other. They stay together through a recovery that gives out no position again. */
