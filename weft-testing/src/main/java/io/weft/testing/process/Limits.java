@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -32,7 +33,7 @@ public final class Limits implements Callable<Integer> {
     private static final int KILL_AT = 5;
     private static final int RESTART_AT = 7;
 
-    /** Memory is level if the last quarter's mean is at most this much above that of the quarter before. */
+    /** Memory is level if the nodes' least in the last quarter is at most this much above that of the quarter before. */
     private static final double LEVEL = 1.1;
 
     @Option(names = "--minutes")
@@ -144,13 +145,16 @@ public final class Limits implements Callable<Integer> {
     }
 
     private double growth(ToLongFunction<Footprint> measure) {
-        return sum(SAMPLES * 3 / 4, SAMPLES, measure) / sum(SAMPLES / 2, SAMPLES * 3 / 4, measure);
+        return least(SAMPLES * 3 / 4, SAMPLES, measure) / least(SAMPLES / 2, SAMPLES * 3 / 4, measure);
     }
 
-    private double sum(int from, int to, ToLongFunction<Footprint> measure) {
-        return (double) samples.subList(from, to).stream()
-                .flatMap(List::stream)
-                .mapToLong(measure)
+    /** The sum of each node's least. Batches in flight add up to 100 MiB to a sample, and what leaks raises the least. */
+    private double least(int from, int to, ToLongFunction<Footprint> measure) {
+        return IntStream.range(0, NODES)
+                .mapToDouble(node -> samples.subList(from, to).stream()
+                        .mapToDouble(sample -> (double) measure.applyAsLong(sample.get(node)))
+                        .min()
+                        .orElseThrow())
                 .sum();
     }
 }
