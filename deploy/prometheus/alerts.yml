@@ -70,4 +70,4 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Group {{ $labels.group }} is over a million positions behind, and losing ground."
+          summary: "Group {{ $labels.group }} is over a million messages behind, and losing ground."

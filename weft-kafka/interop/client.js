@@ -1,8 +1,8 @@
-// kafkajs with its default settings: `produce BROKERS TOPIC` sends lines, and `consume BROKERS TOPIC` prints them.
+// kafkajs with its default settings: `produce BROKERS TOPIC` sends lines, and `consume BROKERS TOPIC RESET` prints them.
 const fs = require('fs');
 const { Kafka, logLevel } = require('kafkajs');
 
-const [mode, brokers, topic] = process.argv.slice(2);
+const [mode, brokers, topic, reset] = process.argv.slice(2);
 const kafka = new Kafka({ brokers: brokers.split(','), logLevel: logLevel.NOTHING });
 
 async function produce() {
@@ -17,7 +17,7 @@ async function consume() {
   const consumer = kafka.consumer({ groupId: topic });
   process.on('SIGTERM', () => consumer.disconnect());
   await consumer.connect();
-  await consumer.subscribe({ topic, fromBeginning: true });
+  await consumer.subscribe({ topic, fromBeginning: reset === 'earliest' });
   await consumer.run({
     eachMessage: async ({ partition, message }) => console.log(`${partition} ${message.offset} ${message.value}`),
   });

@@ -2,6 +2,7 @@ package io.weft.cli;
 
 import io.weft.cli.pipe.Place;
 import io.weft.client.GroupInfo;
+import io.weft.client.Lag;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
 import io.weft.protocol.group.GroupMessages;
@@ -49,7 +50,8 @@ final class GroupsCommand {
 
         @Override
         public Integer call() throws IOException {
-            List<Summary> groups = new ArrayList<>();
+            List<Summary> groups;
+            List<GroupInfo> described = new ArrayList<>();
             try (Weft weft = server.connect()) {
                 Iterator<String> names = weft.groups().list().iterator();
                 Queue<CompletableFuture<GroupInfo>> answers = new ArrayDeque<>();
@@ -58,7 +60,7 @@ final class GroupsCommand {
                         answers.add(weft.groups().describeAsync(names.next()));
                     }
                     try {
-                        groups.add(Summary.of(answers.remove().join()));
+                        described.add(answers.remove().join());
                     } catch (CompletionException e) {
                         // A group that was deleted meanwhile is left out.
                         if (!(e.getCause() instanceof WeftException cause && cause.code() == Failure.Code.NOT_FOUND)) {
@@ -66,6 +68,10 @@ final class GroupsCommand {
                         }
                     }
                 }
+                Map<String, Lag> lags = weft.groups().lagsAsync(described, json).join();
+                groups = described.stream()
+                        .map(group -> Summary.of(group, lags.get(group.name())))
+                        .toList();
             }
             if (json) {
                 Output.json(groups);
@@ -92,7 +98,10 @@ final class GroupsCommand {
             String name = group.checked();
             Summary summary;
             try (Weft weft = server.connect()) {
-                summary = Summary.of(weft.groups().describe(name));
+                GroupInfo described = weft.groups().describe(name);
+                summary = Summary.of(
+                        described,
+                        weft.groups().lagsAsync(List.of(described), true).join().get(name));
             }
             if (json) {
                 Output.json(summary);
@@ -105,10 +114,12 @@ final class GroupsCommand {
                             .map(one -> List.of(one.id, one.slots, orDash(one.position), orDash(one.lag)))
                             .toList());
             printUnlessEmpty(
-                    "NAME OFFSET",
+                    "NAME OFFSET LAG",
                     summary.offsets.entrySet().stream()
-                            .map(named ->
-                                    List.of(named.getKey(), named.getValue().offset()))
+                            .map(named -> List.of(
+                                    named.getKey(),
+                                    named.getValue().offset(),
+                                    orDash(summary.offsetLags.get(named.getKey()))))
                             .toList());
             return 0;
         }
@@ -209,13 +220,20 @@ final class GroupsCommand {
             @Nullable Long position,
             long end,
             @Nullable Long lag,
+            boolean lagIsExact,
             List<Member> members,
-            Map<String, GroupInfo.Offset> offsets) {
-        static Summary of(GroupInfo group) {
+            Map<String, GroupInfo.Offset> offsets,
+            Map<String, Long> offsetLags) {
+        static Summary of(GroupInfo group, @Nullable Lag lag) {
+            Map<String, Long> shares = new TreeMap<>(lag == null ? Map.of() : lag.shares());
             List<Member> members = group.members().stream()
                     .map(one -> new Member(
-                            Long.toHexString(one.id()), one.slots(), orNull(one.position()), orNull(group.lag(one))))
+                            Long.toHexString(one.id()),
+                            one.slots(),
+                            orNull(one.position()),
+                            shares.get(Long.toHexString(one.id()))))
                     .toList();
+            shares.keySet().retainAll(group.partitionOffsets().keySet());
             String mode = group.position().isEmpty() ? "offsets" : group.sharedByKey() ? "shared" : "exclusive";
             return new Summary(
                     group.name(),
@@ -223,9 +241,11 @@ final class GroupsCommand {
                     group.topics(),
                     orNull(group.position()),
                     group.end(),
-                    orNull(group.lag()),
+                    lag == null ? null : lag.messages(),
+                    lag != null && lag.exact(),
                     members,
-                    shown(group.offsets()));
+                    shown(group.offsets()),
+                    shares);
         }
 
         /** A name that starts with '#' is a coordinator's own bookkeeping, such as a Kafka group's members. */

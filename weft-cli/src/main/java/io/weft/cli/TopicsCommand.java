@@ -5,6 +5,7 @@ import io.weft.protocol.batch.Topics;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -28,11 +29,18 @@ final class TopicsCommand implements Callable<Integer> {
     @Option(names = "--empty", description = "With delete: every topic that holds no messages.")
     private boolean empty;
 
+    @Option(
+            names = "--rates",
+            description = "With list: also each topic's messages a second, over two seconds, and in all.")
+    private boolean rates;
+
     @Option(names = "--json", description = "Prints JSON.")
     private boolean json;
 
+    record Rate(String topic, long perSecond, long total) {}
+
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         boolean deletes = action.equals("delete");
         UsageException.require(
                 deletes || action.equals("list"), "topics can be listed or deleted: publish to one to create it");
@@ -44,11 +52,36 @@ final class TopicsCommand implements Callable<Integer> {
             List<String> topics = weft.topics();
             if (deletes) {
                 delete(weft, topics);
+            } else if (rates) {
+                printRates(weft);
             } else {
                 print(topics);
             }
         }
         return 0;
+    }
+
+    private void printRates(Weft weft) throws IOException, InterruptedException {
+        weft.log().topicTotalsAsync().join(); // The first answer takes longer, which would skew the rates.
+        long beganNs = System.nanoTime();
+        Map<String, Long> before = weft.log().topicTotalsAsync().join();
+        Thread.sleep(2000);
+        double seconds = (System.nanoTime() - beganNs) / 1e9;
+        List<Rate> all = new ArrayList<>();
+        weft.log()
+                .topicTotalsAsync()
+                .join()
+                .forEach((topic, total) -> all.add(new Rate(
+                        topic, Math.round(Math.max(0, total - before.getOrDefault(topic, 0L)) / seconds), total)));
+        if (json) {
+            Output.json(all);
+        } else {
+            Output.table(
+                    "TOPIC PER_SECOND TOTAL",
+                    all.stream()
+                            .map(rate -> List.of(rate.topic, rate.perSecond, rate.total))
+                            .toList());
+        }
     }
 
     private void delete(Weft weft, List<String> listed) throws IOException {

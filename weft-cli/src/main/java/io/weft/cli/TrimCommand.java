@@ -1,6 +1,7 @@
 package io.weft.cli;
 
 import io.weft.client.GroupInfo;
+import io.weft.client.Lag;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
 import io.weft.protocol.front.Status;
@@ -8,10 +9,12 @@ import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -91,10 +94,14 @@ final class TrimCommand implements Runnable {
     private void nameGroups(Weft weft, long start) {
         List<String> names = position > start ? weft.groups().list() : List.of();
         for (int from = 0; from < names.size(); from += GROUPS_AT_ONCE) {
-            names.subList(from, Math.min(names.size(), from + GROUPS_AT_ONCE)).stream()
+            List<GroupInfo> groups = names.subList(from, Math.min(names.size(), from + GROUPS_AT_ONCE)).stream()
                     .map(weft.groups()::describeAsync)
                     .toList()
-                    .forEach(group -> name(unlessDeleted(group), start));
+                    .stream()
+                    .flatMap(group -> Stream.ofNullable(unlessDeleted(group)))
+                    .toList();
+            Map<String, Lag> lags = weft.groups().lagsAsync(groups, false).join();
+            groups.forEach(group -> name(group, start, lags.get(group.name())));
         }
     }
 
@@ -109,8 +116,9 @@ final class TrimCommand implements Runnable {
         }
     }
 
-    private void name(@Nullable GroupInfo group, long start) {
-        if (group != null) {
+    private void name(GroupInfo group, long start, @Nullable Lag lag) {
+        long unread = lag != null && lag.exact() ? lag.messages() : Long.MAX_VALUE;
+        if (unread > 0) {
             lowestCommit(group).stream()
                     .filter(committed -> committed < position)
                     .forEach(committed -> System.err.printf(
@@ -118,7 +126,7 @@ final class TrimCommand implements Runnable {
                             group.name(),
                             committed,
                             dryRun ? "would lose" : "loses",
-                            position - Math.max(start, committed)));
+                            Math.min(unread, position - Math.max(start, committed))));
         }
     }
 

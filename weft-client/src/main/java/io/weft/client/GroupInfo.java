@@ -26,7 +26,7 @@ public record GroupInfo(
         long fence) {
     /**
      * How many positions lie after the committed one, or after a Kafka group's lowest offset. Those of topics that the
-     * group does not read are included.
+     * group does not read are included. {@link Groups#lag} counts only its own.
      */
     public OptionalLong lag() {
         return lagOf(

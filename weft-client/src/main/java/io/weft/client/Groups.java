@@ -12,12 +12,15 @@ import io.weft.protocol.group.GroupMessages.ListGroups;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
+import io.weft.protocol.summary.SummaryMessages;
+import io.weft.protocol.summary.SummaryMessages.AskLags;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -58,6 +61,33 @@ public final class Groups {
     public CompletableFuture<GroupInfo> describeAsync(String group) {
         return ask(new DescribeGroup(checkName(group)))
                 .thenCompose(state -> log.boundsAsync().thenApply(bounds -> info(group, state, bounds.end())));
+    }
+
+    /** How many of its own messages a group has not committed. Empty if it has neither a position nor Kafka's offsets. */
+    public Optional<Lag> lag(String group) {
+        return Optional.ofNullable(weft.await(describeAsync(group).thenCompose(info -> lagsAsync(List.of(info), true)))
+                .get(group));
+    }
+
+    /**
+     * The same for many groups at little more cost, by name. Until the cluster is upgraded, these are {@link GroupInfo#lag}.
+     *
+     * @param withShares whether to count for each member and Kafka partition too
+     */
+    public CompletableFuture<Map<String, Lag>> lagsAsync(List<GroupInfo> groups, boolean withShares) {
+        if (groups.isEmpty()) {
+            return CompletableFuture.completedFuture(new TreeMap<>());
+        }
+        List<GroupInfo> first =
+                groups.subList(0, Math.min(groups.size(), withShares ? 32 : SummaryMessages.MAX_GROUPS_ASKED));
+        AskLags question = new AskLags(first.stream().map(GroupInfo::name).toList(), withShares);
+        return log.askIfUpgraded(question)
+                .thenApply(answer -> answer.map(Lag::counted).orElseGet(() -> Lag.bounded(first)))
+                .thenCompose(lags -> lagsAsync(groups.subList(first.size(), groups.size()), withShares)
+                        .thenApply(rest -> {
+                            rest.putAll(lags);
+                            return rest;
+                        }));
     }
 
     /** Makes a group resume at a position, and creates it if need be. It must have no members. */
@@ -154,8 +184,7 @@ public final class Groups {
                     return new GroupInfo.Member(id, owned.size(), lowest(state, owned));
                 })
                 .toList();
-        Map<String, GroupInfo.Offset> offsets = new TreeMap<>();
-        state.offsets().forEach(named -> offsets.put(named.name(), new GroupInfo.Offset(named.offset(), named.note())));
+        Map<String, GroupInfo.Offset> offsets = KafkaGroups.byName(state.offsets());
         return new GroupInfo(
                 name,
                 state.shared(),

@@ -2,6 +2,7 @@ package io.weft.client;
 
 import io.weft.client.GroupInfo.Member;
 import io.weft.client.GroupInfo.Offset;
+import io.weft.protocol.group.GroupMessages;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -19,6 +20,12 @@ public final class KafkaGroups {
 
     /** Every write by a listener sets this. */
     public static final String IDLE = "#idle";
+
+    /** The reserved group whose offsets are the topics' numbers of partitions. */
+    public static final String PARTITION_COUNTS = "__weft_partitions";
+
+    /** The read-only topic that has every message. */
+    public static final String WHOLE_LOG = "__weft_log";
 
     private static final Pattern OWNER = Pattern.compile("([0-9a-f]{1,16}):(\\d{1,9})");
     private static final Pattern PARTITION = Pattern.compile("[^/#]+/\\d{1,9}");
@@ -49,7 +56,13 @@ public final class KafkaGroups {
                 .toList();
     }
 
-    static Map<String, Long> partitionOffsets(Map<String, Offset> offsets) {
+    public static Map<String, Offset> byName(List<GroupMessages.Offset> offsets) {
+        Map<String, Offset> named = new TreeMap<>();
+        offsets.forEach(offset -> named.put(offset.name(), new Offset(offset.offset(), offset.note())));
+        return named;
+    }
+
+    public static Map<String, Long> partitionOffsets(Map<String, Offset> offsets) {
         Map<String, Long> committed = new TreeMap<>();
         if (offsets.containsKey(IDLE) || offsets.containsKey(ROSTER)) {
             offsets.forEach((name, offset) -> {

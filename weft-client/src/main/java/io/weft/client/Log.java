@@ -7,6 +7,7 @@ import io.weft.protocol.index.IndexMessages.SeekTime;
 import io.weft.protocol.summary.Summary;
 import io.weft.protocol.summary.SummaryMessages;
 import io.weft.protocol.summary.SummaryMessages.AskSummaries;
+import io.weft.protocol.summary.SummaryMessages.AskTopicTotals;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.summary.SummaryMessages.SetPartitions;
 import io.weft.protocol.wire.Failure;
@@ -14,6 +15,9 @@ import io.weft.protocol.wire.Request;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -61,17 +65,24 @@ public final class Log {
                                         .toList()));
             }
         }
-        return topics.isEmpty()
-                ? CompletableFuture.completedFuture(List.of())
-                : askSummaries(new AskSummaries(topics))
-                        .thenApply(all -> all.topics().stream()
-                                .map(topic -> new Summary(all.start(), all.end(), topic))
-                                .toList())
-                        .exceptionallyCompose(thrown -> isNotUpgraded(thrown)
-                                ? boundsAsync()
-                                        .thenApply(bounds -> Collections.nCopies(
-                                                topics.size(), new Summary(bounds.start(), bounds.end(), null)))
-                                : CompletableFuture.failedFuture(thrown));
+        return askIfUpgraded(new AskSummaries(topics))
+                .thenCompose(answer -> answer.isEmpty()
+                        ? boundsAsync()
+                                .thenApply(bounds -> Collections.nCopies(
+                                        topics.size(), new Summary(bounds.start(), bounds.end(), null)))
+                        : CompletableFuture.completedFuture(answer.get().topics().stream()
+                                .map(topic -> new Summary(
+                                        answer.get().start(), answer.get().end(), topic))
+                                .toList()));
+    }
+
+    /** How many messages each topic has had, trimmed ones included, by name. Rates follow from two calls. */
+    public CompletableFuture<Map<String, Long>> topicTotalsAsync() {
+        return askSummaries(new AskTopicTotals()).thenApply(totals -> {
+            Map<String, Long> byName = new TreeMap<>();
+            totals.topics().forEach(topic -> byName.put(topic.name(), topic.messages()));
+            return byName;
+        });
     }
 
     /** For the Kafka listener: has each of these topics' partitions summarized. It needs the admin right. */
@@ -79,8 +90,14 @@ public final class Log {
         return askSummaries(new SetPartitions(topics));
     }
 
-    private static boolean isNotUpgraded(Throwable thrown) {
-        return thrown.getCause() instanceof WeftException refusal && refusal.code() == Failure.Code.INVALID;
+    /** Empty if the cluster keeps no summaries yet. */
+    <R> CompletableFuture<Optional<R>> askIfUpgraded(Request<R> request) {
+        return askSummaries(request)
+                .thenApply(Optional::of)
+                .exceptionallyCompose(thrown ->
+                        thrown.getCause() instanceof WeftException refusal && refusal.code() == Failure.Code.INVALID
+                                ? CompletableFuture.completedFuture(Optional.empty())
+                                : CompletableFuture.failedFuture(thrown));
     }
 
     private <R> CompletableFuture<R> askSummaries(Request<R> request) {

@@ -97,7 +97,7 @@ public final class ClientContext {
 
     /** The same for the {@code SUMMARY} service. */
     public <R> void askSummaries(Request<R> request, long timeoutNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
-        summaryCalls.start(request, timeoutNs, 2 * FIRST_ATTEMPT_NS, onReply, onFailure);
+        summaryCalls.start(request, timeoutNs, 4 * FIRST_ATTEMPT_NS, onReply, onFailure);
     }
 
     /** Fails the open requests, and all later ones. */

@@ -41,7 +41,7 @@ final class BrokerPoll {
     }
 
     private final class Attempt {
-        private final Tally sum = new Tally(request.to() - request.from(), request.topics(), request.collecting());
+        private final Tally sum = request.newTally();
         private long missing = Tally.check(request.from(), request.to());
         private int unanswered;
 

@@ -25,9 +25,11 @@ final class Collector {
     /** One command has at most this many, so that epochs are not held up. A range with more is read in smaller steps. */
     private static final int MAX_TRACKS = 1 << 15;
 
-    private static final long LEAST_STEP = 256;
+    private static final long LEAST_STEP = 64;
     private static final long MOST_STEP = 1 << 22;
     private static final long STEP_NS = 50_000_000;
+
+    private static final long STEP_TIMEOUT_NS = 10_000_000_000L;
 
     private final Leadership leadership;
     private final RootState root;
@@ -71,12 +73,15 @@ final class Collector {
             return;
         }
         collecting = true;
-        service.poll(
-                new AskTally(from, to, summaries.partitioned(), true),
-                onRootLoop(tracks -> leadership.submit(
-                        new AddSummary(from, to, partitioning, tracks.isPresent(), tracks.orElse(List.of())),
-                        done -> collecting = false,
-                        failure -> collecting = false)));
+        AskTally request = new AskTally(from, to, summaries.partitioned(), true);
+        service.execute(reader -> reader.poll(
+                request,
+                tally -> onRootLoop(
+                        tally,
+                        tracks -> leadership.submit(
+                                new AddSummary(from, to, partitioning, tracks.isPresent(), tracks.orElse(List.of())),
+                                done -> collecting = false,
+                                failure -> collecting = false))));
     }
 
     private void fill() {
@@ -89,7 +94,7 @@ final class Collector {
         long from = Math.max(lacking.from(), to - step);
         long partitioning = summaries.partitioning();
         long beganNs = leadership.loop().nowNs();
-        service.scan(from, to, summaries.partitioned(), onRootLoop(tracks -> {
+        Consumer<Optional<List<NamedTrack>>> onRead = tracks -> {
             long tookNs = leadership.loop().nowNs() - beganNs;
             boolean quick = tracks.isPresent() && tookNs < STEP_NS;
             step = Math.max(LEAST_STEP, Math.min(MOST_STEP, quick ? 2 * (to - from) : step / 2));
@@ -101,7 +106,14 @@ final class Collector {
             } else {
                 rest(PERIOD_NS);
             }
-        }));
+        };
+        Tally tally = new Tally(to - from, summaries.partitioned(), true);
+        service.execute(reader -> reader.scan(
+                from,
+                to,
+                STEP_TIMEOUT_NS,
+                tally::add,
+                whole -> onRootLoop(Optional.of(tally).filter(any -> whole), onRead)));
     }
 
     private void rest(long restNs) {
@@ -111,10 +123,8 @@ final class Collector {
         });
     }
 
-    private Consumer<Optional<Tally>> onRootLoop(Consumer<Optional<List<NamedTrack>>> onTracks) {
-        return tally -> {
-            Optional<List<NamedTrack>> tracks = tally.map(Tally::tracks).filter(all -> all.size() <= MAX_TRACKS);
-            leadership.loop().execute(() -> onTracks.accept(tracks));
-        };
+    private void onRootLoop(Optional<Tally> tally, Consumer<Optional<List<NamedTrack>>> onTracks) {
+        Optional<List<NamedTrack>> tracks = tally.map(Tally::tracks).filter(all -> all.size() <= MAX_TRACKS);
+        leadership.loop().execute(() -> onTracks.accept(tracks));
     }
 }

@@ -18,6 +18,10 @@ public final class RecentBatches {
     public static final long NONE = -1;
 
     private static final int MAX_WORDS = 1 << 20;
+
+    /** Topics come and go. With this many names it notes nothing until the ring is empty, and then numbers them afresh. */
+    private static final int MAX_TOPICS = 1 << 17;
+
     private static final long UNANSWERED = -1;
     private static final long NOT_ORDERED = -2;
 
@@ -35,7 +39,10 @@ public final class RecentBatches {
     public long note(BatchReader batch) {
         long note = written.getPlain();
         int messages = batch.messages();
-        if (!makeRoom(note + HEADER_WORDS + messages)) {
+        if (topicNumbers.size() >= MAX_TOPICS && released == note) {
+            topicNumbers.clear();
+        }
+        if (topicNumbers.size() >= MAX_TOPICS || !makeRoom(note + HEADER_WORDS + messages)) {
             return NONE;
         }
         numberTopics(batch);

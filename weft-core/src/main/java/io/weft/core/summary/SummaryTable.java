@@ -11,10 +11,13 @@ import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.summary.TallyMessages.AddSummary;
 import io.weft.core.summary.TallyMessages.AskStoredSummary;
+import io.weft.core.summary.TallyMessages.AskStoredTotals;
 import io.weft.core.summary.TallyMessages.FillSummary;
 import io.weft.core.summary.TallyMessages.NamedTrack;
 import io.weft.core.summary.TallyMessages.PartitionTopics;
 import io.weft.core.summary.TallyMessages.StoredSummary;
+import io.weft.core.summary.TallyMessages.StoredTotals;
+import io.weft.protocol.summary.SummaryMessages.NamedCount;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import io.weft.protocol.summary.Track;
@@ -81,6 +84,7 @@ public final class SummaryTable implements RootPart {
         requests.command(FillSummary.class, this::fill);
         requests.command(PartitionTopics.class, this::partition);
         requests.query(AskStoredSummary.class, this::summarize);
+        requests.query(AskStoredTotals.class, query -> totals());
     }
 
     @Override
@@ -265,6 +269,15 @@ public final class SummaryTable implements RootPart {
             tracks++;
             return new TopicTracks();
         });
+    }
+
+    private StoredTotals totals() {
+        List<NamedCount> totals = topics.entrySet().stream()
+                .filter(topic -> !topic.getKey().equals(WHOLE_LOG))
+                .map(topic ->
+                        new NamedCount(topic.getKey(), topic.getValue().whole.count()))
+                .toList();
+        return new StoredTotals(covered, root.end(), totals);
     }
 
     private StoredSummary summarize(AskStoredSummary query) {

@@ -88,6 +88,14 @@ final class Tally {
                 : null;
     }
 
+    /** Takes a message that has been read from the log. */
+    void add(long position, String name, int routing, long latestMs) {
+        Topic topic = topic(name);
+        if (topic != null) {
+            topic.add(topic.partitionOf(routing), position, 1, latestMs);
+        }
+    }
+
     /** Takes in what another tally of the same range and topics has found. */
     void add(List<NamedTrack> others) {
         for (NamedTrack other : others) {

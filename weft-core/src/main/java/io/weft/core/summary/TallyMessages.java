@@ -1,6 +1,7 @@
 package io.weft.core.summary;
 
 import io.weft.core.cluster.Upgrade;
+import io.weft.protocol.summary.SummaryMessages.NamedCount;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import io.weft.protocol.summary.Track;
@@ -21,9 +22,13 @@ final class TallyMessages {
      * Asks a broker about those batches of a range that it has had ordered.
      *
      * @param collecting true for the collector, which wants every topic and has committed all below {@code from}. Others
-     *     want only the topics that they name
+     *     want only the topics that they name, or all if they name none
      */
-    record AskTally(long from, long to, List<Partitioned> topics, boolean collecting) implements Request<Tallied> {}
+    record AskTally(long from, long to, List<Partitioned> topics, boolean collecting) implements Request<Tallied> {
+        Tally newTally() {
+            return new Tally(to - from, topics, collecting || topics.isEmpty());
+        }
+    }
 
     /** The checks of all brokers add up to {@link Tally#check} of the range if each batch was counted once. */
     record Tallied(long check, List<NamedTrack> tracks) {}
@@ -42,6 +47,10 @@ final class TallyMessages {
             implements Request<Done>, Upgrade.Required {}
 
     record PartitionTopics(List<Partitioned> topics) implements Request<Done>, Upgrade.Required {}
+
+    record AskStoredTotals() implements Request<StoredTotals> {}
+
+    record StoredTotals(long covered, long end, List<NamedCount> topics) {}
 
     record AskStoredSummary(List<Partitioned> topics) implements Request<StoredSummary> {}
 

@@ -4,6 +4,7 @@ import static io.weft.protocol.summary.Track.FIELDS;
 
 import io.weft.protocol.summary.Track;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Gathers the runs of a {@link Track}, in any order, and joins neighbours to stay small. It is deterministic. */
 final class TrackBuilder {
@@ -49,6 +50,10 @@ final class TrackBuilder {
 
     int runs() {
         return runs;
+    }
+
+    long count() {
+        return IntStream.range(0, runs).mapToLong(run -> get(run, COUNT)).sum();
     }
 
     /** One past its last message below a position, or higher if a run reaches across that. 0 if there is none. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.weft.client.GroupInfo;
 import io.weft.client.GroupInfo.Offset;
+import io.weft.client.KafkaGroups;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Fresh;
 import io.weft.kafka.common.Futures;
@@ -41,9 +42,9 @@ import org.apache.kafka.common.protocol.Errors;
  */
 public final class TopicTable {
     /** The read-only topic that has every message. */
-    public static final String WHOLE_LOG = "__weft_log";
+    public static final String WHOLE_LOG = KafkaGroups.WHOLE_LOG;
 
-    public static final String GROUP = "__weft_partitions";
+    public static final String GROUP = KafkaGroups.PARTITION_COUNTS;
     public static final int MAX_PARTITIONS = 4096;
 
     private static final Pattern LIMIT = Pattern.compile(TopicSettings.MAX_BATCH_BYTES + "=(\\d{1,9})");

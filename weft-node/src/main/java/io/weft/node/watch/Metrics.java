@@ -82,7 +82,7 @@ public final class Metrics {
     }
 
     /** The metrics of the whole cluster. What only the root's leader knows is left out while there is none. */
-    static String scrapeCluster(Optional<Status.Report> status, List<GroupInfo> groups) {
+    static String scrapeCluster(Optional<Status.Report> status, Survey.Consumption consumption) {
         PrometheusMeterRegistry registry = newRegistry();
         boolean ready = status.filter(Status.Report::ready).isPresent();
         constant(registry, "weft.cluster.ready", Tags.empty(), ready ? 1 : 0);
@@ -97,11 +97,17 @@ public final class Metrics {
                     Tags.empty(),
                     report.absentVoters().size());
         });
-        for (GroupInfo group : groups) {
+        for (GroupInfo group : consumption.groups()) {
             Tags tags = Tags.of("group", group.name());
             constant(registry, "weft.group.members", tags, group.members().size());
-            group.lag().ifPresent(lag -> constant(registry, "weft.group.lag", tags, lag));
+            Optional.ofNullable(consumption.lag(group))
+                    .ifPresent(lag -> constant(registry, "weft.group.lag", tags, lag));
         }
+        consumption
+                .totals()
+                .topics()
+                .forEach((topic, messages) ->
+                        registry.counter("weft.topic.messages", "topic", topic).increment((double) messages));
         return registry.scrape();
     }
 

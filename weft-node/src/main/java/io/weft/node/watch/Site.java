@@ -47,7 +47,8 @@ public final class Site {
             Status.@Nullable Report status,
             Survey.Sample sample,
             List<Double> bucketsMs,
-            List<GroupRow> groups) {}
+            List<GroupRow> groups,
+            Survey.Totals totals) {}
 
     private record GroupRow(
             String name,
@@ -55,8 +56,7 @@ public final class Site {
             List<String> topics,
             int members,
             @Nullable Long lag) {
-        static GroupRow of(GroupInfo group) {
-            Long lag = group.lag().isPresent() ? group.lag().getAsLong() : null;
+        static GroupRow of(GroupInfo group, @Nullable Long lag) {
             return new GroupRow(
                     group.name(),
                     group.sharedByKey(),
@@ -101,7 +101,7 @@ public final class Site {
             case "/page.css" -> file("page.css", "text/css");
             case "/page.js" -> file("page.js", "text/javascript");
             case "/overview" -> overview(watcher);
-            case "/metrics" -> survey().status().thenCombineAsync(survey().groups(watcher), this::scrape, loop);
+            case "/metrics" -> survey().status().thenCombineAsync(survey().consumption(watcher), this::scrape, loop);
             default -> completedFuture(Answer.line(NOT_FOUND, "no such page. Try /, /metrics, /health or /ready"));
         });
     }
@@ -119,26 +119,30 @@ public final class Site {
         return ready ? Answer.line(OK, "ready") : Answer.line(SERVICE_UNAVAILABLE, "waiting");
     }
 
-    private Answer scrape(Optional<Status.Report> status, List<GroupInfo> groups) {
+    private Answer scrape(Optional<Status.Report> status, Survey.Consumption consumption) {
         if (!watchesJvm) {
             watchesJvm = true;
             Metrics.watchJvm(metrics);
         }
-        return Answer.ok("text/plain; version=0.0.4", metrics.scrape() + Metrics.scrapeCluster(status, groups));
+        return Answer.ok("text/plain; version=0.0.4", metrics.scrape() + Metrics.scrapeCluster(status, consumption));
     }
 
     private CompletableFuture<Answer> overview(Principal watcher) {
         CompletableFuture<Optional<Status.Report>> status = survey().status();
         CompletableFuture<Survey.Sample> sample = survey().sample();
-        CompletableFuture<List<GroupInfo>> groups = survey().groups(watcher);
-        return CompletableFuture.allOf(status, sample, groups)
+        CompletableFuture<Survey.Consumption> seen = survey().consumption(watcher);
+        return CompletableFuture.allOf(status, sample, seen)
                 .thenApplyAsync(
                         all -> asJson(new Overview(
                                 id,
                                 status.join().orElse(null),
                                 sample.join(),
                                 Metrics.BUCKETS_MS,
-                                groups.join().stream().map(GroupRow::of).toList())),
+                                seen.join().groups().stream()
+                                        .map(group ->
+                                                GroupRow.of(group, seen.join().lag(group)))
+                                        .toList(),
+                                seen.join().totals())),
                         loop);
     }
 

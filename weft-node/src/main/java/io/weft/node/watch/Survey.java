@@ -1,6 +1,7 @@
 package io.weft.node.watch;
 
 import io.weft.client.GroupInfo;
+import io.weft.client.Lag;
 import io.weft.client.Weft;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Endpoint;
@@ -12,13 +13,19 @@ import io.weft.protocol.net.Sessions;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the cluster how it is, only while somebody watches. It is used on its loop, and no future of it fails. */
 final class Survey {
     /** Only this many groups are described: the first by name. */
     private static final int MAX_GROUPS = 1000;
+
+    /** Only this many topics are shown: those that have had most messages. */
+    private static final int MAX_TOPICS = 1000;
 
     private static final int GROUPS_AT_ONCE = 32;
     private static final long STATUS_NS = 2_500_000_000L;
@@ -29,10 +36,24 @@ final class Survey {
     private final Weft weft;
     private final Recent<Optional<Status.Report>> status;
     private final Recent<List<GroupInfo>> groups;
+    private final Recent<Map<String, Lag>> lags;
+    private final Recent<Totals> totals;
     private final Recent<Sample> sample;
 
     /** The vitals of the nodes that answered, and when they were asked by this node's monotonic clock. */
     record Sample(long atMs, List<Vitals> nodes) {}
+
+    /** How many messages each topic had had at a time by this node's monotonic clock. */
+    record Totals(long atMs, Map<String, Long> topics) {}
+
+    /** What one watcher may see. A group has no lag if it has committed nothing, or if that could not be counted in time. */
+    record Consumption(List<GroupInfo> groups, Map<String, Lag> lags, Totals totals) {
+        @Nullable
+        Long lag(GroupInfo group) {
+            Lag lag = lags.get(group.name());
+            return lag == null ? null : lag.messages();
+        }
+    }
 
     Survey(Loop loop, String ownAddress) {
         this.loop = loop;
@@ -41,6 +62,14 @@ final class Survey {
         status = new Recent<>(() -> ask(ownAddress, new Status(), STATUS_NS), Optional.empty());
         groups = new Recent<>(
                 () -> weft.groups().listAsync().thenCompose(names -> describe(names, 0, new ArrayList<>())), List.of());
+        lags = new Recent<>(
+                () -> groups.get().thenComposeAsync(all -> weft.groups().lagsAsync(all, false), loop), Map.of());
+        totals = new Recent<>(
+                () -> {
+                    long atMs = loop.nowNs() / 1_000_000;
+                    return weft.log().topicTotalsAsync().thenApply(topics -> new Totals(atMs, topics));
+                },
+                new Totals(0, Map.of()));
         sample = new Recent<>(() -> status.get().thenComposeAsync(this::takeSample, loop), new Sample(0, List.of()));
     }
 
@@ -49,12 +78,27 @@ final class Survey {
         return status.get();
     }
 
-    /** The groups to which a principal has the right. */
-    CompletableFuture<List<GroupInfo>> groups(Principal watcher) {
-        return groups.get()
-                .thenApply(all -> all.stream()
-                        .filter(group -> watcher.may(Principal.Right.WATCH, group.name()))
-                        .toList());
+    CompletableFuture<Consumption> consumption(Principal watcher) {
+        CompletableFuture<List<GroupInfo>> described = groups.get();
+        CompletableFuture<Map<String, Lag>> counted = lags.get();
+        CompletableFuture<Totals> topics = totals.get();
+        return CompletableFuture.allOf(described, counted, topics)
+                .thenApply(all -> new Consumption(
+                        described.join().stream()
+                                .filter(group -> watcher.may(Principal.Right.WATCH, group.name()))
+                                .toList(),
+                        counted.join(),
+                        shown(topics.join(), watcher)));
+    }
+
+    private static Totals shown(Totals all, Principal watcher) {
+        Map<String, Long> topics = new TreeMap<>();
+        all.topics.entrySet().stream()
+                .filter(topic -> watcher.maySeeTopic(topic.getKey()))
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .limit(MAX_TOPICS)
+                .forEach(topic -> topics.put(topic.getKey(), topic.getValue()));
+        return new Totals(all.atMs, topics);
     }
 
     CompletableFuture<Sample> sample() {

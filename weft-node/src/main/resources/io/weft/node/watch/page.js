@@ -147,7 +147,7 @@ function draw(overview, points) {
   find('#cluster').textContent = `f = ${status.faults}${log} · seen from node ${overview.servedBy} of ${status.clusterId}`;
   find('#nodes-note').textContent =
       `${up} of ${status.nodes.length} up` + (short > 0 ? ` · segments short of copies: ${short}` : '');
-  find('#groups-note').textContent = groups.length > 0 ? 'lag counts positions in the whole log' : 'none to show';
+  find('#groups-note').textContent = groups.length > 0 ? 'lag counts their own messages' : 'none to show';
   CHARTS.forEach((chart) => drawChart(chart, points));
   fillTable('nodes', status.nodes.map((node) => nodeRow(node, overview, points.at(-1)?.byNode.get(node.id))));
   fillTable('shards', status.shards.map((shard) =>
@@ -156,6 +156,14 @@ function draw(overview, points) {
     group.name, group.topics.join(', ') || 'all', group.shared ? 'shared by key' : 'exclusive', group.members,
     group.lag?.toLocaleString('en') ?? NONE,
   ]));
+}
+
+function topicRows(totals, earlier) {
+  const seconds = earlier?.atMs > 0 ? (totals.atMs - earlier.atMs) / 1000 : 0;
+  const before = new Map(Object.entries(earlier?.topics ?? {}));
+  return Object.entries(totals.topics).map(([topic, total]) => [
+    topic, seconds > 0 ? count(Math.max(0, total - (before.get(topic) ?? total)) / seconds) : NONE, total.toLocaleString('en'),
+  ]);
 }
 
 async function fetchOverview() {
@@ -177,6 +185,7 @@ for (;;) {
     if (previous?.sample.nodes.length > 0 && overview.sample.atMs > previous.sample.atMs) {
       points = [...points, rates(previous, overview)].filter((point) => point.atMs > performance.now() - SPAN_MS);
     }
+    fillTable('topics', topicRows(overview.totals, previous?.totals));
     previous = overview;
     draw(overview, points);
   } catch (failure) {

@@ -34,6 +34,11 @@ public interface Principal {
         return true;
     }
 
+    /** Whether it may see how many messages a topic has had. Whoever watches every group may, since that is for monitoring. */
+    default boolean maySeeTopic(String topic) {
+        return may(Right.READ, topic) || may(Right.PUBLISH, topic) || mayAll(Right.WATCH);
+    }
+
     /** A number that two principals share only if they may read the same topics. It is 0 if they may read all. */
     default long readScope() {
         return mayAll(Right.READ) ? 0 : id();

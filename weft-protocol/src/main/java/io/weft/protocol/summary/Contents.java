@@ -37,6 +37,11 @@ public record Contents(long start, long end, Track known, Track unknown) {
         return Math.max(position, Math.min(next, end));
     }
 
+    /** The first position, from this one on, from which {@link #countFrom} is exact. */
+    public long endOfDoubt(long position) {
+        return known.endOfDoubt(Math.max(Math.max(start, position), unknown.end()));
+    }
+
     /** About how many of its messages are kept at or after a position. It is 0 only if there is none. */
     public long countFrom(long position) {
         long from = Math.max(start, position);

@@ -15,7 +15,30 @@ public final class SummaryMessages {
     /** In one request. */
     public static final int MAX_PARTITIONS_ASKED = 4 * MAX_PARTITIONS;
 
+    public static final int MAX_GROUPS_ASKED = 1024;
+
     private SummaryMessages() {}
+
+    /** Groups that do not exist, have committed nothing, or that the sender may not watch are left out of the answer. */
+    public record AskLags(List<String> groups, boolean byMember) implements Request<Lags> {}
+
+    public record Lags(List<Lag> groups) {}
+
+    /**
+     * How many of a group's own messages are kept after what it has committed.
+     *
+     * @param exact false if that number is an estimate. An estimate is never 0
+     * @param shares each member's part, by its id in hexadecimal, or for a Kafka group each {@code TOPIC/PARTITION}'s
+     */
+    public record Lag(String group, long messages, boolean exact, List<NamedCount> shares) {}
+
+    /** Asks how many messages each topic has had, of those that the sender may read or publish to, or all for who watches all. */
+    public record AskTopicTotals() implements Request<TopicTotals> {}
+
+    /** By name. Trimmed messages count. Those that have not been summarized do not. */
+    public record TopicTotals(List<NamedCount> topics) {}
+
+    public record NamedCount(String name, long messages) {}
 
     /** A topic whose messages fall into partitions by their routing number modulo {@code partitions}. */
     public record Partitioned(String topic, int partitions) {

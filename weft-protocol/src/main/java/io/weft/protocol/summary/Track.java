@@ -76,6 +76,13 @@ public record Track(long[] fields) {
         return count;
     }
 
+    /** Where the run ends that a position cuts so that {@link #countFrom} must guess. Otherwise that position. */
+    public long endOfDoubt(long position) {
+        int run = runAt(position);
+        boolean cut = run < runs() && first(run) < position && position < last(run);
+        return cut && count(run) > 2 && widestGap(run) > 0 ? last(run) + 1 : position;
+    }
+
     /** The first position from this one on that may hold a message as late as a time, or the largest long. */
     long next(long position, long timeMs) {
         for (int run = runAt(position); run < runs(); run++) {

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.Lag;
 import io.weft.client.Publisher;
+import io.weft.testing.process.Cli;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -96,6 +98,29 @@ class KafkaBoundsTest extends OnThreeListeners {
 
         assertThat(fetch(partition, offset).highWatermark()).isEqualTo(next + 1);
         assertThat(fetch(partition, next + 2).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+    }
+
+    @Test
+    void aGroupsLagCountsItsOwnRecords() throws Exception {
+        List<TopicPartition> partitions = cluster.create("lagging", 2);
+        long first = publish(partitions.get(0), "read");
+        long other = publish(partitions.get(1), "read too");
+        publishOthers();
+        publish(partitions.get(0), "unread");
+        publishOthers();
+        try (KafkaConsumer<String, String> consumer = cluster.consumer("group.id=lagging")) {
+            consumer.commitSync(Map.of(
+                    partitions.get(0),
+                    new OffsetAndMetadata(first + 1),
+                    partitions.get(1),
+                    new OffsetAndMetadata(other + 1)));
+        }
+
+        assertThat(cluster.weft.groups().lag("lagging"))
+                .hasValue(new Lag(1, true, Map.of("lagging/0", 1L, "lagging/1", 0L)));
+        Cli weft = Cli.at(cluster.nodes.node(1).address());
+        assertThat(weft.run("groups list").expect(0).out()).containsPattern("lagging +offsets +0 +- +1 ");
+        assertThat(weft.run("topics --rates").expect(0).out()).containsPattern("lagging +0 +3");
     }
 
     private static long publish(TopicPartition partition, String value) {

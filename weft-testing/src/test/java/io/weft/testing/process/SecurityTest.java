@@ -179,6 +179,8 @@ class SecurityTest {
         try (Weft weft = builder().token(ca, token("watcher --watch seen.*")).connect()) {
             assertThat(weft.groups().list()).containsExactly("seen.eu");
             assertThat(weft.groups().describe("seen.eu").lag().orElseThrow()).isPositive();
+            assertThat(weft.groups().lag("seen.eu").orElseThrow().messages()).isPositive();
+            assertThat(weft.log().topicTotalsAsync().join()).isEmpty();
             assertDenied(() -> weft.groups().describe("unseen"), "unseen");
             assertDenied(() -> weft.groups().reset("seen.eu", 1), "seen.eu");
             assertDenied(() -> weft.groups().delete("seen.eu"), "seen.eu");

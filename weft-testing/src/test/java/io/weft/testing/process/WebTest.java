@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
+import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.protocol.net.netty.Addresses;
 import java.io.IOException;
@@ -58,6 +59,11 @@ class WebTest {
                     .contains("# HELP weft_log_end The next position")
                     .doesNotContainPattern("(?m)^# HELP weft_\\w+ *$")
                     .doesNotContain("payroll");
+            try (Publisher publisher = weft.publisher().open()) {
+                publisher.publish("orders", new byte[0]).join();
+            }
+            assertThat(await(tls, "GET /metrics", bearer, "weft_group_lag{group=\"shop \\\"1\\\\2\\\"\"} 1"))
+                    .doesNotContain("orders");
             assertThat(await(tls, "GET /overview", basic, "shop")).doesNotContain("payroll");
             for (String path : new String[] {"/", "/page.js", "/metrics", "/overview"}) {
                 assertThat(ask(tls, "GET " + path, "Accept: */*")).startsWith("HTTP/1.1 401");

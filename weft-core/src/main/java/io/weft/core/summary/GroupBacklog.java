@@ -1,0 +1,90 @@
+package io.weft.core.summary;
+
+import static io.weft.protocol.group.GroupMessages.NO_POSITION;
+import static io.weft.protocol.summary.SummaryMessages.MAX_PARTITIONS;
+import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
+
+import io.weft.client.GroupInfo.Offset;
+import io.weft.client.KafkaGroups;
+import io.weft.core.summary.Backlog.Key;
+import io.weft.core.summary.Backlog.Marks;
+import io.weft.protocol.batch.Topics;
+import io.weft.protocol.group.GroupMessages.GroupState;
+import io.weft.protocol.summary.SummaryMessages.Lag;
+import io.weft.protocol.summary.SummaryMessages.NamedCount;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** The backlogs that make up one group's lag, and its members' or partitions'. */
+final class GroupBacklog {
+    final boolean hasMembers;
+    final List<Backlog> whole = new ArrayList<>();
+    final Map<String, List<Backlog>> shares = new LinkedHashMap<>();
+
+    private final String name;
+
+    /**
+     * @param partitionCounts the offsets of {@link KafkaGroups#PARTITION_COUNTS}
+     * @param backlogs gives equal keys the same backlog
+     */
+    GroupBacklog(
+            String name,
+            GroupState state,
+            boolean withShares,
+            Map<String, Offset> partitionCounts,
+            Function<Key, Backlog> backlogs) {
+        this.name = name;
+        Map<String, Offset> offsets = KafkaGroups.byName(state.offsets());
+        hasMembers = state.members().length > 0 || !KafkaGroups.members(offsets).isEmpty();
+        if (Arrays.stream(state.positions()).allMatch(position -> position == NO_POSITION)) {
+            KafkaGroups.partitionOffsets(offsets)
+                    .forEach((partition, offset) -> addPartition(partition, offset, partitionCounts, backlogs));
+            shares.keySet().removeIf(any -> !withShares);
+            return;
+        }
+        List<String> topics = state.topics().isEmpty() ? List.of(WHOLE_LOG) : state.topics();
+        Function<Marks, List<Backlog>> ofTopics = marks -> topics.stream()
+                .map(topic -> backlogs.apply(new Key(new Partitioned(topic, 1), 0, marks)))
+                .toList();
+        whole.addAll(ofTopics.apply(Marks.of(state.positions())));
+        for (long member : withShares ? state.members() : new long[0]) {
+            long[] owned = IntStream.range(0, state.owners().length)
+                    .mapToLong(slot -> state.owners()[slot] == member ? state.positions()[slot] : NO_POSITION)
+                    .toArray();
+            if (Arrays.stream(owned).anyMatch(position -> position != NO_POSITION)) {
+                shares.put(Long.toHexString(member), ofTopics.apply(Marks.of(owned)));
+            }
+        }
+    }
+
+    Lag lag() {
+        List<NamedCount> counts = new ArrayList<>();
+        shares.forEach((share, backlogs) -> counts.add(new NamedCount(share, sum(backlogs))));
+        return new Lag(name, sum(whole), whole.stream().allMatch(Backlog::isExact), counts);
+    }
+
+    private void addPartition(
+            String partition, long offset, Map<String, Offset> counts, Function<Key, Backlog> backlogs) {
+        String topic = partition.substring(0, partition.indexOf('/'));
+        int index = Integer.parseInt(partition.substring(topic.length() + 1));
+        boolean isWholeLog = topic.equals(KafkaGroups.WHOLE_LOG);
+        long count =
+                isWholeLog ? 1 : counts.getOrDefault(topic, new Offset(0, "")).offset();
+        if (index < count && count <= MAX_PARTITIONS && Topics.isValid(topic)) {
+            Partitioned partitioned = new Partitioned(isWholeLog ? WHOLE_LOG : topic, (int) count);
+            Backlog backlog = backlogs.apply(new Key(partitioned, index, Marks.of(offset)));
+            whole.add(backlog);
+            shares.put(partition, List.of(backlog));
+        }
+    }
+
+    private static long sum(List<Backlog> backlogs) {
+        return backlogs.stream().mapToLong(Backlog::count).sum();
+    }
+}

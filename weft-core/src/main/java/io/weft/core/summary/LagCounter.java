@@ -1,0 +1,163 @@
+package io.weft.core.summary;
+
+import io.weft.client.GroupInfo.Offset;
+import io.weft.client.KafkaGroups;
+import io.weft.core.broker.ShardRouter;
+import io.weft.core.cluster.Cluster;
+import io.weft.protocol.front.Buckets;
+import io.weft.protocol.group.GroupMessages.DescribeGroup;
+import io.weft.protocol.group.GroupMessages.GroupState;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.summary.Summary;
+import io.weft.protocol.summary.SummaryMessages.Lags;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.wire.Failure;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Counts groups' unread messages: it gets their positions from the shards, then their topics' summaries, and has a {@link
+ * LagRefiner} settle what those leave in doubt. It answers one question at a time.
+ */
+final class LagCounter {
+    /** A description can take a MiB. */
+    private static final int GROUPS_AT_ONCE = 8;
+
+    private static final int MAX_BACKLOGS = 1 << 18;
+
+    private final SummaryReader reader;
+    private final ShardRouter shards;
+    private final LagRefiner refiner;
+    private final ArrayDeque<Question> questions = new ArrayDeque<>();
+
+    LagCounter(Cluster cluster, SummaryReader reader) {
+        this.reader = reader;
+        this.shards = new ShardRouter(cluster);
+        this.refiner = new LagRefiner(cluster.loop(), reader);
+    }
+
+    void count(List<String> groups, boolean withShares, Reply<Lags> reply) {
+        questions.add(new Question(groups, withShares, reply));
+        if (questions.size() == 1) {
+            questions.element().start();
+        }
+    }
+
+    private final class Question {
+        private final ArrayDeque<String> undescribed;
+        private final boolean withShares;
+        private final Reply<Lags> reply;
+        private final Map<Backlog.Key, Backlog> backlogs = new LinkedHashMap<>();
+        private final List<GroupBacklog> groups = new ArrayList<>();
+        private final Map<Partitioned, Summary> summaries = new HashMap<>();
+        private Map<String, Offset> partitionCounts = Map.of();
+        private int describing;
+        private boolean failed;
+
+        Question(List<String> names, boolean withShares, Reply<Lags> reply) {
+            this.undescribed = new ArrayDeque<>(names);
+            this.withShares = withShares;
+            this.reply = reply;
+        }
+
+        void start() {
+            describe(KafkaGroups.PARTITION_COUNTS, state -> partitionCounts = KafkaGroups.byName(state.offsets()));
+        }
+
+        private void describe(String group, Consumer<GroupState> onState) {
+            describing++;
+            shards.ask(
+                    Buckets.ofName(group),
+                    new DescribeGroup(group),
+                    state -> {
+                        onState.accept(state);
+                        onDescribed();
+                    },
+                    failure -> {
+                        if (failure.code() == Failure.Code.NOT_FOUND) {
+                            onDescribed();
+                        } else {
+                            fail(failure);
+                        }
+                    });
+        }
+
+        private void onDescribed() {
+            describing--;
+            if (backlogs.size() > MAX_BACKLOGS) {
+                fail(new Failure(Failure.Code.FULL, "these groups have too many topics and members: ask for fewer"));
+            }
+            while (!failed && describing < GROUPS_AT_ONCE && !undescribed.isEmpty()) {
+                String name = undescribed.remove();
+                describe(
+                        name,
+                        state -> groups.add(new GroupBacklog(
+                                name,
+                                state,
+                                withShares,
+                                partitionCounts,
+                                key -> backlogs.computeIfAbsent(key, Backlog::new))));
+            }
+            if (!failed && describing == 0) {
+                // One summary names a topic only once.
+                summarize(
+                        topic -> topic.partitions() == 1,
+                        () -> summarize(topic -> topic.partitions() > 1, this::finish));
+            }
+        }
+
+        private void summarize(Predicate<Partitioned> chosen, Runnable then) {
+            List<Partitioned> topics = backlogs.keySet().stream()
+                    .map(Backlog.Key::topic)
+                    .filter(chosen)
+                    .distinct()
+                    .toList();
+            reader.summarize(
+                    topics,
+                    all -> {
+                        IntStream.range(0, topics.size())
+                                .forEach(i -> summaries.put(
+                                        topics.get(i),
+                                        new Summary(
+                                                all.start(),
+                                                all.end(),
+                                                all.topics().get(i))));
+                        then.run();
+                    },
+                    this::fail);
+        }
+
+        private void finish() {
+            backlogs.forEach((key, backlog) -> backlog.estimate(
+                    Objects.requireNonNull(summaries.get(key.topic())).contents(key.partition())));
+            groups.removeIf(group -> group.whole.isEmpty());
+            refiner.refine(groups, () -> {
+                reply.send(new Lags(groups.stream().map(GroupBacklog::lag).toList()));
+                startNext();
+            });
+        }
+
+        private void fail(Failure failure) {
+            if (!failed) {
+                failed = true;
+                reply.fail(failure);
+                startNext();
+            }
+        }
+
+        private void startNext() {
+            questions.remove();
+            if (!questions.isEmpty()) {
+                questions.element().start();
+            }
+        }
+    }
+}

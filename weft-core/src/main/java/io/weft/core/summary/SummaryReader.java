@@ -1,0 +1,110 @@
+package io.weft.core.summary;
+
+import static io.weft.core.summary.TallyMessages.WHOLE_TOPIC;
+import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
+
+import io.micrometer.core.instrument.Counter;
+import io.weft.client.read.ReadContext;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.host.Host;
+import io.weft.core.summary.TallyMessages.AskStoredSummary;
+import io.weft.core.summary.TallyMessages.AskStoredTotals;
+import io.weft.core.summary.TallyMessages.AskTally;
+import io.weft.core.summary.TallyMessages.StoredSummary;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Sessions;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.summary.SummaryMessages.Summaries;
+import io.weft.protocol.summary.SummaryMessages.TopicSummary;
+import io.weft.protocol.summary.Track;
+import io.weft.protocol.wire.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out what the log holds: from the root's summaries, from the brokers for what has come since, or by reading it. */
+final class SummaryReader {
+    private final Cluster cluster;
+    private final Sessions brokers;
+    private final ReadContext reading;
+    private final Counter scanned;
+
+    SummaryReader(Host host, Cluster cluster) {
+        this.cluster = cluster;
+        this.brokers = new Sessions(cluster.loop(), new Routes());
+        this.reading =
+                ReadContext.ranked(cluster.loop(), () -> List.of(cluster.self().address()));
+        this.scanned = host.metrics().counter("weft.summary.scanned");
+    }
+
+    void poll(AskTally request, Consumer<Optional<Tally>> onDone) {
+        BrokerPoll.start(cluster, brokers, request, onDone);
+    }
+
+    void scan(long from, long to, long timeoutNs, RangeScan.Visitor visitor, Consumer<Boolean> onDone) {
+        scanned.increment((double) (to - from));
+        new RangeScan(reading, from, to, timeoutNs, visitor, onDone);
+    }
+
+    /** The topics must differ. */
+    void summarize(List<Partitioned> topics, Consumer<Summaries> onReply, Consumer<Failure> onFailure) {
+        if (topics.isEmpty()) {
+            onReply.accept(new Summaries(0, 0, List.of()));
+            return;
+        }
+        cluster.askRoot(
+                new AskStoredSummary(topics),
+                stored -> poll(
+                        new AskTally(stored.covered(), stored.end(), topics, false),
+                        tail -> onReply.accept(withTail(stored, topics, tail.orElse(null)))),
+                onFailure);
+    }
+
+    /** How many messages each topic has had, by name. */
+    void count(Consumer<Map<String, Long>> onReply, Consumer<Failure> onFailure) {
+        cluster.askRoot(
+                new AskStoredTotals(),
+                stored -> poll(new AskTally(stored.covered(), stored.end(), List.of(), false), tail -> {
+                    Map<String, Long> totals = new TreeMap<>();
+                    stored.topics().forEach(topic -> totals.put(topic.name(), topic.messages()));
+                    tail.map(Tally::tracks)
+                            .orElse(List.of())
+                            .forEach(named ->
+                                    totals.merge(named.topic(), named.track().countFrom(0), Long::sum));
+                    onReply.accept(totals);
+                }),
+                onFailure);
+    }
+
+    private static Summaries withTail(StoredSummary stored, List<Partitioned> topics, @Nullable Tally tail) {
+        List<TopicSummary> summaries = new ArrayList<>();
+        for (int i = 0; i < topics.size(); i++) {
+            String name = topics.get(i).topic();
+            TopicSummary old = stored.topics().get(i);
+            List<Track> partitions = new ArrayList<>(old.partitions());
+            Track unknown = old.unknown();
+            if (name.equals(WHOLE_LOG)) {
+                partitions.set(0, join(partitions.get(0), Track.of(stored.covered(), stored.end())));
+            } else if (tail == null) {
+                unknown = join(unknown, Track.of(Math.max(stored.start(), stored.covered()), stored.end()));
+            } else {
+                for (int at = 0; at < partitions.size(); at++) {
+                    Track recent = tail.track(name, partitions.size() == 1 ? WHOLE_TOPIC : at);
+                    partitions.set(at, join(partitions.get(at), recent));
+                }
+            }
+            summaries.add(new TopicSummary(partitions, unknown));
+        }
+        return new Summaries(stored.start(), stored.end(), summaries);
+    }
+
+    private static Track join(Track older, Track newer) {
+        return newer.runs() == 0
+                ? older
+                : new TrackBuilder().add(older).add(newer).build();
+    }
+}
