@@ -50,16 +50,22 @@ final class Block {
         timestamps = new long[expectedMessages];
     }
 
-    /** Takes in the log's next message, unless it is selected, is not the first, and does not fit. */
+    /** Takes in a message, unless it is selected and does not fit. No selected one lies between it and the last. */
     boolean add(MessageView message) {
-        if (message.position() != to) {
-            throw new IllegalStateException("expected position " + to + " but read " + message.position());
+        if (message.position() < to) {
+            throw new IllegalStateException("expected position " + to + " or later, but read " + message.position());
         }
-        if (selection.has(message.topic(), message.routing()) && !keep(message)) {
+        if (!reach(message.position()) || (selection.has(message.topic(), message.routing()) && !keep(message))) {
             return false;
         }
         to++;
         return true;
+    }
+
+    /** Extends its range over positions that have no selected message, and returns whether it could go all the way. */
+    boolean reach(long position) {
+        to = Math.max(to, Math.min(position, from + Integer.MAX_VALUE - 1));
+        return to >= position;
     }
 
     private boolean keep(MessageView message) {

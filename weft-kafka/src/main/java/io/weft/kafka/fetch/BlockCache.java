@@ -67,6 +67,7 @@ public final class BlockCache {
     private final List<Scan> scans = new ArrayList<>();
 
     private long bytes;
+    private volatile long droppedBelow;
 
     public BlockCache(List<? extends Loop> loops, String nodeAddress, MemoryBudget memory, long maxBytes) {
         this.reads = memory.share(MemoryUse.KAFKA_READS);
@@ -108,6 +109,19 @@ public final class BlockCache {
     synchronized void readAhead(long position) {
         if (find(position, 0) == null && scans.stream().anyMatch(scan -> scan.position == position)) {
             read(position);
+        }
+    }
+
+    /** Drops the blocks that have only trimmed messages. */
+    void dropBelow(long start) {
+        if (start > droppedBelow) {
+            synchronized (this) {
+                droppedBelow = start;
+                blocks.headMap(start).values().stream()
+                        .filter(block -> block.to() <= start)
+                        .toList()
+                        .forEach(this::drop);
+            }
         }
     }
 

@@ -131,6 +131,7 @@ public final class Fetcher {
             this.room =
                     new Gathering.Room(Math.max(0, Math.min(MAX_FETCH_BYTES, request.maxBytes())), context.unsent());
             this.end = bounds == null ? -1 : bounds.end();
+            context.cache().dropBelow(bounds == null ? 0 : bounds.start());
             for (FetchTopic topic : request.topics()) {
                 FetchableTopicResponse ofTopic = new FetchableTopicResponse().setTopic(topic.topic());
                 response.responses().add(ofTopic);

@@ -4,6 +4,7 @@ import io.weft.client.Reader;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +29,9 @@ final class Scan {
     private final Weft weft;
     private final BlockCache cache;
     private final BlockingQueue<Long> work = new LinkedBlockingQueue<>();
+    private final ScanFilter filter = new ScanFilter();
     private @Nullable Reader reader;
+    private Set<String> readerTopics = Set.of();
     private int blockBytes = LEAST_BLOCK_BYTES;
     private int blockMessages = 1;
 
@@ -90,9 +93,11 @@ final class Scan {
     }
 
     private Block readBlock(long from) {
-        Block block = new Block(from, cache.interests.selection(), blockBytes, blockMessages);
+        Interests.Selection selection = cache.interests.selection();
+        Block block = new Block(from, selection, blockBytes, blockMessages);
         try {
-            fill(block, readerAt(from));
+            fill(block, readerAt(from, filter.topics(selection)), selection);
+            filter.onRead(block.to() - from);
             return block;
         } catch (RuntimeException | OutOfMemoryError e) {
             block.bytes.release();
@@ -101,13 +106,15 @@ final class Scan {
     }
 
     /** A block never grows, which would copy it. Instead the next one is sized by how this one turned out. */
-    private void fill(Block block, Reader source) {
+    private void fill(Block block, Reader source, Interests.Selection selection) {
         try {
             source.poll(TURN, message -> {
                 if (!block.add(message)) {
                     throw FULL;
                 }
+                filter.onMessage(selection, message.topic());
             });
+            block.reach(source.position());
             blockBytes = Math.max(blockBytes / 2, block.bytes.writerIndex() * 5 / 4);
         } catch (BlockIsFull e) {
             blockBytes *= 2;
@@ -116,11 +123,15 @@ final class Scan {
         blockBytes = Math.max(LEAST_BLOCK_BYTES, Math.min(MOST_BLOCK_BYTES, blockBytes));
     }
 
-    private Reader readerAt(long from) {
-        if (reader == null || reader.position() != from) {
+    private Reader readerAt(long from, Set<String> topics) {
+        if (reader == null || reader.position() != from || !topics.equals(readerTopics)) {
             closeReader();
-            reader =
-                    weft.reader().from(from).bufferBytes(cache.readAheadBytes()).open();
+            reader = weft.reader()
+                    .topics(topics)
+                    .from(from)
+                    .bufferBytes(cache.readAheadBytes())
+                    .open();
+            readerTopics = topics;
         }
         return reader;
     }

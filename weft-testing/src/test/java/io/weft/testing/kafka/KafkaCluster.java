@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
+import io.weft.cli.local.LocalNode;
 import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -117,6 +120,22 @@ final class KafkaCluster implements AutoCloseable {
         return readAll(topic).stream()
                 .map(message -> new String(message.value(), UTF_8))
                 .toList();
+    }
+
+    /** The sum over all nodes of a metric that has no labels. */
+    double metric(String name) throws IOException {
+        double sum = 0;
+        for (LocalNode node : nodes.nodes()) {
+            try (InputStream in =
+                    URI.create("http://" + node.address() + "/metrics").toURL().openStream()) {
+                sum += new String(in.readAllBytes(), UTF_8)
+                        .lines()
+                        .filter(line -> line.startsWith(name + " "))
+                        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+                        .sum();
+            }
+        }
+        return sum;
     }
 
     @Override

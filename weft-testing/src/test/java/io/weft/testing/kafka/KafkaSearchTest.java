@@ -56,7 +56,7 @@ class KafkaSearchTest {
     }
 
     @Test
-    void whatHasBeenReadOnceIsNotReadAgainForAnotherTopicOrAnEarlierTime(@TempDir Path folder) throws Exception {
+    void aSearchReadsNothingOfOtherTopicsOrOfEarlierTimes(@TempDir Path folder) throws Exception {
         try (KafkaCluster cluster = new KafkaCluster(folder, 2, false, "shards=1");
                 Line line = new Line(cluster.port(1));
                 Publisher filler = cluster.weft.publisher().open()) {
@@ -67,14 +67,14 @@ class KafkaSearchTest {
             IntStream.range(0, 300_000).forEach(i -> filler.publish("filler", new byte[0]));
             filler.flush();
             long soon = System.currentTimeMillis() + 60_000;
-            assertThat(finish(line, "first", soon + 1).offset()).isEqualTo(-1);
+            double served = cluster.metric("weft_store_served_bytes_total");
 
-            cluster.nodes.node(2).pause();
-            try {
-                assertThat(search(line, soon)).isEqualTo(new ListOffsetsPartitionResponse());
-            } finally {
-                cluster.nodes.node(2).resume();
-            }
+            assertThat(search(line, "first", soon + 1)).isEqualTo(new ListOffsetsPartitionResponse());
+            assertThat(search(line, soon)).isEqualTo(new ListOffsetsPartitionResponse());
+            assertThat(cluster.metric("weft_store_served_bytes_total")).isEqualTo(served);
+
+            assertThat(finish(line, "sought", 0).offset()).isZero();
+            assertThat(cluster.metric("weft_store_served_bytes_total")).isGreaterThan(served);
         }
     }
 
