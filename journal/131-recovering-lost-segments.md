@@ -36,3 +36,5 @@ wrong in either direction. An earlier state only repeats messages. Deleting such
   may wait for a lost checkpoint. A silent shard now gets a new generation, which counts as its confirmation.
 
 `LossRecoveryTest` holds each recovery to its plan, position by position, before and after a power cut.
+It found that a node went on retrying a client's request to a shard across the recovery, which brought back a group that the plan had
+called lost. A request now ends with its history. A run with Kafka's consumers found that the listener took positions to be dense.

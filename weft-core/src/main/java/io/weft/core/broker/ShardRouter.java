@@ -2,10 +2,12 @@ package io.weft.core.broker;
 
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.segment.Shortage;
 import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.History;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests from one loop to whichever shard owns a bucket, following changes of owner for up to two seconds. A
- * request may take effect more than once. Beyond {@link #MAX_OPEN} open requests, more fail as unavailable.
+ * request may take effect more than once, but never in a later history than the one in which it was asked.
+ * Beyond {@link #MAX_OPEN} open requests, more fail as unavailable.
  */
 public final class ShardRouter {
     private static final int MAX_OPEN = 16_384;
@@ -30,11 +33,14 @@ public final class ShardRouter {
     /** By the shard's generation, which names one owner of one range. */
     private final Map<Long, Session> sessions = new TreeMap<>();
 
+    private History history = History.NONE;
     private int open;
 
     public ShardRouter(Cluster cluster) {
         this.cluster = cluster;
         cluster.onChange(this::leaveDeposedOwners);
+        cluster.onChange(this::followHistory);
+        followHistory();
     }
 
     /** Where a shard's owner listens, or null if it has none that is up. */
@@ -58,20 +64,30 @@ public final class ShardRouter {
             open--;
             onFailure.accept(failure);
         };
-        attempt(bucket, request, cluster.loop().nowNs() + TIMEOUT_NS, replied, failed);
+        attempt(bucket, request, history, cluster.loop().nowNs() + TIMEOUT_NS, replied, failed);
     }
 
     private <R> void attempt(
-            int bucket, Request<R> request, long deadlineNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
+            int bucket,
+            Request<R> request,
+            History askedIn,
+            long deadlineNs,
+            Consumer<R> onReply,
+            Consumer<Failure> onFailure) {
         Consumer<Failure> retry = failure -> {
             if (!failure.isPassing() || failure.equals(Shortage.REFUSAL)) {
                 onFailure.accept(failure);
             } else if (cluster.loop().nowNs() + PAUSE_NS < deadlineNs) {
-                cluster.loop().schedule(PAUSE_NS, () -> attempt(bucket, request, deadlineNs, onReply, onFailure));
+                cluster.loop()
+                        .schedule(PAUSE_NS, () -> attempt(bucket, request, askedIn, deadlineNs, onReply, onFailure));
             } else {
                 onFailure.accept(unavailable("the sequencer shard is not ready (" + failure.message() + ")"));
             }
         };
+        if (history.excludes(askedIn)) {
+            onFailure.accept(unavailable("the cluster has been recovered"));
+            return;
+        }
         Session session = sessionFor(bucket);
         if (session == null) {
             cluster.loop().execute(() -> retry.accept(new Failure(Failure.Code.UNAVAILABLE, "it has no owner")));
@@ -94,10 +110,18 @@ public final class ShardRouter {
         }
         Session session = sessions.get(shard.generation());
         if (session == null || !session.isOpen()) {
-            session = Session.connect(cluster.loop(), endpoint, new Routes());
+            session = Session.connect(
+                    cluster.loop(),
+                    new Endpoint(endpoint.address(), endpoint.service(), endpoint.lane(), history),
+                    new Routes());
             sessions.put(shard.generation(), session);
         }
         return session;
+    }
+
+    private void followHistory() {
+        Lineage lineage = cluster.view().fact(Lineage.class);
+        history = lineage == null ? History.NONE : lineage.history();
     }
 
     private void leaveDeposedOwners() {

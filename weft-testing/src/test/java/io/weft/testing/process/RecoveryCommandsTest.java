@@ -10,12 +10,18 @@ import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -79,7 +85,8 @@ class RecoveryCommandsTest {
 
     @Test
     void withEveryDiskLostThePlanNamesTheLossAndATrimOfAllGoesOn() throws Exception {
-        Layout layout = new Layout().nodes(5).faults(1);
+        int port = Layout.freePorts(10);
+        Layout layout = new Layout().nodes(5).faults(1).port(port).set("kafka.port", String.valueOf(port + 5));
         IntStream.rangeClosed(1, 5).forEach(node -> layout.set(node, "roles", node <= 3 ? "root,sequencer" : "broker"));
         try (LocalCluster cluster = LocalCluster.temporary(folder, layout)) {
             Cli weft = Cli.at(cluster.node(1).address());
@@ -96,6 +103,7 @@ class RecoveryCommandsTest {
             weft.run("admin recover --accept-data-loss").expect(0);
             weft.feed("d\n", "publish").expect(0);
             assertThat(weft.run("read").expect(0).lines()).containsExactly("d");
+            assertThat(firstForKafka(port + 5).offset()).isEqualTo(3);
 
             loseDisks(cluster);
             weft.run("admin recover").expect(2);
@@ -127,6 +135,17 @@ class RecoveryCommandsTest {
             assertThat(node.run("admin recover --accept-data-loss").expect(0).out())
                     .contains("ends at position 0");
             token.feed("a\n", "publish").expect(0);
+        }
+    }
+
+    private static ConsumerRecord<String, String> firstForKafka(int port) {
+        Map<String, Object> settings = Map.of("bootstrap.servers", "127.0.0.1:" + port);
+        try (KafkaConsumer<String, String> consumer =
+                new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+            TopicPartition partition = new TopicPartition("default", 0);
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, 0);
+            return consumer.poll(Duration.ofSeconds(30)).iterator().next();
         }
     }
 
