@@ -10,7 +10,9 @@ from .servers import LARGE_HEAP, Servers
 PROJECT = cluster.HOME / "bench/peers"
 JVM = [*(f"--add-opens=java.base/{package}=ALL-UNNAMED"
          for package in ("java.io", "java.lang", "java.util.zip", "sun.nio.ch", "jdk.internal.misc")),
-       "-Djava.net.preferIPv4Stack=true", "-Dagrona.disable.bounds.checks=true", "-XX:MaxDirectMemorySize=4g"]
+       "-Djava.net.preferIPv4Stack=true", "-Dagrona.disable.bounds.checks=true", "-XX:MaxDirectMemorySize=4g",
+       # It reports an error whenever a ledger that was read is deleted.
+       "-Dorg.slf4j.simpleLogger.log.org.apache.bookkeeper.meta.AbstractZkLedgerManager=off"]
 SERVER_JVM = ["-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:ParallelGCThreads=4", "-XX:+AlwaysPreTouch", "-Xms1g", "-Xmx1g",
               "-Dorg.slf4j.simpleLogger.defaultLogLevel=error"]
 

@@ -56,6 +56,7 @@ public final class AeronMember {
                 .errorHandler(Throwable::printStackTrace);
         ConsensusModule.Context consensus = new ConsensusModule.Context()
                 .clusterMemberId(id)
+                .appointedLeaderId(0) // A second election at the start would cut the client off.
                 .clusterMembers(members(layout))
                 .clusterDir(new File(data, "cluster"))
                 .markFileDir(marks)
