@@ -1,5 +1,6 @@
 package io.weft.testing.process;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.cli.local.Layout;
@@ -81,16 +82,19 @@ class SmallNodeTest {
     }
 
     @Test
-    void filteredReadersOfTheLargestBatchesTakeTurns() {
-        int readers = 24;
+    void filteredReadersOfTheLargestBatchesTakeTurns() throws IOException {
+        cluster.add(Map.of("roles", "broker")).start();
+        cluster.awaitReady();
+        int readers = 64;
+        int apart = Batches.MAX_MESSAGES / 8;
         try (Publisher publisher = weft.publisher().open()) {
-            IntStream.range(0, readers).forEach(i -> NativeCrowd.publishFullBatch(publisher));
+            IntStream.range(0, readers / 8).forEach(i -> NativeCrowd.publishFullBatch(publisher));
         }
         List<CompletableFuture<Reader>> opened = IntStream.range(0, readers)
-                .mapToObj(batch -> weft.reader()
+                .mapToObj(i -> weft.reader()
                         .topics(NativeCrowd.LARGE_TOPIC)
-                        .from((long) batch * Batches.MAX_MESSAGES)
-                        .until((long) batch * Batches.MAX_MESSAGES + 10)
+                        .from((long) i * apart)
+                        .until((i + 1L) * apart)
                         .openAsync())
                 .toList();
         int read = 0;
@@ -101,17 +105,22 @@ class SmallNodeTest {
                 }
             }
         }
-        assertThat(read).isEqualTo(10 * readers);
+        assertThat(read).isEqualTo(apart * readers);
     }
 
     @Test
-    void moreGroupsAreListedThanRequestsMayWait() throws IOException {
-        int groups = 5_000;
-        IntStream.range(0, groups)
-                .mapToObj(i -> weft.groups().resetAsync("g" + i, 0))
-                .toList()
-                .forEach(CompletableFuture::join);
-        assertThat(Cli.at(cluster.servers()).run("groups list").expect(0).lines())
-                .hasSize(1 + groups);
+    void theMostGroupsFitAndAreListed() throws IOException {
+        long made = 0;
+        for (int first = 0; first < 60_000; first += 500) {
+            made += IntStream.range(first, first + 500)
+                    .mapToObj(i -> weft.groups().resetAsync("group-" + i, 0).handle((done, full) -> full == null))
+                    .toList()
+                    .stream()
+                    .filter(CompletableFuture::join)
+                    .count();
+            assertThat(cluster.node(1).isRunning()).isTrue();
+        }
+        assertThat(made).as("all but those of the fullest buckets").isGreaterThan(58_000);
+        assertThat(Cli.at(cluster.servers()).run("groups list").expect(0).lines().size()).isEqualTo(1 + made);
     }
 }

@@ -1,0 +1,54 @@
+package io.weft.core.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.weft.core.access.NodeKeys.UseKey;
+import io.weft.core.cluster.Member;
+import io.weft.core.cluster.ViewChange;
+import io.weft.core.root.RootMachine;
+import io.weft.protocol.admin.AccessMessages.KeyId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class NodeKeysTableTest {
+    private static final KeyId OLD = new KeyId(1, 1);
+    private static final KeyId NEW = new KeyId(2, 2);
+
+    private final RootMachine root = new RootMachine();
+    private final NodeKeys keys = new NodeKeys(root);
+
+    @Test
+    void aSharedKeyEndsWithItsLastNodeAlsoAfterASnapshot() {
+        keys.use(join(1, 1, OLD));
+        keys.use(join(2, 2, OLD));
+        keys.use(join(1, 3, NEW));
+        assertThat(NodeKeys.revoked(root.view())).isEmpty();
+
+        ByteBuf snapshot = Unpooled.buffer();
+        keys.save(snapshot);
+        NodeKeys loaded = new NodeKeys(root);
+        loaded.load(snapshot);
+        loaded.onMemberRemoved(2);
+        assertThat(NodeKeys.revoked(root.view())).containsExactly(OLD);
+    }
+
+    @Test
+    void neitherALateCopyNorARestartBringsAReplacedKeyBack() {
+        UseKey first = join(1, 1, OLD);
+        keys.use(first);
+        keys.use(join(1, 2, NEW));
+        keys.use(join(1, 3, NEW));
+
+        assertThatThrownBy(() -> keys.use(first)).hasMessageContaining("has ended");
+        assertThatThrownBy(() -> keys.use(join(1, 4, OLD))).hasMessageContaining("revoked");
+        assertThat(NodeKeys.revoked(root.view())).containsExactly(OLD);
+    }
+
+    private UseKey join(int node, long incarnation, KeyId key) {
+        root.change(new ViewChange.MemberSet(new Member(node, incarnation, "n:" + node, "", "", "", List.of(), true, false, false)));
+        return new UseKey(node, incarnation, key);
+    }
+}
