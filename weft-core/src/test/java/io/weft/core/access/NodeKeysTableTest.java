@@ -48,7 +48,8 @@ class NodeKeysTableTest {
     }
 
     private UseKey join(int node, long incarnation, KeyId key) {
-        root.change(new ViewChange.MemberSet(new Member(node, incarnation, "n:" + node, "", "", "", List.of(), true, false, false)));
+        root.change(new ViewChange.MemberSet(
+                new Member(node, incarnation, "n:" + node, "", "", "", List.of(), true, false, false)));
         return new UseKey(node, incarnation, key);
     }
 }

@@ -1,6 +1,5 @@
 package io.weft.testing.process;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.cli.local.Layout;
@@ -21,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -121,6 +121,11 @@ class SmallNodeTest {
             assertThat(cluster.node(1).isRunning()).isTrue();
         }
         assertThat(made).as("all but those of the fullest buckets").isGreaterThan(58_000);
-        assertThat(Cli.at(cluster.servers()).run("groups list").expect(0).lines().size()).isEqualTo(1 + made);
+        assertThat(Cli.at(cluster.servers())
+                        .run("groups list")
+                        .expect(0)
+                        .lines()
+                        .size())
+                .isEqualTo(1 + made);
     }
 }
