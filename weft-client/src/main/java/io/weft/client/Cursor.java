@@ -6,6 +6,8 @@ import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Body;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Header;
+import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.segment.Records;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -20,6 +22,7 @@ final class Cursor implements MessageView {
     private final BufferView valueView = new BufferView();
     private @Nullable Chunk chunk;
     private @Nullable Body body;
+    private Filter filter = Filter.ALL;
     private int nextBatch;
     private int bufferNumber;
     private long batchPosition;
@@ -32,6 +35,11 @@ final class Cursor implements MessageView {
     /** Keeps the compiler from dropping the reads ahead. */
     @SuppressWarnings("UnusedVariable")
     private int sink;
+
+    /** Chunks may hold messages that a reader does not want. */
+    void use(Filter wanted) {
+        filter = wanted;
+    }
 
     /** Drops the chunk at hand. The next one must begin at the given position. */
     void reset(long newPosition) {
@@ -56,14 +64,14 @@ final class Cursor implements MessageView {
         message = 0;
     }
 
-    /** Rests on the first message that has not been passed, or returns false if the chunk has no more. */
+    /** Rests on the first wanted message that has not been passed, or returns false if the chunk has no more. */
     boolean find() {
         for (Chunk current = chunk; current != null; current = chunk) {
             if (message < messages) {
                 long at = batchPosition + batch.place(message);
                 if (at >= current.endPosition()) {
                     reset(current.endPosition());
-                } else if (at >= position) {
+                } else if (at >= position && filter.slots().has(Slots.ofRouting(routing())) && filter.wants(topic())) {
                     position = at;
                     return true;
                 } else {

@@ -314,6 +314,7 @@ public final class Reader implements AutoCloseable {
         stop(position);
         if (isActive()) {
             Filter filter = new Filter(options.topics(), share.slots());
+            cursor.use(filter);
             subscription = new Subscription(home, options, filter, position, until, inbox);
             subscription.open(check);
         }

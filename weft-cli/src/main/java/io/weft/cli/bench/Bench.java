@@ -38,7 +38,7 @@ public final class Bench {
 
     /** The client stays the caller's to close. */
     public static Bench of(Weft weft) {
-        return new Bench(workload -> new WeftDriver(weft, weft, workload));
+        return new Bench(workload -> new WeftDriver(weft, List.of(weft), workload));
     }
 
     /** Keeps the history in this file. Otherwise it goes to a temporary one. */

@@ -128,10 +128,22 @@ public final class BenchCommand implements Callable<Integer> {
             return run(new Bench(each -> load(type, each)), workload);
         }
         int cores = Runtime.getRuntime().availableProcessors();
+        int clients = workload.get(Workload.READER_CLIENTS);
+        int readThreads = Math.min(2 * workload.get(Workload.READERS), cores * 3 / 4);
+        List<Weft> reading = new ArrayList<>();
         try (Weft publishing =
-                        connect(Math.min(workload.get(Workload.PUBLISHERS) / PUBLISHERS_FOR_A_THREAD, cores * 3 / 8));
-                Weft reading = connect(Math.min(2 * workload.get(Workload.READERS), cores * 3 / 4))) {
+                connect(Math.min(workload.get(Workload.PUBLISHERS) / PUBLISHERS_FOR_A_THREAD, cores * 3 / 8))) {
+            while (reading.size() < clients) {
+                reading.add(
+                        clients == 1
+                                ? connect(readThreads)
+                                : server.builder()
+                                        .threads(Math.max(1, readThreads / clients))
+                                        .connect());
+            }
             return run(new Bench(each -> new WeftDriver(publishing, reading, each)), workload);
+        } finally {
+            reading.forEach(Weft::close);
         }
     }
 

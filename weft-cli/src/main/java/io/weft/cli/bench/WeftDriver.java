@@ -26,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,8 @@ final class WeftDriver implements Driver {
 
     private final Weft publishing;
     private final Weft weft;
+    private final List<Weft> reading;
+    private final AtomicInteger sources = new AtomicInteger();
     private final List<String> topics;
     private final Workload.Api api;
     private final PublisherBuilder publishers;
@@ -43,10 +46,11 @@ final class WeftDriver implements Driver {
     private final long from;
     private final Set<String> groups = ConcurrentHashMap.newKeySet();
 
-    /** The first client publishes, and the second does all else. */
-    WeftDriver(Weft publishing, Weft weft, Workload workload) {
+    /** The first client publishes, and readers take turns at the others. */
+    WeftDriver(Weft publishing, List<Weft> reading, Workload workload) {
         this.publishing = publishing;
-        this.weft = weft;
+        this.reading = reading;
+        this.weft = reading.get(0);
         topics = Mix.topics(workload);
         api = workload.get(Workload.API);
         publishers = publishing
@@ -77,7 +81,8 @@ final class WeftDriver implements Driver {
 
     @Override
     public Source openSource(Subscription subscription, int member) {
-        ReaderBuilder builder = weft.reader().from(from);
+        ReaderBuilder builder =
+                reading.get(sources.getAndIncrement() % reading.size()).reader().from(from);
         if (subscription.tags() != History.ALL_TAGS) {
             builder.topics(IntStream.range(0, Long.SIZE)
                     .filter(tag -> (subscription.tags() >>> tag & 1) != 0)

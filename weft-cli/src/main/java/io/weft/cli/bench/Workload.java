@@ -63,6 +63,8 @@ public final class Workload {
             Setting.number("churn", 0, 0, 1_000_000, "Publishers replaced by new ones each second.");
     static final Setting<Boolean> OWN_CONNECTIONS =
             Setting.flag("own-connections", false, "Give each publisher connections of its own.");
+    static final Setting<Integer> READER_CLIENTS = Setting.number(
+            "reader-clients", 1, 1, 4096, "Spread the readers over this many clients, as if each were a process.");
     static final Setting<Api> API =
             choice("api", Api.BATCH, "batch, or futures for a future for each message and batching by the client.");
     static final Setting<String> COMPRESSION = new Setting<>("compression", "none", "none, lz4 or zstd.", text -> {
@@ -114,6 +116,7 @@ public final class Workload {
             BURST_LENGTH,
             CHURN,
             OWN_CONNECTIONS,
+            READER_CLIENTS,
             API,
             COMPRESSION,
             READ,

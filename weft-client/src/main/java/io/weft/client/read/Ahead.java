@@ -1,7 +1,6 @@
 package io.weft.client.read;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.protocol.segment.Records;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,7 +10,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The checked records that brokers have pushed to one reader, until the index names them. A place in a segment is written
+ * The checked records or selections that brokers have pushed to one reader, until the index names them. A place in a segment is written
  * only once, so these are the bytes that a fetch would bring. Any loop may use it.
  *
  * <p>A run of records goes when all of it has been used, when it is a second old, or to make room. Whatever is missing
@@ -31,15 +30,17 @@ final class Ahead {
     private int ticks;
     private boolean closed;
 
+    record Found(int offset, ByteBuf records) {}
+
     private record Place(long segment, int offset) {}
 
     Ahead(long limitBytes) {
         this.limitBytes = limitBytes;
     }
 
-    /** Takes over a buffer of whole records. */
-    synchronized void put(long segment, int offset, ByteBuf records) {
-        Run run = new Run(new Place(segment, offset), records, ticks);
+    /** Takes over a buffer that holds the records which begin within so many bytes from a place, or selections from some. */
+    synchronized void put(long segment, int offset, int span, ByteBuf records) {
+        Run run = new Run(new Place(segment, offset), span, records, ticks);
         if (closed || runs.putIfAbsent(run.place, run) != null) {
             records.release();
             return;
@@ -49,20 +50,16 @@ final class Ahead {
         evict();
     }
 
-    /** A new reference to the bytes from a record's place to the end of its run, if all of that record is here. */
-    synchronized @Nullable ByteBuf find(long segment, int offset, int length) {
-        Run run = runAt(segment, offset, length);
-        if (run == null) {
-            return null;
-        }
-        int index = offset - run.place.offset;
-        return run.records.retainedSlice(index, run.records.readableBytes() - index);
+    /** The run in which a record may lie, with a new reference to its buffer. */
+    synchronized @Nullable Found find(long segment, int offset) {
+        Run run = runAt(segment, offset);
+        return run == null ? null : new Found(run.place.offset, run.records.retain());
     }
 
     /** Counts bytes of the run at a place as used. */
     synchronized void onUsed(long segment, int offset, int bytes) {
         usedBytes += bytes;
-        Run run = runAt(segment, offset, Records.HEADER_BYTES);
+        Run run = runAt(segment, offset);
         if (run != null) {
             run.unusedBytes -= bytes;
             if (run.unusedBytes <= 0) {
@@ -91,12 +88,10 @@ final class Ahead {
         clear();
     }
 
-    private @Nullable Run runAt(long segment, int offset, int length) {
+    private @Nullable Run runAt(long segment, int offset) {
         Map.Entry<Place, Run> floor = runs.floorEntry(new Place(segment, offset));
         Run run = floor == null ? null : floor.getValue();
-        boolean holds = run != null
-                && run.place.segment == segment
-                && (long) offset - run.place.offset + length <= run.records.readableBytes();
+        boolean holds = run != null && run.place.segment == segment && offset - run.place.offset < run.span;
         return holds ? run : null;
     }
 
@@ -120,11 +115,13 @@ final class Ahead {
 
     private static final class Run {
         final Place place;
+        final int span;
         final ByteBuf records;
         final int tick;
         int unusedBytes;
 
-        Run(Place place, ByteBuf records, int tick) {
+        Run(Place place, int span, ByteBuf records, int tick) {
+            this.span = span;
             this.place = place;
             this.records = records;
             this.tick = tick;

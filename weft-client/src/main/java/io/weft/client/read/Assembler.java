@@ -1,17 +1,20 @@
 package io.weft.client.read;
 
+import io.weft.protocol.feed.Filter;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Puts the log back together from the index and the replicas. It cuts the entries into windows, has several loops fetch
  * and check them at once, and delivers them in the order in which they were cut. At the tail a window is whatever
  * arrived in one turn, and in history it is full. A reader that stays at the tail also has the bytes pushed to it.
+ * With a filter, the index leaves out the entries that tags rule out, and the replicas select from the other batches.
  *
  * <p>It cuts no window while those that are being fetched or are unreleased fill its buffer. While all loops are busy,
  * perhaps with other readers, it keeps to one window at a time, and its windows grow instead.
@@ -42,7 +45,8 @@ public final class Assembler implements ChunkSource {
     private final EntryFollower entries;
     private final Ahead ahead;
     private final Pushes pushes;
-    private final boolean endless;
+    private final @Nullable Filter filter;
+    private final BooleanSupplier wantsPushes;
     private final Loop.Timer ticker;
 
     /** A window that has been cut, and has no memory yet. */
@@ -56,12 +60,26 @@ public final class Assembler implements ChunkSource {
     private boolean allCut = true;
     private boolean closed;
 
-    /** The assembler lives on the loop of the first of the workers. {@code to} must lie above {@code from}.
+    /** Reads all messages of a range that is not empty, on a node's loop. */
+    public Assembler(ReadContext context, long from, long to, int bufferBytes, Listener listener) {
+        this(List.of(context), from, to, null, bufferBytes, bufferBytes, () -> false, listener);
+    }
+
+    /**
+     * The assembler lives on the loop of the first of the workers. {@code to} must lie above {@code from}.
      *
+     * @param filter null for raw bytes, which need the right to read every topic. Chunks may hold more than it passes
      * @param firstBytes how far it reads ahead at first. That grows as chunks are released, up to {@code bufferBytes}
      */
-    public Assembler(
-            List<ReadContext> workers, long from, long to, int firstBytes, int bufferBytes, Listener listener) {
+    Assembler(
+            List<ReadContext> workers,
+            long from,
+            long to,
+            @Nullable Filter filter,
+            int firstBytes,
+            int bufferBytes,
+            BooleanSupplier wantsPushes,
+            Listener listener) {
         this.loop = workers.get(0).loop();
         this.workers = workers;
         this.bufferBytes = bufferBytes;
@@ -70,10 +88,12 @@ public final class Assembler implements ChunkSource {
         this.cutPosition = from;
         this.aheadBytes = Math.min(firstBytes, bufferBytes);
         this.ahead = new Ahead(bufferBytes / 2);
-        this.pushes = new Pushes(workers, ahead);
-        this.endless = to == Long.MAX_VALUE;
+        this.pushes = new Pushes(workers, filter, ahead);
+        this.filter = filter;
+        this.wantsPushes = wantsPushes;
         this.cutting = new OncePerTurn(loop, this::cut);
-        this.entries = new EntryFollower(workers.get(0), from, to, bufferBytes / 16, cutting::request, this::shun);
+        this.entries =
+                new EntryFollower(workers.get(0), from, to, filter, bufferBytes / 16, cutting::request, this::shun);
         this.ticker = loop.every(TICK_NS, this::tick);
     }
 
@@ -106,7 +126,7 @@ public final class Assembler implements ChunkSource {
             // The order has stalled. If a frozen broker is why, its last batches must not be fetched from it.
             silent.forEach(this::shun);
         }
-        pushes.tick(endless && heard && allCut);
+        pushes.tick(heard && allCut && wantsPushes.getAsBoolean());
     }
 
     /** A silent index server is likely a silent replica too, and finding that out again would add to the stall. */
@@ -226,6 +246,7 @@ public final class Assembler implements ChunkSource {
             ReadContext context = workers.get(worker);
             onWorker(() -> window.fetch(
                     context.fetcher(),
+                    filter,
                     ahead,
                     fetched -> onAssembler(() -> finish(fetched, null)),
                     cause -> onAssembler(() -> finish(null, cause))));

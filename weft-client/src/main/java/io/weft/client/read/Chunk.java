@@ -8,9 +8,10 @@ import java.util.List;
  * last batch may reach beyond the range. One thread owns a chunk at a time, and the last owner releases it.
  */
 public final class Chunk {
+    private static final long UNSHARED = Long.MAX_VALUE;
     private static final int COPIED_BYTES = 32 << 10;
 
-    private final long firstPosition;
+    private long firstPosition;
     private final long endPosition;
     private final List<ByteBuf> owned;
     private final long[] positions;
@@ -18,18 +19,38 @@ public final class Chunk {
     private final int[] indexes;
     private final int[] lengths;
     private final int[] crcs;
+    private int batches;
     private int bytes;
+
+    /** For a part of a {@link SharedChunk}, whose buffers it only borrows: that one's mark. */
+    private long mark = UNSHARED;
+
     private Runnable onRelease = () -> {};
 
     Chunk(long firstPosition, long endPosition, int batches, List<ByteBuf> owned) {
         this.firstPosition = firstPosition;
         this.endPosition = endPosition;
         this.owned = owned;
+        this.batches = batches;
         positions = new long[batches];
         bufferNumbers = new int[batches];
         indexes = new int[batches];
         lengths = new int[batches];
         crcs = new int[batches];
+    }
+
+    static Chunk empty(long firstPosition, long endPosition) {
+        return new Chunk(firstPosition, endPosition, 0, List.of());
+    }
+
+    /** The mark of the first of some chunks that is a part of a shared one, or the largest long. */
+    static long oldestMark(Iterable<Chunk> chunks) {
+        for (Chunk chunk : chunks) {
+            if (chunk.mark != UNSHARED) {
+                return chunk.mark;
+            }
+        }
+        return UNSHARED;
     }
 
     /** Keeps a borrowed buffer. A small one is copied, since it may be a slice that holds on to far more memory. */
@@ -44,6 +65,47 @@ public final class Chunk {
         lengths[batch] = length;
         crcs[batch] = crc;
         bytes += length;
+    }
+
+    /** Leaves out the batches that were never set. */
+    void dropUnset() {
+        int all = batches;
+        batches = 0;
+        bytes = 0;
+        for (int batch = 0; batch < all; batch++) {
+            if (lengths[batch] > 0) {
+                copy(batches++, this, batch);
+            }
+        }
+    }
+
+    /** Moves the beginning of its range, if the range before it has covered some of it. */
+    void beginAt(long position) {
+        if (position < firstPosition) {
+            throw new IllegalStateException("expected position " + position + " but got " + firstPosition);
+        }
+        firstPosition = position;
+    }
+
+    Chunk part(long partPosition, int[] chosen, int count, long partMark, Runnable whenReleased) {
+        Chunk part = new Chunk(partPosition, endPosition, count, owned);
+        for (int batch = 0; batch < count; batch++) {
+            part.copy(batch, this, chosen[batch]);
+        }
+        part.mark = partMark;
+        part.onRelease = whenReleased;
+        return part;
+    }
+
+    /** Returns what would have run at its release, for the caller to run earlier. */
+    Runnable takeReleaseTask() {
+        Runnable task = onRelease;
+        onRelease = () -> {};
+        return task;
+    }
+
+    private void copy(int batch, Chunk from, int its) {
+        set(batch, from.positions[its], from.bufferNumbers[its], from.indexes[its], from.lengths[its], from.crcs[its]);
     }
 
     /** Adds a task that runs, on any thread, when the chunk is released. */
@@ -64,7 +126,7 @@ public final class Chunk {
     }
 
     public int batches() {
-        return positions.length;
+        return batches;
     }
 
     /** The size of all batches. */
@@ -117,7 +179,9 @@ public final class Chunk {
 
     /** Frees the buffers, and lets the source read as much again. Any thread may call it, once. */
     public void release() {
-        owned.forEach(ByteBuf::release);
+        if (mark == UNSHARED) {
+            owned.forEach(ByteBuf::release);
+        }
         onRelease.run();
     }
 }

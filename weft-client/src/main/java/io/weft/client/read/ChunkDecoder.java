@@ -40,17 +40,13 @@ final class ChunkDecoder {
             int crc = Chunks.batchCrc(buffer, item);
             require(checksums.crc(view, index, length) == crc, "damaged batch in a chunk");
             if (Batches.isSelection(buffer, index)) {
-                checkSelection(batch.wrap(buffer, index, length));
+                require(
+                        batch.wrap(buffer, index, length).areIntact(),
+                        "a message in a chunk lacks its publisher's checksum");
             }
             chunk.set(i, Chunks.position(buffer, item), 0, index, length, crc);
             item = index + length;
         }
         require(item == buffer.writerIndex(), "bytes after the end of a chunk");
-    }
-
-    private static void checkSelection(BatchReader selection) {
-        for (int message = 0; message < selection.messages(); message++) {
-            require(selection.isIntact(message), "a message in a chunk lacks its publisher's checksum");
-        }
     }
 }

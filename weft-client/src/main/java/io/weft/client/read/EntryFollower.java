@@ -2,9 +2,11 @@ package io.weft.client.read;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.Entries;
 import io.weft.protocol.index.IndexMessages.FollowEntries;
 import io.weft.protocol.index.IndexMessages.FollowFailed;
+import io.weft.protocol.index.IndexMessages.FollowSelected;
 import io.weft.protocol.index.IndexMessages.MoreEntries;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
@@ -29,6 +31,7 @@ final class EntryFollower {
     private final Patience patience = new Patience(2, 100);
     private final ReadContext context;
     private final long to;
+    private final @Nullable Filter filter;
     private final int mostBytes;
     private final Runnable onNews;
     private final Consumer<String> onSilent;
@@ -58,9 +61,17 @@ final class EntryFollower {
     private record Left(Session session, String address, int creditBytes) {}
 
     /** {@code onNews} runs when there are new entries, or a failure. {@code onSilent} hears of a server that is left. */
-    EntryFollower(ReadContext context, long from, long to, int limitBytes, Runnable onNews, Consumer<String> onSilent) {
+    EntryFollower(
+            ReadContext context,
+            long from,
+            long to,
+            @Nullable Filter filter,
+            int limitBytes,
+            Runnable onNews,
+            Consumer<String> onSilent) {
         this.context = context;
         this.to = to;
+        this.filter = filter;
         this.mostBytes = (int) Math.min(limitBytes / Entries.BYTES + 1, to - from) * Entries.BYTES;
         this.limitBytes = Math.min(mostBytes, FIRST_LIMIT_BYTES);
         this.onNews = onNews;
@@ -146,7 +157,10 @@ final class EntryFollower {
         session = Session.connect(context.loop(), new Endpoint(address, Service.INDEX), routes);
         patience.onConnected();
         creditBytes = limitBytes - queue.readableBytes();
-        session.tell(new FollowEntries(nextPosition, creditBytes));
+        session.tell(
+                filter == null
+                        ? new FollowEntries(nextPosition, creditBytes)
+                        : new FollowSelected(nextPosition, creditBytes, filter));
     }
 
     private void grantCredit() {

@@ -18,13 +18,42 @@ public final class Inbox {
     private boolean news;
     private boolean woken;
 
-    synchronized void put(int chunkRound, Chunk chunk) {
-        if (chunkRound == round) {
-            chunks.add(chunk);
-            signal();
-        } else {
+    /** Only a chunk with no batch may come without a wake-up. */
+    synchronized void put(int chunkRound, Chunk chunk, boolean wake) {
+        if (chunkRound != round) {
             chunk.release();
+            return;
         }
+        if (!wake && !chunks.isEmpty() && chunks.getLast().batches() == 0) {
+            // An application that does not poll would gather empty ranges without end.
+            Chunk last = chunks.removeLast();
+            last.release();
+            chunks.add(Chunk.empty(last.firstPosition(), chunk.endPosition()));
+        } else {
+            chunks.add(chunk);
+        }
+        if (wake) {
+            signal();
+        }
+    }
+
+    /** Where the chunks begin that the application has not taken, or {@code ifNone}. */
+    synchronized long firstPosition(long ifNone) {
+        return chunks.isEmpty() ? ifNone : chunks.element().firstPosition();
+    }
+
+    synchronized long oldestMark() {
+        return Chunk.oldestMark(chunks);
+    }
+
+    /** Drops a round's chunks, and returns where they began, or {@code ifNone}. */
+    synchronized long takeBack(int chunkRound, long ifNone) {
+        if (chunkRound != round) {
+            return ifNone;
+        }
+        long position = firstPosition(ifNone);
+        dropChunks();
+        return position;
     }
 
     /** Ends a round, after the chunks that it has. */
@@ -52,8 +81,7 @@ public final class Inbox {
     }
 
     public synchronized int newRound() {
-        chunks.forEach(Chunk::release);
-        chunks.clear();
+        dropChunks();
         failure = null;
         return ++round;
     }
@@ -100,5 +128,10 @@ public final class Inbox {
         news = false;
         woken = false;
         return goOn;
+    }
+
+    private void dropChunks() {
+        chunks.forEach(Chunk::release);
+        chunks.clear();
     }
 }

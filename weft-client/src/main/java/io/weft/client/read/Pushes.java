@@ -1,6 +1,7 @@
 package io.weft.client.read;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -9,6 +10,7 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.segment.FetchMessages;
 import io.weft.protocol.segment.Records;
+import io.weft.protocol.segment.Selections;
 import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,13 +33,15 @@ final class Pushes {
     private static final int FIRST_REST_TICKS = 6;
 
     private final List<ReadContext> workers;
+    private final @Nullable Filter filter;
     private final Ahead ahead;
     private final Map<String, Link> links = new LinkedHashMap<>();
     private int tailTicks;
     private int restTicks;
     private int nextRestTicks = FIRST_REST_TICKS;
 
-    Pushes(List<ReadContext> workers, Ahead ahead) {
+    Pushes(List<ReadContext> workers, @Nullable Filter filter, Ahead ahead) {
+        this.filter = filter;
         this.workers = workers;
         this.ahead = ahead;
     }
@@ -57,7 +61,7 @@ final class Pushes {
         }
     }
 
-    /** The brokers that have pushed nothing since the last call, if any other has. */
+    /** The brokers that have pushed nothing since the last call, if any other has. Under a filter that means nothing. */
     List<String> takeSilent() {
         List<String> silent = new ArrayList<>();
         for (Link link : links.values()) {
@@ -65,7 +69,7 @@ final class Pushes {
                 silent.add(link.address);
             }
         }
-        return silent.size() < links.size() ? silent : List.of();
+        return filter == null && silent.size() < links.size() ? silent : List.of();
     }
 
     void close() {
@@ -95,6 +99,7 @@ final class Pushes {
         private final ReadContext worker;
         private final Loop loop;
         private final Records checksums = new Records();
+        private final @Nullable Selections selections = filter == null ? null : new Selections();
         private final AtomicBoolean pushed = new AtomicBoolean();
         private @Nullable Session session;
 
@@ -111,7 +116,7 @@ final class Pushes {
                 Endpoint endpoint =
                         new Endpoint(address, Service.FETCH, loop.random().nextInt(1 << 20));
                 session = Session.connect(loop, endpoint, new Routes().onFrame(FrameType.APPEND, this::onPushed));
-                session.tell(new FetchMessages.Push());
+                session.tell(filter == null ? new FetchMessages.Push() : new FetchMessages.PushSelected(filter));
             }
         }
 
@@ -125,10 +130,13 @@ final class Pushes {
             MalformedException.require(body.readableBytes() > FetchMessages.PUSHED_HEADER_BYTES, "truncated push");
             long segment = body.readLong();
             int offset = body.readInt();
+            int span = selections == null
+                    ? checksums.intactPrefix(body, segment, offset)
+                    : selections.check(body, segment, offset) + 1 - offset;
             MalformedException.require(
-                    checksums.intactPrefix(body, segment, offset) == body.readableBytes(), "a damaged push");
+                    selections == null ? span == body.readableBytes() : span > 0 && offset >= 0, "a damaged push");
             pushed.lazySet(true);
-            ahead.put(segment, offset, Chunk.keep(body));
+            ahead.put(segment, offset, span, Chunk.keep(body));
         }
     }
 }

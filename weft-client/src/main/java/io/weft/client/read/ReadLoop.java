@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One of a client's loops as a home for readers, which have its other loops help with their fetches. */
 public final class ReadLoop {
@@ -34,10 +35,23 @@ public final class ReadLoop {
     private final AtomicReference<List<String>> servers;
 
     private final Set<Consumer<Failure>> closeListeners = new LinkedHashSet<>();
+
+    /** Without relays and with them. All loops have the same tails, and each its own fanouts. */
+    private final List<SharedTail> tails;
+
+    private final List<Fanout> fanouts;
+    private volatile boolean sharing = true;
     private long refreshedNs;
 
     /** The loops take consecutive lanes from a random one. If each drew its own, some of a server's loops would get most. */
-    private ReadLoop(ClientContext client, AtomicReference<List<String>> servers, AtomicInteger firstLane, int number) {
+    private ReadLoop(
+            ClientContext client,
+            AtomicReference<List<String>> servers,
+            AtomicInteger firstLane,
+            List<SharedTail> tails,
+            int number) {
+        this.tails = tails;
+        this.fanouts = List.of(new Fanout(client.loop()), new Fanout(client.loop()));
         this.client = client;
         this.servers = servers;
         this.context = new ReadContext(client.loop(), this::indexServers, () -> {
@@ -51,9 +65,12 @@ public final class ReadLoop {
     public static List<ReadLoop> of(List<ClientContext> clients) {
         AtomicReference<List<String>> servers = new AtomicReference<>(List.of());
         AtomicInteger firstLane = new AtomicInteger(-1);
+        List<SharedTail> tails = new ArrayList<>();
         List<ReadLoop> loops = IntStream.range(0, clients.size())
-                .mapToObj(number -> new ReadLoop(clients.get(number), servers, firstLane, number))
+                .mapToObj(number -> new ReadLoop(clients.get(number), servers, firstLane, tails, number))
                 .toList();
+        tails.add(new SharedTail(loops.get(0), false));
+        tails.add(new SharedTail(loops.get(0), true));
         for (int i = 0; i < loops.size(); i++) {
             IntStream.range(i, i + Math.min(loops.size(), MAX_WORKERS))
                     .mapToObj(worker -> loops.get(worker % loops.size()).context)
@@ -66,9 +83,10 @@ public final class ReadLoop {
         return client.loop();
     }
 
-    /** See {@link ReadContext#drawOn}. */
+    /** See {@link ReadContext#drawOn}. Such readers share no tail, which would keep chunks that none of them pays for. */
     public void drawOn(MemoryShare share) {
         context.drawOn(share);
+        sharing = false;
     }
 
     /** Asks any node. */
@@ -101,6 +119,15 @@ public final class ReadLoop {
     Runnable onClose(Consumer<Failure> listener) {
         closeListeners.add(listener);
         return () -> closeListeners.remove(listener);
+    }
+
+    @Nullable
+    SharedTail sharedTail(boolean useRelays) {
+        return sharing ? tails.get(useRelays ? 1 : 0) : null;
+    }
+
+    Fanout fanout(boolean useRelays) {
+        return fanouts.get(useRelays ? 1 : 0);
     }
 
     ClientContext client() {

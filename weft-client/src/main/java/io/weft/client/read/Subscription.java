@@ -1,61 +1,64 @@
 package io.weft.client.read;
 
-import io.weft.protocol.feed.FeedMessages.PlanRead;
-import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.IndexMessages.AskBounds;
 import io.weft.protocol.index.IndexMessages.Bounds;
+import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
+import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills a reader's inbox with one range of the log under one filter, on the reader's loop. It asks the cluster where to
- * read, now and then again, and changes its source when relays come or go. Each source takes over exactly where the
- * last one ended.
+ * Fills a reader's inbox with one range of the log under one filter, on the reader's loop. It begins with a source of its
+ * own. Once it is at the tail with other readers of its client it joins their {@link SharedTail}, and it leaves that if the
+ * application falls behind. Wherever chunks come from, each one in the inbox begins exactly where the last one ended.
  */
 public final class Subscription implements ChunkSource.Listener {
-    private static final long WATCH_NS = 500_000_000;
-    private static final long REPLAN_NS = 3_000_000_000L;
-    private static final int STALLED_TICKS = 10;
+    /** It is at the tail if the application gets to where the log ended within this time. */
+    private static final long LOOK_NS = 100_000_000;
 
-    /** A reader that seeks again at once should not wait behind a buffer's worth of fetches that it has given up. */
-    private static final int FIRST_BYTES = 128 << 10;
+    private static final long LONGEST_REJOIN_NS = 3_000_000_000L;
 
     private final ReadLoop home;
     private final ReadOptions options;
-    private final Filter filter;
+    private final PlannedSource.Wish wish;
     private final long to;
     private final Inbox inbox;
     private final int round;
+    private final @Nullable SharedTail tail;
+    private final Backoff rejoin = new Backoff(LOOK_NS, LONGEST_REJOIN_NS);
+
+    /** Parts of the shared tail that wait until its own source has reached them. */
+    private final ArrayDeque<Chunk> early = new ArrayDeque<>();
+
     private long nextPosition;
-    private int reader;
-    private @Nullable ChunkSource source;
+    private @Nullable PlannedSource source;
     private Loop.@Nullable Timer watcher;
     private Runnable forgetClose = () -> {};
-    private boolean planning;
-    private long plannedNs;
     private long movingNs;
+    private boolean counted;
+    private boolean joined;
     private boolean closed;
 
     /** Begins a new round in the inbox. Any thread may make, open and close a subscription. */
     public Subscription(ReadLoop home, ReadOptions options, Filter filter, long from, long to, Inbox inbox) {
         this.home = home;
         this.options = options;
-        this.filter = filter;
+        this.wish = new PlannedSource.Wish(filter, options.useRelays(), options.bufferBytes());
         this.nextPosition = from;
         this.to = to;
         this.inbox = inbox;
         this.round = inbox.newRound();
+        this.tail = to == Long.MAX_VALUE ? home.sharedTail(options.useRelays()) : null;
     }
 
     /** {@code check} is for a position that may lie outside the log. */
     public void open(boolean check) {
         home.loop().execute(() -> {
-            reader = home.loop().random().nextInt();
             movingNs = home.loop().nowNs();
-            watcher = home.loop().every(WATCH_NS, this::watch);
+            watcher = home.loop().every(PlannedSource.WATCH_NS, this::watch);
             forgetClose = home.onClose(this::fail);
             if (check) {
                 askBounds(this::startWithin);
@@ -71,8 +74,8 @@ public final class Subscription implements ChunkSource.Listener {
 
     @Override
     public void onChunk(Chunk chunk) {
-        nextPosition = chunk.endPosition();
-        inbox.put(round, chunk);
+        deliver(chunk, true);
+        handOver();
         if (nextPosition >= to) {
             stop();
         }
@@ -81,6 +84,7 @@ public final class Subscription implements ChunkSource.Listener {
     @Override
     public void onFailure(Failure failure) {
         source = null;
+        leaveTail();
         if (failure.code() != Failure.Code.TRIMMED) {
             fail(failure);
             return;
@@ -88,8 +92,60 @@ public final class Subscription implements ChunkSource.Listener {
         askBounds(bounds -> {
             if (nextPosition < bounds.start()) {
                 endOutside(bounds);
+            } else if (!closed) {
+                home.loop().schedule(PlannedSource.WATCH_NS, this::readAlone);
             }
         });
+    }
+
+    PlannedSource.Wish wish() {
+        return wish;
+    }
+
+    /** Takes over its next part of the shared tail. One with no batch is no reason to wake the application. */
+    void onPart(Chunk part) {
+        if (source == null) {
+            deliver(part, part.batches() > 0);
+        } else {
+            early.add(part);
+            handOver();
+        }
+    }
+
+    /** Where in the shared tail's bytes the oldest part lies that the application has not begun. */
+    long oldestMark() {
+        return source == null ? inbox.oldestMark() : Chunk.oldestMark(early);
+    }
+
+    /** Gives up the shared tail, and all its chunks that the application has not begun. */
+    void onLeftBehind() {
+        leaveTail();
+        if (source == null && !closed) {
+            nextPosition = inbox.takeBack(round, nextPosition);
+            readAlone();
+        } else {
+            lookForTailLater();
+        }
+    }
+
+    private void deliver(Chunk chunk, boolean wake) {
+        if (chunk.endPosition() <= nextPosition) {
+            chunk.release();
+        } else {
+            chunk.beginAt(nextPosition);
+            nextPosition = chunk.endPosition();
+            inbox.put(round, chunk, wake);
+        }
+    }
+
+    private void handOver() {
+        if (source != null && !early.isEmpty() && early.element().firstPosition() <= nextPosition) {
+            source.close();
+            source = null;
+            for (Chunk part = early.poll(); part != null; part = early.poll()) {
+                onPart(part);
+            }
+        }
     }
 
     private void startWithin(Bounds bounds) {
@@ -102,15 +158,65 @@ public final class Subscription implements ChunkSource.Listener {
     private void start() {
         if (closed || nextPosition >= to) {
             stop();
-        } else {
-            plan();
+            return;
         }
+        counted = true;
+        if (tail != null) {
+            tail.count(1);
+        }
+        readAlone();
+    }
+
+    private void readAlone() {
+        if (!closed) {
+            source = new PlannedSource(home, wish, nextPosition, to, () -> tail == null || !tail.hasCompany(), this);
+            lookForTailLater();
+        }
+    }
+
+    private void lookForTailLater() {
+        PlannedSource own = source;
+        if (tail != null && own != null) {
+            home.loop().schedule(rejoin.nextNs(), () -> lookForTail(tail, own));
+        }
+    }
+
+    /** Runs again and again while it reads from that source of its own. */
+    private void lookForTail(SharedTail shared, PlannedSource own) {
+        Runnable again = () -> lookForTail(shared, own);
+        if (source != own || closed) {
+            return;
+        } else if (!shared.hasCompany()) {
+            home.loop().schedule(PlannedSource.WATCH_NS, again);
+            return;
+        }
+        askBounds(bounds -> home.loop().schedule(LOOK_NS, () -> {
+            if (source != own || closed) {
+                return;
+            } else if (inbox.firstPosition(nextPosition) >= bounds.end()) {
+                joined = true;
+                shared.join(home, this, bounds.end());
+            } else {
+                home.loop().schedule(PlannedSource.WATCH_NS, again);
+            }
+        }));
+    }
+
+    private void leaveTail() {
+        if (joined && tail != null) {
+            tail.leave(home, this);
+        }
+        joined = false;
+        early.forEach(Chunk::release);
+        early.clear();
     }
 
     private void watch() {
         long nowNs = home.loop().nowNs();
-        boolean stalled = source == null || source.stalledTicks() > STALLED_TICKS;
-        if (!stalled) {
+        boolean moving = source != null
+                ? source.stalledTicks() <= PlannedSource.STALLED_TICKS
+                : joined && tail != null && tail.isMoving();
+        if (moving) {
             movingNs = nowNs;
         }
         if (nowNs - movingNs > options.stallTimeoutNs()) {
@@ -118,49 +224,12 @@ public final class Subscription implements ChunkSource.Listener {
                     Failure.Code.UNREACHABLE,
                     "could not read position " + nextPosition + " for " + (nowNs - movingNs) / 1_000_000_000
                             + " s: check the cluster with `weft status`"));
-        } else if (!planning && (stalled || nowNs - plannedNs > REPLAN_NS)) {
-            plan();
         }
     }
 
-    private void plan() {
-        planning = true;
-        home.client().ask(new PlanRead(reader), ReadLoop.TIMEOUT_NS, this::follow, failure -> {
-            planning = false;
-            if (!failure.isPassing()) {
-                fail(failure);
-            }
-        });
-    }
-
-    private void follow(ReadPlan plan) {
-        planning = false;
-        plannedNs = home.loop().nowNs();
-        boolean direct = filter.isAll() && plan.mayFetch() && !(plan.relayed() && options.useRelays());
-        if (closed || (direct && source instanceof Assembler)) {
-            return;
-        }
-        if (!direct && source instanceof FeedFollower follower) {
-            follower.replan(plan);
-            return;
-        }
-        if (source != null) {
-            source.close();
-        }
-        int bufferBytes = options.bufferBytes();
-        source = direct
-                ? new Assembler(home.workers(), nextPosition, to, FIRST_BYTES, bufferBytes, this)
-                : new FeedFollower(home.workers(), plan, nextPosition, to, filter, bufferBytes, this);
-    }
-
-    /** Asks until it is answered, the cluster refuses, or the subscription ends. No plan is made meanwhile. */
+    /** Asks until it is answered, the cluster refuses, or the subscription ends. */
     private void askBounds(Consumer<Bounds> then) {
-        planning = true;
-        Consumer<Bounds> onReply = bounds -> {
-            planning = false;
-            then.accept(bounds);
-        };
-        home.askIndex(new AskBounds(), onReply, failure -> {
+        home.askIndex(new AskBounds(), then, failure -> {
             if (!failure.isPassing()) {
                 fail(failure);
             } else if (!closed) {
@@ -182,6 +251,11 @@ public final class Subscription implements ChunkSource.Listener {
     private void stop() {
         closed = true;
         forgetClose.run();
+        leaveTail();
+        if (counted && tail != null) {
+            tail.count(-1);
+        }
+        counted = false;
         if (watcher != null) {
             watcher.cancel();
         }

@@ -2,14 +2,17 @@ package io.weft.client.read;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.batch.Batches;
+import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.Entries;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.Records;
+import io.weft.protocol.segment.Selections;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A run of entries on its way to becoming a chunk. It sorts them by segment and offset, and fetches neighbours as one
@@ -34,6 +37,8 @@ final class Window {
     private final long to;
     private final List<Fetcher.Fetch> fetches = new ArrayList<>();
     private final List<ByteBuf> buffers = new ArrayList<>();
+    private long[] positions = {};
+    private long[] order = {};
     private int fetchedBytes;
     private int gapBytesLeft;
     private int unplaced;
@@ -62,67 +67,22 @@ final class Window {
     }
 
     /** Ends in one of the callbacks, unless it is cancelled first. If all was pushed, that happens within this call. */
-    void fetch(Fetcher fetcher, Ahead ahead, Consumer<Chunk> onChunk, Consumer<Failure> onFailure) {
-        long[] positions = dropHoles();
-        long[] order = sortedByPlace();
-        Chunk chunk = new Chunk(from, to, order.length, buffers);
-        Consumer<Failure> fail = failure -> {
-            cancel();
-            onFailure.accept(failure);
-        };
+    void fetch(
+            Fetcher fetcher,
+            @Nullable Filter filter,
+            Ahead ahead,
+            Consumer<Chunk> onChunk,
+            Consumer<Failure> onFailure) {
+        positions = dropHoles();
+        order = sortedByPlace();
         unplaced = order.length;
-        if (unplaced == 0) {
-            over = true;
-            onChunk.accept(chunk);
-        }
         gapBytesLeft = 2 * bytes + MAX_GAP_BYTES;
+        Filling filling = new Filling(fetcher, filter, onChunk, onFailure);
         for (int next = 0; next < order.length && !over; ) {
-            int at = at(order[next]);
-            ByteBuf pushed =
-                    ahead.find(Entries.segment(entries, at), Entries.offset(entries, at), Entries.length(entries, at));
-            Range range = rangeFrom(order, next, pushed == null ? MAX_RANGE_BYTES : pushed.readableBytes());
-            next = range.end;
-            fetchedBytes += range.length;
-            Consumer<ByteBuf> onBytes = fetched -> {
-                unplaced -= range.end - range.first;
-                if (!place(range, fetched, order, positions, chunk)) {
-                    fail.accept(new Failure(
-                            Failure.Code.INVALID,
-                            "segment " + range.segment + " does not hold what the index says for positions " + from
-                                    + " to " + to + ": check the cluster with `weft status`"));
-                } else if (unplaced == 0) {
-                    over = true;
-                    onChunk.accept(chunk);
-                }
-            };
-            if (pushed == null) {
-                fetches.add(fetcher.fetch(range.segment, range.offset, range.length, onBytes, fail));
-            } else {
-                ahead.onUsed(range.segment, range.offset, range.wantedBytes);
-                onBytes.accept(pushed.slice(0, range.length));
-                pushed.release();
-            }
+            int pushed = filling.takePushed(next, ahead);
+            next = pushed > next ? pushed : filling.fetch(next, rangeEnd(next));
         }
-    }
-
-    /** The sorted entries from a first one that lie close together, in at most so many bytes. */
-    private Range rangeFrom(long[] order, int first, int mostBytes) {
-        long segment = Entries.segment(entries, at(order[first]));
-        int offset = Entries.offset(entries, at(order[first]));
-        int length = Entries.length(entries, at(order[first]));
-        int wantedBytes = length;
-        int next = first + 1;
-        for (; next < order.length && Entries.segment(entries, at(order[next])) == segment; next++) {
-            int gap = Entries.offset(entries, at(order[next])) - offset - length;
-            int more = Entries.length(entries, at(order[next]));
-            if (gap > Math.min(MAX_GAP_BYTES, gapBytesLeft) || length + gap + more > mostBytes) {
-                break;
-            }
-            gapBytesLeft -= gap;
-            length += gap + more;
-            wantedBytes += more;
-        }
-        return new Range(segment, offset, length, wantedBytes, first, next);
+        filling.finishIfWhole();
     }
 
     void cancel() {
@@ -133,25 +93,33 @@ final class Window {
         }
     }
 
-    /** Points the chunk at a range's records, whose checksums have been checked. */
-    private boolean place(Range range, ByteBuf fetched, long[] order, long[] positions, Chunk chunk) {
-        ByteBuf buffer = Chunk.keep(fetched);
-        buffers.add(buffer);
-        for (int i = range.first; i < range.end; i++) {
-            int at = at(order[i]);
-            int offset = Entries.offset(entries, at);
-            int length = Entries.length(entries, at);
-            int record = offset - range.offset;
-            int batch = record + Records.HEADER_BYTES;
-            if (Records.claimedLength(buffer, record) != length
-                    || Batches.messages(buffer, batch) != Entries.messages(entries, at)) {
-                return false;
+    /** The end of the sorted entries from a first one that lie close together. */
+    private int rangeEnd(int first) {
+        int next = first + 1;
+        for (; isIn(next, order.length, segment(first)); next++) {
+            int gap = offset(next) - end(next - 1);
+            if (gap > Math.min(MAX_GAP_BYTES, gapBytesLeft) || end(next) - offset(first) > MAX_RANGE_BYTES) {
+                break;
             }
-            int entry = at / Entries.BYTES;
-            int crc = Records.payloadCrc(buffer, record, range.segment, offset);
-            chunk.set(entry, positions[entry], buffers.size() - 1, batch, length - Records.HEADER_BYTES, crc);
+            gapBytesLeft -= gap;
         }
-        return true;
+        return next;
+    }
+
+    private boolean isIn(int sorted, int end, long segment) {
+        return sorted < end && segment(sorted) == segment;
+    }
+
+    private long segment(int sorted) {
+        return Entries.segment(entries, at(sorted));
+    }
+
+    private int offset(int sorted) {
+        return Entries.offset(entries, at(sorted));
+    }
+
+    private int end(int sorted) {
+        return offset(sorted) + Entries.length(entries, at(sorted));
     }
 
     /** Leaves only the entries of batches, and returns their positions. */
@@ -194,10 +162,124 @@ final class Window {
         return order;
     }
 
-    private static int at(long packed) {
-        return ((int) packed & (MAX_ENTRIES - 1)) * Entries.BYTES;
+    private int at(int sorted) {
+        return ((int) order[sorted] & (MAX_ENTRIES - 1)) * Entries.BYTES;
     }
 
-    /** One fetch: the sorted entries from {@code first} up to {@code end}. */
-    private record Range(long segment, int offset, int length, int wantedBytes, int first, int end) {}
+    /** The chunk while it is being filled. Its methods take the numbers of entries in their sorted order. */
+    private final class Filling {
+        private final Chunk chunk = new Chunk(from, to, order.length, buffers);
+        private final Fetcher fetcher;
+        private final @Nullable Filter filter;
+        private final Consumer<Chunk> onChunk;
+        private final Consumer<Failure> onFailure;
+        private int usedBytes;
+
+        Filling(Fetcher fetcher, @Nullable Filter filter, Consumer<Chunk> onChunk, Consumer<Failure> onFailure) {
+            this.fetcher = fetcher;
+            this.filter = filter;
+            this.onChunk = onChunk;
+            this.onFailure = onFailure;
+        }
+
+        /** Returns the end of the entries from a first one that it found in one pushed run. */
+        int takePushed(int first, Ahead ahead) {
+            Ahead.Found run = ahead.find(segment(first), offset(first));
+            if (run == null) {
+                return first;
+            }
+            int end = place(first, order.length, run.offset(), run.records());
+            fetchedBytes += usedBytes;
+            ahead.onUsed(segment(first), offset(first), usedBytes);
+            return end;
+        }
+
+        int fetch(int first, int end) {
+            Consumer<ByteBuf> onBytes = fetched -> {
+                fetchedBytes += fetched.readableBytes();
+                int placed = place(first, end, offset(first), Chunk.keep(fetched));
+                if (placed == first) {
+                    failAsWrong(first);
+                } else if (placed < end && !over) {
+                    fetch(placed, end);
+                }
+                finishIfWhole();
+            };
+            int length = end(end - 1) - offset(first);
+            fetches.add(fetcher.fetch(segment(first), offset(first), length, filter, onBytes, this::fail));
+            return end;
+        }
+
+        void finishIfWhole() {
+            if (unplaced == 0 && !over) {
+                over = true;
+                if (filter != null) {
+                    chunk.dropUnset();
+                }
+                onChunk.accept(chunk);
+            }
+        }
+
+        /** Takes over a checked buffer from an offset, and returns the end of the entries that it held. */
+        private int place(int first, int end, int offset, ByteBuf buffer) {
+            buffers.add(buffer);
+            usedBytes = 0;
+            long segment = segment(first);
+            int next = first;
+            for (int item = 0; isIn(next, end, segment) && !over; next++) {
+                int record = offset(next) - offset;
+                if (filter != null) {
+                    while (item < buffer.writerIndex() && Selections.offset(buffer, item) < offset(next)) {
+                        item = Selections.next(buffer, item);
+                    }
+                    if (item == buffer.writerIndex()) {
+                        break;
+                    } else if (Selections.offset(buffer, item) > offset(next)) {
+                        continue;
+                    }
+                    record = item + Selections.PREFIX_BYTES;
+                    usedBytes += Selections.PREFIX_BYTES;
+                } else if (end(next) - offset > buffer.writerIndex()) {
+                    break;
+                }
+                placeRecord(next, buffer, record);
+            }
+            unplaced -= next - first;
+            return next;
+        }
+
+        private void placeRecord(int sorted, ByteBuf buffer, int record) {
+            int at = at(sorted);
+            int length = Records.claimedLength(buffer, record);
+            int batch = record + Records.HEADER_BYTES;
+            usedBytes += length;
+            if (filter != null && length == Records.HEADER_BYTES) {
+                return;
+            }
+            boolean selection = filter != null && Batches.isSelection(buffer, batch);
+            if (selection
+                    || (length == Entries.length(entries, at)
+                            && Batches.messages(buffer, batch) == Entries.messages(entries, at))) {
+                int entry = at / Entries.BYTES;
+                int crc = Records.payloadCrc(buffer, record, segment(sorted), offset(sorted));
+                chunk.set(entry, positions[entry], buffers.size() - 1, batch, length - Records.HEADER_BYTES, crc);
+            } else {
+                failAsWrong(sorted);
+            }
+        }
+
+        private void failAsWrong(int sorted) {
+            fail(new Failure(
+                    Failure.Code.INVALID,
+                    "segment " + segment(sorted) + " does not hold what the index says for positions " + from + " to "
+                            + to + ": check the cluster with `weft status`"));
+        }
+
+        private void fail(Failure failure) {
+            if (!over) {
+                cancel();
+                onFailure.accept(failure);
+            }
+        }
+    }
 }

@@ -16,6 +16,7 @@ import io.weft.core.shard.Descriptors;
 import io.weft.core.summary.RecentBatches;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Batches;
+import io.weft.protocol.index.Tags;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Session;
@@ -59,6 +60,7 @@ final class BrokerLane {
     private final Function<Session, Client> newClient;
     private final Runnable tick = this::onTick;
     private long maxBatchBytes;
+    private boolean tagging;
     private boolean ticking;
     private long nextSampleNs = Long.MIN_VALUE;
     private int brokersDigest;
@@ -140,6 +142,7 @@ final class BrokerLane {
 
         Slot slot = ring.take(client, shard, principal, publisher, batchBytes);
         slot.describe(Descriptors.ORDER, sequence, batch.messages(), confirmed);
+        slot.tag = tagging ? Tags.of(batch) : Tags.ANY;
         slot.note = recent.note(batch);
         if (nowNs >= nextSampleNs) {
             nextSampleNs = nowNs + SAMPLE_NS;
@@ -232,6 +235,7 @@ final class BrokerLane {
     }
 
     private void onView() {
+        tagging = cluster.view().upgraded();
         shards.onView(cluster.view());
         brokersDigest = Reports.digest(cluster.view().members().values().stream()
                 .filter(member -> member.up() && !member.draining() && member.has(Role.BROKER))

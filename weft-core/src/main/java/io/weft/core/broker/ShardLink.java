@@ -3,6 +3,7 @@ package io.weft.core.broker;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.shard.Answers;
 import io.weft.core.shard.Descriptors;
+import io.weft.protocol.index.Tags;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
@@ -95,12 +96,12 @@ final class ShardLink implements Receiver {
                 slot.token,
                 slot.publisher,
                 slot.sequence,
-                slot.messages,
+                Tags.messagesWord(slot.messages, slot.tag),
                 slot.confirmed,
                 slot.principal,
                 slot.segment,
                 slot.offset,
-                slot.length);
+                Tags.lengthWord(slot.length, slot.tag));
         if (frame.readableBytes() >= Connection.MAX_FRAME_BYTES / 32) {
             flush();
         }

@@ -1,6 +1,7 @@
 package io.weft.core.broker;
 
 import io.weft.core.summary.RecentBatches;
+import io.weft.protocol.index.Tags;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ final class Slot {
     long segment;
     int offset;
     int length;
+    int tag;
 
     /** Its place in the lane's {@link RecentBatches}. */
     long note;
@@ -61,6 +63,7 @@ final class Slot {
         segment = 0;
         offset = 0;
         length = 0;
+        tag = Tags.ANY;
         timed = false;
         note = RecentBatches.NONE;
     }

@@ -5,31 +5,63 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Slice;
+import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.Entries;
-import io.weft.protocol.index.IndexMessages.FollowEntries;
 import io.weft.protocol.index.IndexMessages.FollowFailed;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** One reader's place in the index. It sends entries without gaps, as far as the reader's credit and socket allow. */
+/**
+ * One reader's place in the index. It sends entries without gaps, as far as the reader's credit and socket allow. A filtered
+ * reader gets its entries from a {@link TagScan}, and holes for the rest.
+ */
 final class EntryFollower {
     private final Cluster cluster;
     private final Epochs epochs;
     private final Session session;
     private final Granted slice = new Granted();
+    private final @Nullable Filter filter;
+
+    /** A scan for it alone, for when it is behind the others. */
+    private final TagScan ownScan;
+
+    /** It has been sent all that it wants below this position. */
     private long position;
+
+    private long sentPosition;
     private long creditBytes;
+    private @Nullable ByteBuf selected;
+    private boolean inPass;
+    private boolean yielding;
     private boolean ended;
 
-    EntryFollower(Cluster cluster, Epochs epochs, Session session, FollowEntries follow) {
+    /** With no filter, it is sent the entries as they are stored. */
+    EntryFollower(
+            Cluster cluster, Epochs epochs, Session session, long position, int creditBytes, @Nullable Filter filter) {
         this.cluster = cluster;
         this.epochs = epochs;
         this.session = session;
-        this.position = follow.position();
-        this.creditBytes = follow.creditBytes();
+        this.position = position;
+        this.sentPosition = position;
+        this.creditBytes = creditBytes;
+        this.filter = filter;
+        this.ownScan = new TagScan(epochs);
+        if (filter != null) {
+            ownScan.add(this, filter);
+        }
+    }
+
+    @Nullable
+    Filter filter() {
+        return filter;
+    }
+
+    long position() {
+        return position;
     }
 
     void addCredit(int bytes) {
@@ -38,18 +70,19 @@ final class EntryFollower {
     }
 
     void pump() {
-        while (!ended
-                && creditBytes > 0
-                && session.isOpen()
-                && session.connection().isWritable()) {
+        while (!yielding && canSend()) {
             long start = cluster.view().start();
             if (position < start) {
                 ended = true;
                 session.tell(new FollowFailed(new Failure(
                         Failure.Code.TRIMMED,
                         "position " + position + " has been trimmed: the first position kept is " + start)));
-            } else if (epochs.read(Key.POSITION, position, each -> each.messages() > 0) instanceof Lookup.Found found) {
-                send(found.epochs());
+            } else if (epochs.readMessages(position) instanceof Lookup.Found found) {
+                if (filter == null) {
+                    send(found.epochs());
+                } else {
+                    scan(found.epochs());
+                }
             } else {
                 // If it is trimmed, the view that says so is on its way, and names the first position kept.
                 return;
@@ -58,9 +91,82 @@ final class EntryFollower {
     }
 
     void heartbeat() {
-        if (!ended && session.connection().isWritable()) {
-            session.connection().send(frame().writeLong(position));
+        if (sentPosition < position && canSend()) {
+            sendSelected();
+        } else if (!ended && session.connection().isWritable()) {
+            session.connection().send(frame().writeLong(sentPosition));
         }
+    }
+
+    /** Returns whether it takes part in a scan from a position. */
+    boolean beginPass(long from) {
+        inPass = position == from && canSend();
+        return inPass;
+    }
+
+    /** Takes the entry at an index if it is in the pass, and returns whether that used up its credit. */
+    boolean offer(long first, ByteBuf bytes, int at) {
+        if (!inPass) {
+            return false;
+        }
+        int messages = Entries.messages(bytes, at);
+        Entries.write(
+                holesUpTo(first),
+                Entries.segment(bytes, at),
+                Entries.offset(bytes, at),
+                Entries.length(bytes, at),
+                messages);
+        creditBytes -= Entries.BYTES;
+        position = first + messages;
+        sentPosition = position;
+        inPass = creditBytes > 0;
+        return !inPass;
+    }
+
+    void endPass(long reached) {
+        position = inPass ? reached : position;
+        inPass = false;
+        if (selected != null) {
+            sendSelected();
+        }
+    }
+
+    private boolean canSend() {
+        return !ended
+                && creditBytes > 0
+                && session.isOpen()
+                && session.connection().isWritable();
+    }
+
+    /** Skipping uses next to no credit, so it lets the loop's other work go between steps. */
+    private void scan(List<Epoch> run) {
+        ownScan.pass(run, position);
+        if (sentPosition < position) {
+            sendSelected();
+        }
+        yielding = true;
+        cluster.loop().execute(() -> {
+            yielding = false;
+            pump();
+        });
+    }
+
+    private void sendSelected() {
+        session.connection().send(holesUpTo(position));
+        selected = null;
+    }
+
+    /** The frame that is being filled. Only the first entry of all can begin below what has been sent. */
+    private ByteBuf holesUpTo(long end) {
+        ByteBuf frame = selected != null ? selected : frame().writeLong(Math.min(end, sentPosition));
+        selected = frame;
+        while (sentPosition < end) {
+            int skipped = (int) Math.min(Integer.MAX_VALUE, end - sentPosition);
+            Entries.write(frame, Entries.HOLE, 0, 0, skipped);
+            creditBytes -= Entries.BYTES;
+            sentPosition += skipped;
+        }
+        return frame;
     }
 
     private void send(List<Epoch> run) {
@@ -92,6 +198,7 @@ final class EntryFollower {
         creditBytes -= end - at;
         frame.writeBytes(bytes, at, end - at);
         position = slice.endPosition();
+        sentPosition = position;
     }
 
     private ByteBuf frame() {

@@ -62,6 +62,11 @@ final class Epochs {
         return window.endEpoch();
     }
 
+    long endPosition() {
+        List<Epoch> recent = window.epochs();
+        return recent.isEmpty() ? 0 : recent.get(recent.size() - 1).endPosition();
+    }
+
     /** Whether a time is later than every epoch that has reached this node. */
     boolean isAfterAll(long wallMs) {
         return Key.TIME.searchEpochs(window.epochs(), wallMs) == window.epochs().size();
@@ -112,6 +117,11 @@ final class Epochs {
             return ready == run.size() ? found : new Lookup.Found(run.subList(0, ready));
         }
         return hasTrimmedSlice(run.get(0)) ? Lookup.Missing.TRIMMED : Lookup.Missing.NOT_YET;
+    }
+
+    /** The epochs from the one that holds a position, with all slices that have messages. */
+    Lookup readMessages(long position) {
+        return read(Key.POSITION, position, slice -> slice.messages() > 0);
     }
 
     /** Gives a cursor the bytes of its slice, which a {@link #read} in this task wanted. */

@@ -7,9 +7,13 @@ import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.host.Host;
 import io.weft.core.index.EpochMessages.NewEpochs;
+import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.IndexMessages.FollowEntries;
 import io.weft.protocol.index.IndexMessages.FollowFailed;
+import io.weft.protocol.index.IndexMessages.FollowSelected;
 import io.weft.protocol.index.IndexMessages.MoreEntries;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Principal;
@@ -22,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's index server. It gets each epoch once, and fans it out to the nodes below it in the tree, to readers, and to
@@ -42,6 +47,9 @@ public final class IndexServer {
     private final Questions questions;
     private final OncePerTurn pump;
     private final Upstream upstream;
+    private final TagScan filteredReaders;
+    private final MemoryShare filters;
+
     private boolean resting;
 
     private IndexServer(Host host, Cluster cluster, List<ShardFollower> shards) {
@@ -52,6 +60,8 @@ public final class IndexServer {
         Places places = new Places(cluster, readerRoutes);
         this.epochs =
                 new Epochs(cluster, places, window, host.settings().get(IndexSettings.CACHE_BYTES), this::onFetched);
+        this.filteredReaders = new TagScan(epochs);
+        this.filters = host.memory().share(MemoryUse.FILTERS);
         this.questions = new Questions(cluster, epochs, readerRoutes);
         this.pump = new OncePerTurn(cluster.loop(), this::pump);
         this.upstream = new Upstream(cluster, window, this::demand, this::needsHistory, this::onEpochs);
@@ -80,9 +90,10 @@ public final class IndexServer {
     private void serve(Host host) {
         readerRoutes
                 .onNotice(FollowEntries.class, this::onFollow)
+                .onNotice(FollowSelected.class, this::onFollowSelected)
                 .onNotice(MoreEntries.class, (session, more) -> addCredit(session, more.creditBytes()))
                 .onWritable(session -> addCredit(session, 0))
-                .onClose((session, cause) -> readers.remove(session));
+                .onClose((session, cause) -> onClose(session));
         host.metrics().gauge("weft.index.readers", readers, Map::size);
         host.serve(Service.INDEX, List.of(new Host.Lane(cluster.loop(), readerRoutes)));
         host.serve(Service.EPOCHS, List.of(new Host.Lane(cluster.loop(), nodeRoutes)));
@@ -123,15 +134,47 @@ public final class IndexServer {
     }
 
     private void onFollow(Session session, FollowEntries follow) {
-        MalformedException.require(!readers.containsKey(session), "a session follows once");
-        if (!session.connection().principal().mayAll(Principal.Right.READ)) {
+        if (session.connection().principal().mayAll(Principal.Right.READ)) {
+            // A reader of release 0.1 knows no tags, and a filter takes them out.
+            Filter filter = session.connection().peerRelease() < 2 ? Filter.ALL : null;
+            follow(session, follow.position(), follow.creditBytes(), filter);
+        } else {
             session.tell(new FollowFailed(
                     new Failure(Failure.Code.DENIED, "reading the whole log needs the right to read every topic")));
+        }
+    }
+
+    private void onFollowSelected(Session session, FollowSelected follow) {
+        Failure denial = follow.filter().denialFor(session.connection().principal());
+        if (denial == null) {
+            follow(session, follow.position(), follow.creditBytes(), follow.filter());
+        } else {
+            session.tell(new FollowFailed(denial));
+        }
+    }
+
+    private void follow(Session session, long position, int creditBytes, @Nullable Filter filter) {
+        MalformedException.require(!readers.containsKey(session), "a session follows once");
+        if (filter != null && !filters.tryTake(filter.memoryBytes())) {
+            session.tell(
+                    new FollowFailed(filters.refusal(Failure.Code.UNAVAILABLE, "use another, or name fewer topics")));
             return;
         }
-        readers.put(session, new EntryFollower(cluster, epochs, session, follow));
+        EntryFollower reader = new EntryFollower(cluster, epochs, session, position, creditBytes, filter);
+        readers.put(session, reader);
+        if (filter != null) {
+            filteredReaders.add(reader, filter);
+        }
         upstream.hurry();
-        addCredit(session, 0);
+        reader.pump();
+    }
+
+    private void onClose(Session session) {
+        EntryFollower reader = readers.remove(session);
+        if (reader != null && reader.filter() != null) {
+            filteredReaders.remove(reader);
+            filters.giveBack(reader.filter().memoryBytes());
+        }
     }
 
     private void addCredit(Session session, int bytes) {
@@ -154,9 +197,23 @@ public final class IndexServer {
 
     private void pump() {
         feedChildren();
-        readers.values().forEach(EntryFollower::pump);
+        feedReaders();
         questions.pump();
         epochs.shrinkWindow();
+    }
+
+    /** The filtered readers that are furthest on share one pass over the new epochs. */
+    private void feedReaders() {
+        long front = -1;
+        for (EntryFollower reader : readers.values()) {
+            if (reader.filter() != null && reader.position() <= epochs.endPosition()) {
+                front = Math.max(front, reader.position());
+            }
+        }
+        if (front >= cluster.view().start() && epochs.readMessages(front) instanceof Lookup.Found found) {
+            filteredReaders.pass(found.epochs(), front);
+        }
+        readers.values().forEach(EntryFollower::pump);
     }
 
     /** In a large cluster epochs travel a few at a time, so that no node's messages grow with the rate of epochs. */

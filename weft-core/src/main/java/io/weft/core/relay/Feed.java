@@ -17,6 +17,7 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
 import io.weft.protocol.feed.FeedMessages.PlanRead;
+import io.weft.protocol.feed.FeedMessages.PlanSelectedRead;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Stripes;
@@ -27,6 +28,7 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -69,13 +71,15 @@ public final class Feed {
 
     /** Has any node tell readers where to read, and a broker or a relay serve them once it has joined. */
     public static void start(Host host, Agent agent, FrontRoutes front) {
-        front.onRequest(PlanRead.class, (Cluster cluster, PlanRead request, Reply<ReadPlan> reply) -> {
-            Principal reader = reply.session().connection().principal();
-            if (reader.mayAny(Principal.Right.READ)) {
-                Rings rings = rings(SettingsInForce.over(host.settings(), cluster.view()));
-                reply.send(rings.plan(cluster.view(), request.reader(), reader.mayAll(Principal.Right.READ)));
+        front.onRequest(
+                PlanRead.class,
+                (Cluster cluster, PlanRead request, Reply<ReadPlan> reply) ->
+                        plan(host, cluster, request.reader(), reply));
+        front.onRequest(PlanSelectedRead.class, (Cluster cluster, PlanSelectedRead request, Reply<ReadPlan> reply) -> {
+            if (cluster.view().upgraded()) {
+                plan(host, cluster, request.reader(), reply);
             } else {
-                reply.fail(Failure.Code.DENIED, "these credentials may read no topic. Ask for some with --read");
+                reply.fail(Request.TOO_NEW);
             }
         });
         Set<Role> roles = host.settings().get(NodeSettings.ROLES);
@@ -83,6 +87,17 @@ public final class Feed {
             int most = roles.contains(Role.RELAY) ? Integer.MAX_VALUE : BROKER_LOOPS;
             int loops = Math.min(most, host.settings().get(RelaySettings.THREADS));
             agent.onJoined(() -> serve(host, agent, loops));
+        }
+    }
+
+    private static void plan(Host host, Cluster cluster, int number, Reply<ReadPlan> reply) {
+        Principal reader = reply.session().connection().principal();
+        Failure denial = Filter.ALL.denialFor(reader);
+        if (denial == null) {
+            Rings rings = rings(SettingsInForce.over(host.settings(), cluster.view()));
+            reply.send(rings.plan(cluster.view(), number, reader.mayAll(Principal.Right.READ)));
+        } else {
+            reply.fail(denial);
         }
     }
 
@@ -149,7 +164,7 @@ public final class Feed {
                 ? null
                 : rings.upstream(cluster.view(), cluster.self(), from, context.feeds()::isUsable);
         return relay == null
-                ? new Assembler(List.of(context), from, to, bufferBytes, bufferBytes, listener)
+                ? new Assembler(context, from, to, bufferBytes, listener)
                 : new Pull(context.feeds(), relay, from, to, Filter.ALL, bufferBytes, 1, listener);
     }
 

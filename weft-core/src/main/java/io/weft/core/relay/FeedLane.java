@@ -8,7 +8,6 @@ import io.weft.protocol.feed.FeedMessages.CancelPull;
 import io.weft.protocol.feed.FeedMessages.MoreChunks;
 import io.weft.protocol.feed.FeedMessages.OpenPull;
 import io.weft.protocol.feed.FeedMessages.PullFailed;
-import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Stripes;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Connection;
@@ -19,15 +18,12 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The readers' sessions on one loop of a feed server. For each pull it asks the cache for what comes next, filters that
@@ -40,9 +36,6 @@ import org.jspecify.annotations.Nullable;
  * next heartbeat brings at the latest.
  */
 final class FeedLane {
-    private static final int BYTES_PER_PULL = 512;
-    private static final int BYTES_PER_NAME = 48;
-
     private final Loop loop;
     private final Stripes stripes;
     private final Consumer<Demand> caches;
@@ -81,19 +74,16 @@ final class FeedLane {
         MalformedException.require(open.from() >= 0 && open.from() < open.to(), "a pull of no positions");
         MalformedException.require(!peer.pulls.containsKey(open.pull()), "a pull that is open already");
         Served pull = new Served(session, open);
-        Principal principal = session.connection().principal();
-        for (String topic : open.filter().topics()) {
-            if (!principal.may(Principal.Right.READ, topic)) {
-                pull.fail(new Failure(
-                        Failure.Code.DENIED, "no right to read topic " + topic + ": use credentials that have it"));
-                return;
-            }
+        Failure denial = open.filter().denialFor(session.connection().principal());
+        if (denial != null) {
+            pull.fail(denial);
+            return;
         }
         if (peer.pulls.size() >= FeedMessages.MAX_PULLS) {
             pull.fail(new Failure(Failure.Code.UNAVAILABLE, "too many readers on one connection"));
             return;
         }
-        if (!filters.tryTake(pull.bytes())) {
+        if (!filters.tryTake(open.filter().memoryBytes())) {
             pull.fail(filters.refusal(Failure.Code.UNAVAILABLE, "use another, or name fewer topics"));
             return;
         }
@@ -134,14 +124,6 @@ final class FeedLane {
         return session.attachment(unused -> new Peer());
     }
 
-    /** Null if every topic passes. */
-    private static @Nullable Predicate<String> topicsOf(Filter filter, Principal principal) {
-        if (!filter.topics().isEmpty()) {
-            return topic -> Collections.binarySearch(filter.topics(), topic) >= 0;
-        }
-        return principal.mayAll(Principal.Right.READ) ? null : topic -> principal.may(Principal.Right.READ, topic);
-    }
-
     private static final class Peer {
         final Map<Integer, Served> pulls = new HashMap<>();
         final TreeSet<Served> blocked = new TreeSet<>(Comparator.comparingLong(pull -> pull.lastTurn));
@@ -153,7 +135,7 @@ final class FeedLane {
     private final class Served {
         private final Session session;
         private final OpenPull open;
-        private final @Nullable Predicate<String> topics;
+        private final boolean whole;
         private final int stretch;
         private long position;
         private long sentPosition;
@@ -165,19 +147,12 @@ final class FeedLane {
         Served(Session session, OpenPull open) {
             this.session = session;
             this.open = open;
-            this.topics = topicsOf(open.filter(), session.connection().principal());
+            this.whole =
+                    open.filter().isAll() && session.connection().principal().mayAll(Principal.Right.READ);
             this.stretch = stripes.stretchOf(open.from(), open.to());
             this.position = open.from();
             this.sentPosition = open.from();
             this.creditBytes = open.creditBytes();
-        }
-
-        long bytes() {
-            long bytes = BYTES_PER_PULL;
-            for (String topic : open.filter().topics()) {
-                bytes += BYTES_PER_NAME + topic.length();
-            }
-            return bytes;
         }
 
         void grant(MoreChunks more) {
@@ -209,7 +184,7 @@ final class FeedLane {
 
         void close() {
             if (peer(session).pulls.remove(open.pull(), this)) {
-                filters.giveBack(bytes());
+                filters.giveBack(open.filter().memoryBytes());
             }
             peer(session).blocked.remove(this);
         }
@@ -227,14 +202,10 @@ final class FeedLane {
             for (Piece piece : pieces) {
                 if (!isOpen() || piece.first() != position || creditBytes <= 0 || !connection.isWritable()) {
                     piece.release();
-                } else if (topics == null && open.filter().isAll()) {
+                } else if (whole) {
                     send(piece);
                 } else {
-                    send(selector.select(
-                            piece,
-                            topics == null ? topic -> true : topics,
-                            open.filter().slots(),
-                            creditBytes));
+                    send(selector.select(piece, open.filter(), connection.principal(), creditBytes));
                     piece.release();
                 }
             }

@@ -4,6 +4,8 @@ import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
+import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Connection;
@@ -14,7 +16,9 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.segment.FetchMessages;
+import io.weft.protocol.segment.FetchMessages.DefineFilter;
 import io.weft.protocol.segment.Records;
+import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -22,7 +26,8 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One loop of a replica's {@code FETCH} service. It sends bytes as they are on the disk, and readers check them.
+ * One loop of a replica's {@code FETCH} service. It sends bytes as they are on the disk, and readers check them. For
+ * a filtered reader it checks them itself, and sends what that wants and may read.
  *
  * <p>Recent bytes go from the page cache to the socket without a copy. Older ones are read by disk loops, so neither
  * appends nor readers at the tail wait behind them. Those wait their turn for the node's memory. A reader that stops
@@ -43,14 +48,21 @@ final class FetchLane {
     /** A shorter range is copied, since one write of many frames costs less than two system calls for each. */
     private static final int LEAST_ZERO_COPY_BYTES = 16 << 10;
 
+    /** A longer range is filtered on a disk loop, so that pushes do not wait for it. */
+    private static final int MOST_FILTERED_HERE_BYTES = 128 << 10;
+
     private final Shelf shelf;
     private final Loop loop;
     private final MemoryShare memory;
+    private final MemoryShare filterMemory;
+    private final MessageSelector selector = new MessageSelector();
     private final DiskLoops disks;
     private final LongConsumer onSuspect;
     private final Counter servedBytes;
+    private final Counter readBytes;
 
-    private record Range(int id, long segment, int offset, int length) {
+    /** Its filter is a number, which is negative for raw bytes. */
+    private record Range(int id, long segment, int offset, int length, int filter) {
         long fileOffset() {
             return (long) SegmentFiles.HEADER_BYTES + offset;
         }
@@ -65,8 +77,10 @@ final class FetchLane {
         this.shelf = shelf;
         this.loop = loop;
         this.memory = host.memory().share(MemoryUse.DISK_READS);
+        this.filterMemory = host.memory().share(MemoryUse.FILTERS);
         this.disks = new DiskLoops(host, loop, name + "-disk", DISK_LOOPS);
         this.onSuspect = onSuspect;
+        this.readBytes = host.metrics().counter("weft.store.read.bytes");
         this.servedBytes = host.metrics().counter("weft.store.served.bytes");
     }
 
@@ -78,7 +92,10 @@ final class FetchLane {
                         onSuspect.accept(damaged.segment());
                     }
                 })
-                .onWritable(session -> reader(session).serve());
+                .onNotice(
+                        DefineFilter.class, (session, define) -> reader(session).onDefine(define))
+                .onWritable(session -> reader(session).serve())
+                .onClose((session, cause) -> reader(session).onClose());
     }
 
     private Reader reader(Session session) {
@@ -90,7 +107,12 @@ final class FetchLane {
         private final Session session;
         private final Connection connection;
         private final boolean allowed;
-        private final ArrayDeque<Range> queued = new ArrayDeque<>();
+
+        /** Ranges, and the definitions of filters between them. */
+        private final ArrayDeque<Record> queued = new ArrayDeque<>();
+
+        private final @Nullable Filter[] filters = new Filter[FetchMessages.FILTERS];
+        private long filterBytes;
         private long busyBytes;
         private boolean paused;
         private boolean serving;
@@ -102,18 +124,58 @@ final class FetchLane {
         }
 
         void onFetch(ByteBuf body) {
-            MalformedException.require(body.readableBytes() == FetchMessages.FETCH_BYTES, "wrong size of FETCH frame");
-            Range range = new Range(body.readInt(), body.readLong(), body.readInt(), body.readInt());
+            boolean raw = body.readableBytes() == FetchMessages.FETCH_BYTES;
+            MalformedException.require(
+                    raw || body.readableBytes() == FetchMessages.FETCH_BYTES + Integer.BYTES,
+                    "wrong size of FETCH frame");
+            Range range = new Range(
+                    body.readInt(), body.readLong(), body.readInt(), body.readInt(), raw ? -1 : body.readInt());
             MalformedException.require(
                     range.offset >= 0 && range.length > 0 && range.length <= Records.MAX_BYTES, "FETCH out of range");
-            if (!allowed) {
-                MalformedException.require(connection.isWritable(), "FETCH without the right to read every topic");
-                session.tell(new FetchMessages.FetchDenied(
-                        "fetching raw bytes needs the right to read every topic: name the topics to read"));
-                return;
+            MalformedException.require(raw || isFilterNumber(range.filter), "FETCH with no such filter");
+            if (raw && !allowed) {
+                deny("fetching raw bytes needs the right to read every topic: name the topics to read");
+            } else {
+                queued.add(range);
+                serve();
             }
-            queued.add(range);
-            serve();
+        }
+
+        void onDefine(DefineFilter define) {
+            MalformedException.require(isFilterNumber(define.number()), "no such filter");
+            Failure denial = define.filter().denialFor(connection.principal());
+            if (denial != null) {
+                deny(denial.message());
+            } else if (filterMemory.tryTake(define.filter().memoryBytes())) {
+                filterBytes += define.filter().memoryBytes();
+                queued.add(define);
+                serve();
+            } else {
+                filterMemory.noteShortage();
+                session.close();
+            }
+        }
+
+        void onClose() {
+            filterMemory.giveBack(filterBytes);
+        }
+
+        private static boolean isFilterNumber(int number) {
+            return number >= 0 && number < FetchMessages.FILTERS;
+        }
+
+        private void deny(String message) {
+            MalformedException.require(connection.isWritable(), "FETCH without the right to it");
+            session.tell(new FetchMessages.FetchDenied(message));
+        }
+
+        private void define(DefineFilter define) {
+            Filter replaced = filters[define.number()];
+            if (replaced != null) {
+                filterBytes -= replaced.memoryBytes();
+                filterMemory.giveBack(replaced.memoryBytes());
+            }
+            filters[define.number()] = define.filter();
         }
 
         void serve() {
@@ -122,7 +184,12 @@ final class FetchLane {
             }
             serving = true;
             while (!queued.isEmpty() && busyBytes < MAX_BUSY_BYTES && session.isOpen() && connection.isWritable()) {
-                serve(queued.removeFirst());
+                Record next = queued.removeFirst();
+                if (next instanceof Range range) {
+                    serve(range);
+                } else {
+                    define((DefineFilter) next);
+                }
             }
             serving = false;
             if (paused != queued.size() >= MAX_QUEUED) {
@@ -132,23 +199,28 @@ final class FetchLane {
         }
 
         private void serve(Range range) {
-            Copy copy = shelf.pin(range.segment);
+            Filter filter = range.filter < 0 ? null : filters[range.filter];
+            Copy copy = range.filter >= 0 && filter == null ? null : shelf.pin(range.segment);
             if (copy == null) {
                 sendNotHere(range);
                 return;
             }
             busyBytes += range.cost();
+            readBytes.increment(range.length);
             Disk.File file = copy.file;
             if (range.length > copy.readableBytes - (long) range.offset) {
                 sendNotHere(range);
                 finish(range, copy);
-            } else if (file == null || !shelf.isWarm(copy)) {
-                Runnable read = () -> disks.submit(new Read(range, copy, range.length));
-                if (memory.takeOrWait(range.length, loop, read)) {
+            } else if (file == null
+                    || !shelf.isWarm(copy)
+                    || (filter != null && range.length > MOST_FILTERED_HERE_BYTES)) {
+                int bytes = filter == null ? range.length : 2 * range.length;
+                Runnable read = () -> disks.submit(new Read(range, filter, copy, bytes));
+                if (memory.takeOrWait(bytes, loop, read)) {
                     read.run();
                 }
-            } else if (range.length < LEAST_ZERO_COPY_BYTES) {
-                new Read(range, copy, 0).runHere();
+            } else if (filter != null || range.length < LEAST_ZERO_COPY_BYTES) {
+                new Read(range, filter, copy, 0).runHere();
             } else {
                 servedBytes.increment(range.length);
                 FileRange bytes = new FileRange(file, range.fileOffset(), range.length);
@@ -173,16 +245,19 @@ final class FetchLane {
         /** Reads a range into its frame. */
         private final class Read implements DiskLoops.Job {
             private final Range range;
+            private final @Nullable Filter filter;
+            private final Principal principal = connection.principal();
             private final Copy copy;
             private final ByteBuf frame;
             private final int takenBytes;
-            private int readBytes;
+            private boolean intact;
 
-            Read(Range range, Copy copy, int takenBytes) {
+            Read(Range range, @Nullable Filter filter, Copy copy, int takenBytes) {
+                this.filter = filter;
                 this.takenBytes = takenBytes;
                 this.range = range;
                 this.copy = copy;
-                this.frame = frame(range, range.length);
+                this.frame = frame(range, filter == null ? range.length : likelyBytes(filter));
             }
 
             void runHere() {
@@ -197,13 +272,52 @@ final class FetchLane {
 
             @Override
             public void run() throws IOException {
-                readBytes = shelf.open(copy).read(range.fileOffset(), frame, range.length);
+                if (filter == null) {
+                    intact = readInto(frame);
+                    return;
+                }
+                ByteBuf records = loop.allocator().directBuffer(range.length);
+                try {
+                    intact = readInto(records)
+                            && select(takenBytes == 0 ? selector : new MessageSelector(), records, filter);
+                } finally {
+                    records.release();
+                }
+            }
+
+            private int likelyBytes(Filter wanted) {
+                return (int) ((long) range.length * wanted.slots().size() / Slots.COUNT) + range.length / 64;
+            }
+
+            private boolean readInto(ByteBuf out) throws IOException {
+                return shelf.open(copy).read(range.fileOffset(), out, range.length) == range.length;
+            }
+
+            /** Returns false if a record is damaged, or holds no batch. */
+            private boolean select(MessageSelector messages, ByteBuf records, Filter wanted) {
+                if (messages.checksums().intactPrefix(records, range.segment, range.offset) < range.length) {
+                    return false;
+                }
+                SelectionFrame selected = new SelectionFrame(frame, range.segment, wanted, principal);
+                int length;
+                for (int at = 0; at < range.length; at += length) {
+                    length = Records.claimedLength(records, at);
+                    try {
+                        messages.batch().wrap(records, at + Records.HEADER_BYTES, length - Records.HEADER_BYTES);
+                    } catch (MalformedException e) {
+                        return false;
+                    }
+                    if (!selected.add(messages, records, at, range.offset + at)) {
+                        break;
+                    }
+                }
+                return true;
             }
 
             @Override
             public void onDone(@Nullable IOException failure) {
-                if (failure == null && readBytes == range.length) {
-                    servedBytes.increment(range.length);
+                if (failure == null && intact) {
+                    servedBytes.increment(frame.readableBytes() - Connection.HEADER_BYTES - Integer.BYTES);
                     connection.send(frame);
                 } else {
                     frame.release();

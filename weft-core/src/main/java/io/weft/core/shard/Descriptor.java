@@ -1,15 +1,13 @@
 package io.weft.core.shard;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.batch.Batches;
 
 /**
  * The descriptor at hand, read from a frame or taken from the holds. One instance is used again and again. It has no
  * references, because G1 puts a memory fence behind the store of one into an old object.
  */
 final class Descriptor {
-    /** Far more than a batch can hold, and small enough that a slice's count cannot overflow. */
-    private static final int MAX_MESSAGES = 1 << 24;
-
     private static final long MAX_SEQUENCE = 1L << 62;
 
     /** The number of the broker's session, where the answers go. */
@@ -25,6 +23,7 @@ final class Descriptor {
     long segment;
     int offset;
     int length;
+    int tag;
 
     void read(int from, ByteBuf frame, int index) {
         broker = from;
@@ -38,6 +37,7 @@ final class Descriptor {
         segment = Descriptors.segment(frame, index);
         offset = Descriptors.offset(frame, index);
         length = Descriptors.length(frame, index);
+        tag = Descriptors.tag(frame, index);
     }
 
     boolean isWellFormed() {
@@ -46,6 +46,6 @@ final class Descriptor {
                 && sequence >= 0
                 && sequence < MAX_SEQUENCE
                 && messages > 0
-                && messages <= MAX_MESSAGES;
+                && messages <= Batches.MAX_MESSAGES;
     }
 }

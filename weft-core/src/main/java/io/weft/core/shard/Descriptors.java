@@ -1,6 +1,7 @@
 package io.weft.core.shard;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.index.Tags;
 
 /**
  * The layout of a descriptor. A {@code DESCRIPTORS} frame is any number of them, from a broker to the {@code SHARD}
@@ -28,7 +29,7 @@ public final class Descriptors {
     private Descriptors() {}
 
     /**
-     * Appends a descriptor.
+     * Appends a descriptor. Its length and its messages may carry a {@link Tags tag}.
      *
      * @param token any number of the broker's, which comes back in the answers
      * @param segment with the offset and the length, the batch's record, header included. Zeros if there is none
@@ -79,11 +80,15 @@ public final class Descriptors {
     }
 
     public static int length(ByteBuf bytes, int index) {
-        return bytes.getInt(index + 52);
+        return Tags.lengthIn(bytes.getInt(index + 52));
     }
 
     public static int messages(ByteBuf bytes, int index) {
-        return bytes.getInt(index + 56);
+        return Tags.messagesIn(bytes.getInt(index + 56));
+    }
+
+    public static int tag(ByteBuf bytes, int index) {
+        return Tags.tagIn(bytes.getInt(index + 52), bytes.getInt(index + 56));
     }
 
     public static byte kind(ByteBuf bytes, int index) {

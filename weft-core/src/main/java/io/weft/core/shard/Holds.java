@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import io.weft.protocol.index.Tags;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -103,9 +104,11 @@ final class Holds {
         words[at + SEQUENCE] = descriptor.sequence;
         words[at + TOKEN] = descriptor.token;
         words[at + SEGMENT] = descriptor.segment;
-        words[at + OFFSET_AND_LENGTH] = (long) descriptor.offset << 32 | Integer.toUnsignedLong(descriptor.length);
-        words[at + BROKER_KIND_AND_MESSAGES] =
-                (long) descriptor.broker << 40 | (long) descriptor.kind << 32 | descriptor.messages;
+        words[at + OFFSET_AND_LENGTH] = (long) descriptor.offset << 32
+                | Integer.toUnsignedLong(Tags.lengthWord(descriptor.length, descriptor.tag));
+        words[at + BROKER_KIND_AND_MESSAGES] = (long) descriptor.broker << 40
+                | (long) descriptor.kind << 32
+                | Integer.toUnsignedLong(Tags.messagesWord(descriptor.messages, descriptor.tag));
         words[at + SINCE_NS] = nowNs;
         size++;
         return queue;
@@ -170,14 +173,15 @@ final class Holds {
         long packed = words[at + BROKER_KIND_AND_MESSAGES];
         into.broker = (int) (packed >>> 40);
         into.kind = (byte) (packed >>> 32);
-        into.messages = (int) packed;
+        into.messages = Tags.messagesIn((int) packed);
         into.publisher = words[PUBLISHER];
         into.principal = words[PRINCIPAL];
         into.sequence = words[at + SEQUENCE];
         into.token = words[at + TOKEN];
         into.segment = words[at + SEGMENT];
         into.offset = (int) (words[at + OFFSET_AND_LENGTH] >>> 32);
-        into.length = (int) words[at + OFFSET_AND_LENGTH];
+        into.length = Tags.lengthIn((int) words[at + OFFSET_AND_LENGTH]);
+        into.tag = Tags.tagIn((int) words[at + OFFSET_AND_LENGTH], (int) packed);
         into.confirmed = 0;
     }
 

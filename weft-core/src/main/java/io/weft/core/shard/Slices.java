@@ -88,7 +88,7 @@ final class Slices {
         long position = Grants.provisional(nextOffset);
         nextOffset += batch.messages;
         messages += batch.messages;
-        Entries.write(entries, batch.segment, batch.offset, batch.length, batch.messages);
+        Entries.write(entries, batch.segment, batch.offset, batch.length, batch.messages, batch.tag);
         SliceRecords.writeOrder(records, batch.publisher, kept);
         int end = batch.offset + batch.length;
         if (segmentEnds.get(batch.segment) < end) {

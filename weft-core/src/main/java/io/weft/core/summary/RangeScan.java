@@ -7,7 +7,6 @@ import io.weft.client.read.ReadContext;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** Reads a range of the log, for what summaries and brokers cannot tell. */
@@ -31,7 +30,7 @@ final class RangeScan implements ChunkSource.Listener {
         this.to = to;
         this.visitor = visitor;
         this.onDone = onDone;
-        this.source = new Assembler(List.of(context), from, to, BUFFER_BYTES, BUFFER_BYTES, this);
+        this.source = new Assembler(context, from, to, BUFFER_BYTES, this);
         this.timeout = context.loop().schedule(timeoutNs, () -> end(false));
     }
 

@@ -12,13 +12,16 @@ import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.feed.Chunks;
+import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.segment.Records;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SelectorTest {
     private static final ByteBufAllocator HEAP = new UnpooledByteBufAllocator(false);
+    private static final Filter WANTED = new Filter(List.of("wanted"), Slots.ALL);
     private static final int IN_FIRST_VALUE = Batches.HEADER_BYTES + 20;
 
     private final Selector selector = new Selector(HEAP);
@@ -27,7 +30,7 @@ class SelectorTest {
     void aChecksumThatThePublisherGotWrongIsCorrected() {
         ByteBuf forged = batch(50, Compression.NONE).setByte(IN_FIRST_VALUE, 7);
 
-        ByteBuf items = selector.select(piece(forged), "wanted"::equals, Slots.ALL, Long.MAX_VALUE)
+        ByteBuf items = selector.select(piece(forged), WANTED, Principal.TRUSTED, Long.MAX_VALUE)
                 .items();
 
         BatchReader selection = new BatchReader().wrap(items, Chunks.ITEM_HEADER_BYTES, Chunks.batchBytes(items, 0));
@@ -41,7 +44,7 @@ class SelectorTest {
         Piece piece = piece(batch(50, Compression.NONE));
         piece.items().setByte(Chunks.ITEM_HEADER_BYTES + IN_FIRST_VALUE, 7);
 
-        assertThatThrownBy(() -> selector.select(piece, "wanted"::equals, Slots.ALL, Long.MAX_VALUE))
+        assertThatThrownBy(() -> selector.select(piece, WANTED, Principal.TRUSTED, Long.MAX_VALUE))
                 .hasMessageContaining("has changed in this node's memory");
     }
 
@@ -49,8 +52,7 @@ class SelectorTest {
     void batchesThatExpandAreCoveredAFewAtATime() {
         ByteBuf small = batch(600_000, Compression.LZ4);
 
-        Piece selected =
-                selector.select(piece(small, small, small, small), "wanted"::equals, Slots.ALL, Long.MAX_VALUE);
+        Piece selected = selector.select(piece(small, small, small, small), WANTED, Principal.TRUSTED, Long.MAX_VALUE);
 
         assertThat(selected.count()).isEqualTo(2);
         assertThat(selected.end()).isEqualTo(4);

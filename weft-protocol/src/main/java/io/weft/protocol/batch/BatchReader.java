@@ -151,6 +151,14 @@ public final class BatchReader {
         return checksum(message) == bytes.getInt(row(message) + 10);
     }
 
+    public boolean areIntact() {
+        int message = 0;
+        while (message < messages && isIntact(message)) {
+            message++;
+        }
+        return message == messages;
+    }
+
     /** Overwrites a message's checksum with the one that it should have had. */
     public void reseal(int message) {
         bytes.setInt(row(message) + 10, checksum(message));

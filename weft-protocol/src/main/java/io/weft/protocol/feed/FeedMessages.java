@@ -24,6 +24,14 @@ public final class FeedMessages {
      */
     public record PlanRead(int reader) implements Request<ReadPlan> {}
 
+    /** The same from a reader that can have replicas filter for it. It is refused as too new until they all can. */
+    public record PlanSelectedRead(int reader) implements Request<ReadPlan> {
+        @Override
+        public int release() {
+            return 2;
+        }
+    }
+
     /**
      * Where one reader should read. It is advice for the sake of caches: any feed server serves any range.
      *

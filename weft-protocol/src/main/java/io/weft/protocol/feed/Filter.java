@@ -1,7 +1,12 @@
 package io.weft.protocol.feed;
 
 import io.weft.protocol.batch.Topics;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.wire.Failure;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which messages a reader wants.
@@ -11,6 +16,9 @@ import java.util.List;
 public record Filter(List<String> topics, Slots slots) {
     public static final int MAX_TOPICS = 1024;
     public static final Filter ALL = new Filter(List.of(), Slots.ALL);
+
+    private static final int BYTES_PER_FILTER = 512;
+    private static final int BYTES_PER_NAME = 48;
 
     public Filter {
         topics = checkTopics(topics);
@@ -26,5 +34,39 @@ public record Filter(List<String> topics, Slots slots) {
 
     public boolean isAll() {
         return equals(ALL);
+    }
+
+    /** The narrowest filter that passes all that either of two does. */
+    public Filter or(Filter other) {
+        List<String> both =
+                Stream.concat(topics.stream(), other.topics.stream()).distinct().toList();
+        boolean any = topics.isEmpty() || other.topics.isEmpty() || both.size() > MAX_TOPICS;
+        return new Filter(any ? List.of() : both, Slots.where(slot -> slots.has(slot) || other.slots.has(slot)));
+    }
+
+    public boolean wants(String topic) {
+        return topics.isEmpty() || Collections.binarySearch(topics, topic) >= 0;
+    }
+
+    /** Why a reader may not use this filter, or null. Without named topics it gets those that it may read. */
+    public @Nullable Failure denialFor(Principal reader) {
+        for (String topic : topics) {
+            if (!reader.may(Principal.Right.READ, topic)) {
+                return new Failure(
+                        Failure.Code.DENIED, "no right to read topic " + topic + ": use credentials that have it");
+            }
+        }
+        return reader.mayAny(Principal.Right.READ)
+                ? null
+                : new Failure(Failure.Code.DENIED, "these credentials may read no topic. Ask for some with --read");
+    }
+
+    /** What a server spends on keeping it. */
+    public long memoryBytes() {
+        long bytes = BYTES_PER_FILTER;
+        for (String topic : topics) {
+            bytes += BYTES_PER_NAME + topic.length();
+        }
+        return bytes;
     }
 }

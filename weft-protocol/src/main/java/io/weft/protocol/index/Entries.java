@@ -4,26 +4,32 @@ import io.netty.buffer.ByteBuf;
 import io.weft.protocol.segment.Records;
 
 /**
- * The layout of an entry, which says where one ordered batch lies and how many positions it takes.
+ * The layout of an entry, which says where one ordered batch lies and how many positions it takes, and has its
+ * {@link Tags tag}. A hole has no tag, and can take any number of positions.
  *
  * <p>An {@code EPOCHS} frame for a reader is the first position (8 bytes) and then entries, in order and without gaps.
  */
 public final class Entries {
     public static final int BYTES = 20;
 
-    /** In place of a segment: a recovery has given up the batches at these positions, and a reader passes over them. */
+    /** In place of a segment: a reader passes over these positions. A recovery gave them up, or its filter rules them out. */
     public static final long HOLE = 0;
 
     private Entries() {}
 
     /** Makes the entry at an index a hole. It keeps a length that a reader of release 0.1 can ask for, and be refused. */
     public static void setHole(ByteBuf bytes, int index) {
+        bytes.setInt(index + 16, messages(bytes, index));
         bytes.setLong(index, HOLE).setInt(index + 8, 0).setInt(index + 12, Records.HEADER_BYTES);
     }
 
     /** The offset and the length are those of the batch's record, header included. */
     public static void write(ByteBuf out, long segment, int offset, int length, int messages) {
         out.writeLong(segment).writeInt(offset).writeInt(length).writeInt(messages);
+    }
+
+    public static void write(ByteBuf out, long segment, int offset, int length, int messages, int tag) {
+        write(out, segment, offset, Tags.lengthWord(length, tag), Tags.messagesWord(messages, tag));
     }
 
     public static long segment(ByteBuf bytes, int index) {
@@ -35,10 +41,17 @@ public final class Entries {
     }
 
     public static int length(ByteBuf bytes, int index) {
-        return bytes.getInt(index + 12);
+        return Tags.lengthIn(bytes.getInt(index + 12));
     }
 
     public static int messages(ByteBuf bytes, int index) {
-        return bytes.getInt(index + 16);
+        int word = bytes.getInt(index + 16);
+        return segment(bytes, index) == HOLE ? word : Tags.messagesIn(word);
+    }
+
+    public static int tag(ByteBuf bytes, int index) {
+        return segment(bytes, index) == HOLE
+                ? Tags.ANY
+                : Tags.tagIn(bytes.getInt(index + 12), bytes.getInt(index + 16));
     }
 }

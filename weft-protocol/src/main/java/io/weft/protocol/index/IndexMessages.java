@@ -1,5 +1,6 @@
 package io.weft.protocol.index;
 
+import io.weft.protocol.feed.Filter;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 
@@ -14,6 +15,12 @@ public final class IndexMessages {
      * silence means that it is dead or cut off. It needs the right to read every topic.
      */
     public record FollowEntries(long position, int creditBytes) {}
+
+    /**
+     * The same for the entries whose tags may match a filter, with holes in place of the others and no tags. A hole at the
+     * end of the log waits for the next heartbeat. It needs an upgraded cluster, and the right to read the named topics.
+     */
+    public record FollowSelected(long position, int creditBytes, Filter filter) {}
 
     /** Returns credit for entries that the reader has dealt with. */
     public record MoreEntries(int creditBytes) {}

@@ -1,25 +1,37 @@
 package io.weft.protocol.segment;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FrameType;
 
 /**
- * What is said on the {@code FETCH} service, which needs the right to read every topic.
+ * What is said on the {@code FETCH} service. Raw bytes need the right to read every topic.
  *
  * <p>A {@code FETCH} frame is an id (4 bytes), a segment (8), an offset (4) and a length (4). Its {@code BYTES} frame is
  * the id and then either the whole range or nothing, which means "not here". Answers come in any order, unchecked.
+ *
+ * <p>A {@code FETCH} frame that ends with a filter's number (4) asks for {@link Selections} instead. The answer begins
+ * with the first record, and may end early.
  */
 public final class FetchMessages {
     public static final int FETCH_BYTES = 20;
     public static final int PUSHED_HEADER_BYTES = 12;
 
+    /** How many filters a session may have defined. */
+    public static final int FILTERS = 16;
+
     private FetchMessages() {}
 
-    static void fetch(Connection connection, int id, long segment, int offset, int length) {
-        ByteBuf frame = connection.frame(FrameType.FETCH, FETCH_BYTES);
-        connection.send(frame.writeInt(id).writeLong(segment).writeInt(offset).writeInt(length));
+    /** The filter's number is negative for raw bytes. */
+    static void fetch(Connection connection, int id, long segment, int offset, int length, int filter) {
+        ByteBuf frame = connection.frame(FrameType.FETCH, FETCH_BYTES + Integer.BYTES);
+        frame.writeInt(id).writeLong(segment).writeInt(offset).writeInt(length);
+        connection.send(filter < 0 ? frame : frame.writeInt(filter));
     }
+
+    /** Gives a number its filter, for the fetches that follow. A replica with no room for it closes the session. */
+    public record DefineFilter(int number, Filter filter) {}
 
     /** Tells a replica that its bytes failed their check. It checks them itself before it does anything about it. */
     public record Damaged(long segment) {}
@@ -31,6 +43,9 @@ public final class FetchMessages {
      */
     public record Push() {}
 
-    /** Tells a reader that it may not fetch raw bytes. */
+    /** The same with {@link Selections} in place of records. They cover each batch whose tag may match the filter. */
+    public record PushSelected(Filter filter) {}
+
+    /** Tells a reader that it may not fetch what it asked for. */
     public record FetchDenied(String message) {}
 }

@@ -1,6 +1,7 @@
 package io.weft.protocol.segment;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -44,6 +45,7 @@ public final class Fetcher {
     private final int lane;
     private final Locations locations;
     private final Records records = new Records();
+    private final Selections selections = new Selections();
     private final Map<Endpoint, Source> sources = new LinkedHashMap<>();
     private int nextId;
     private long allOutstandingBytes;
@@ -70,7 +72,18 @@ public final class Fetcher {
 
     /** Fetches a run of whole records. {@code onBytes} borrows them, headers included: retain the buffer to keep it. */
     public Fetch fetch(long segment, int offset, int length, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
-        return start(new Fetch(segment, offset, length, 0, onBytes, onFailure));
+        return fetch(segment, offset, length, null, onBytes, onFailure);
+    }
+
+    /** The same, or with a filter the {@link Selections} for one or more of those records, from the first. */
+    public Fetch fetch(
+            long segment,
+            int offset,
+            int length,
+            @Nullable Filter filter,
+            Consumer<ByteBuf> onBytes,
+            Consumer<Failure> onFailure) {
+        return start(new Fetch(segment, offset, length, 0, filter, onBytes, onFailure));
     }
 
     public Fetch fetch(RecordRef ref, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
@@ -80,7 +93,7 @@ public final class Fetcher {
     /** Fetches one record or more from a record's offset: about {@code length} bytes, and none beyond {@code end}. */
     public Fetch fetchSome(
             long segment, int offset, int length, int end, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
-        return start(new Fetch(segment, offset, Math.min(length, end - offset), end, onBytes, onFailure));
+        return start(new Fetch(segment, offset, Math.min(length, end - offset), end, null, onBytes, onFailure));
     }
 
     /** Passes over a node for a while, where there is a choice, because the caller has found it silent. */
@@ -135,6 +148,7 @@ public final class Fetcher {
         /** For a fetch that may end at any record, the offset that it must not pass. Otherwise 0. */
         private final int end;
 
+        private final @Nullable Filter filter;
         private final Consumer<ByteBuf> onBytes;
         private final Consumer<Failure> onFailure;
         private final List<String> untried = new ArrayList<>(3);
@@ -142,7 +156,14 @@ public final class Fetcher {
         private boolean done;
 
         private Fetch(
-                long segment, int offset, int length, int end, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
+                long segment,
+                int offset,
+                int length,
+                int end,
+                @Nullable Filter filter,
+                Consumer<ByteBuf> onBytes,
+                Consumer<Failure> onFailure) {
+            this.filter = filter;
             this.segment = segment;
             this.offset = offset;
             this.length = length;
@@ -244,6 +265,7 @@ public final class Fetcher {
     private final class Source {
         private final Endpoint endpoint;
         private final Map<Integer, Attempt> attempts = new LinkedHashMap<>();
+        private final FilterNumbers filters = new FilterNumbers();
         private @Nullable Session session;
         private long outstandingBytes;
         private long latencyNs;
@@ -274,6 +296,7 @@ public final class Fetcher {
                                 (from, denied) -> drop(from, new Failure(Failure.Code.DENIED, denied.message())))
                         .onClose(this::drop);
                 session = Session.connect(loop, endpoint, routes);
+                filters.clear();
             }
             long nowNs = loop.nowNs();
             if (attempts.isEmpty()) {
@@ -283,7 +306,8 @@ public final class Fetcher {
             allOutstandingBytes += length;
             attempts.put(id, new Attempt(fetch, length, nowNs, allOutstandingBytes * QUEUED_NS_A_BYTE));
             outstandingBytes += length;
-            FetchMessages.fetch(session.connection(), id, fetch.segment, fetch.offset, length);
+            int filter = fetch.filter == null ? -1 : filters.numberOf(fetch.filter, session);
+            FetchMessages.fetch(session.connection(), id, fetch.segment, fetch.offset, length, filter);
             keepTicking();
         }
 
@@ -299,10 +323,22 @@ public final class Fetcher {
             latencyNs = Math.min(unexplainedNs, latencyNs + (unexplainedNs - latencyNs) / 4);
             allOutstandingBytes -= attempt.length;
             outstandingBytes -= attempt.length;
-            if (body.readableBytes() != attempt.length) {
+            if (attempt.fetch.filter != null) {
+                checkSelections(attempt, body);
+            } else if (body.readableBytes() != attempt.length) {
                 attempt.moveOn();
             } else if (!attempt.fetch.isOver()) {
                 check(from, attempt, body);
+            }
+        }
+
+        private void checkSelections(Attempt attempt, ByteBuf body) {
+            Fetch fetch = attempt.fetch;
+            if (fetch.isOver() || selections.check(body, fetch.segment, fetch.offset) < 0) {
+                attempt.moveOn();
+            } else {
+                fetch.done = true;
+                fetch.onBytes.accept(body.slice());
             }
         }
 

@@ -103,7 +103,7 @@ public final class Records {
         return isIntact(bytes, view(bytes), index, length, segment, offset);
     }
 
-    private boolean isIntact(ByteBuf bytes, ByteBuffer view, int index, int length, long segment, int offset) {
+    boolean isIntact(ByteBuf bytes, ByteBuffer view, int index, int length, long segment, int offset) {
         int payloadBytes = length - HEADER_BYTES;
         return length >= HEADER_BYTES
                 && length <= bytes.writerIndex() - index

@@ -10,7 +10,6 @@ import io.weft.protocol.batch.Routing;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Connection;
-import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.sim.SimMachine;
@@ -40,7 +39,8 @@ class FeedTest {
         scene.assertRead(topic, 0, sent -> sent.topic().equals("topic-7"));
         scene.assertRead(keys, 0, sent -> Slots.ofRouting(Routing.ofKey(sent.key())) % 100 == 3);
         assertThat(topic.bytesReceived() / (double) all.bytesReceived()).isBetween(0.007, 0.015);
-        assertThat(keys.bytesReceived() / (double) all.bytesReceived()).isBetween(0.007, 0.017);
+        // No tag rules out a batch of several keys, so without relays it gets an entry for each.
+        assertThat(keys.bytesReceived() / (double) all.bytesReceived()).isBetween(0.007, relays == 0 ? 0.02 : 0.017);
     }
 
     @Test
@@ -318,24 +318,5 @@ class FeedTest {
         scene.publish(600);
         apps.forEach(scene::assertReadAll);
         return (scene.bytesFromBrokers() - before) / scene.end();
-    }
-
-    private record Limited(String topic, String group) implements Principal {
-        @Override
-        public long id() {
-            return 1;
-        }
-
-        @Override
-        public boolean may(Right right, String name) {
-            return right == Right.READ
-                    ? name.equals(topic)
-                    : (right == Right.GROUP || right == Right.WATCH) && name.equals(group);
-        }
-
-        @Override
-        public boolean mayAll(Right right) {
-            return false;
-        }
     }
 }

@@ -108,6 +108,7 @@ class MemorySharesTest {
     @Test
     void readsAndCopiesTakeTurnsAndGiveAllBack() {
         List<MemoryUse> uses = List.of(MemoryUse.FEED_READS, MemoryUse.DISK_READS, MemoryUse.APPENDS);
+        cluster.addNode("relay");
         uses.forEach(use -> limit(use, 4 << 10));
         cluster.set("relay.cache.bytes", "16KiB");
         scene.valueBytes(1_000).start().publish(1_000);
@@ -119,7 +120,8 @@ class MemorySharesTest {
                 .polling(false);
         List<App> apps = IntStream.range(0, 8)
                 .mapToObj(i -> scene.app(
-                        "app" + i, reader -> reader.topics("topic-" + i).from(100L * i)))
+                        "app" + i,
+                        reader -> reader.topics("topic-" + i).from(100L * i).useRelays(i % 2 == 0)))
                 .toList();
         for (int i = 0; i < apps.size(); i++) {
             String topic = "topic-" + i;

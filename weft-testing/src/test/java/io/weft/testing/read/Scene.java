@@ -17,11 +17,14 @@ import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -39,6 +42,9 @@ final class Scene {
     final List<Long> ackLatenciesNs = new ArrayList<>();
     private final SplittableRandom random;
     private final List<Publisher> publishers = new ArrayList<>();
+    private final Map<String, Weft> clients = new HashMap<>();
+    private IntFunction<String> topics;
+    private int batches;
     private int valueBytes = 100;
     private int unanswered;
     private int loads;
@@ -47,6 +53,7 @@ final class Scene {
 
     Scene(long seed, int relayCount) {
         random = new SplittableRandom(seed);
+        topics = batch -> "topic-" + random.nextInt(TOPICS);
         cluster = new SimCluster(seed, 1).set("relay.stripe.positions", "100").set("relay.cache.bytes", "4MiB");
         for (int i = 0; i < relayCount; i++) {
             relays.add(cluster.addNode("relay"));
@@ -68,6 +75,12 @@ final class Scene {
 
     Scene valueBytes(int bytes) {
         valueBytes = bytes;
+        return this;
+    }
+
+    /** Gives a message's topic from the number of its batch. */
+    Scene topics(IntFunction<String> ofBatch) {
+        topics = ofBatch;
         return this;
     }
 
@@ -103,10 +116,18 @@ final class Scene {
 
     /** Opens a reader in a client with three loops, on a machine of its own. */
     App app(String name, UnaryOperator<ReaderBuilder> settings) {
+        clients.remove(name);
+        return sibling(name, settings);
+    }
+
+    /** The same in the client that the machine has already, if any. */
+    App sibling(String name, UnaryOperator<ReaderBuilder> settings) {
         SimMachine machine = cluster.clientMachine(name);
-        List<Loop> loops = List.of(machine.newLoop(), machine.newLoop(), machine.newLoop());
-        Weft weft = Weft.on(
-                loops, cluster.machines().stream().map(SimMachine::address).toList());
+        Weft weft = clients.computeIfAbsent(
+                name,
+                unused -> Weft.on(
+                        List.<Loop>of(machine.newLoop(), machine.newLoop(), machine.newLoop()),
+                        cluster.machines().stream().map(SimMachine::address).toList()));
         return new App(
                 cluster.world(),
                 machine,
@@ -168,7 +189,7 @@ final class Scene {
             random.nextBytes(head);
             System.arraycopy(head, 0, value, 0, head.length);
             byte[] key = ("key-" + random.nextInt(10_000)).getBytes(UTF_8);
-            Sent sent = new Sent("topic-" + random.nextInt(TOPICS), key, value, sentNs);
+            Sent sent = new Sent(topics.apply(batches), key, value, sentNs);
             batch.add(sent.topic, key, value);
             messages.add(sent);
         }
@@ -189,5 +210,6 @@ final class Scene {
         };
         assertThat(publisher.tryPublish(batch, callback)).isTrue();
         unanswered++;
+        batches++;
     }
 }

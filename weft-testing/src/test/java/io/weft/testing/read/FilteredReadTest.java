@@ -1,0 +1,127 @@
+package io.weft.testing.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.protocol.batch.Compression;
+import io.weft.protocol.batch.Routing;
+import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.Service;
+import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimNetwork.Verdict;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Filtered readers that take their entries by tag, and their bytes from the replicas. */
+class FilteredReadTest {
+    private final Scene scene = new Scene(1, 0).valueBytes(1024);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readersThatDivideTheLogMakeTheBrokersSendItOnce(boolean atTheTail) {
+        scene.start();
+        if (!atTheTail) {
+            scene.publish(5_000);
+        }
+        List<App> apps = IntStream.range(0, 8)
+                .mapToObj(i -> scene.app("app-" + i, reader -> reader.keyShare(i, 8)))
+                .toList();
+        if (atTheTail) {
+            scene.run(1_000);
+            scene.publish(5_000);
+        }
+
+        for (int i = 0; i < apps.size(); i++) {
+            int share = i;
+            scene.assertRead(apps.get(i), 0, sent -> Routing.ofKey(sent.key()) % 8 == share);
+        }
+        assertThat(scene.bytesFromBrokers()).isLessThan(scene.end() * 1024 * 12 / 10);
+    }
+
+    @Test
+    void aReaderAtTheTailFetchesNothingAndHearsOnlyOfItsOwnBatches() {
+        scene.topics(batch -> "topic-" + batch % 50).start();
+        App app = scene.app("app", reader -> reader.topics("topic-7"));
+        scene.run(1_000);
+        int[] fetches = {0};
+        scene.cluster.world().network().intercept(frame -> {
+            fetches[0] += frame.type() == FrameType.BYTES && frame.to() == app.machine ? 1 : 0;
+            return Verdict.DELIVER;
+        });
+        long before = app.machine.traffic().frames(Service.INDEX);
+
+        scene.publish(11_000);
+
+        scene.assertRead(app, 0, sent -> sent.topic().equals("topic-7"));
+        assertThat(fetches[0]).isZero();
+        assertThat(app.machine.traffic().frames(Service.INDEX) - before)
+                .as("frames for 2,000 batches in two seconds, of which it wants 40")
+                .isLessThan(100);
+    }
+
+    @Test
+    void aColdReplayOfARareTopicReadsLittle() {
+        scene.topics(batch -> batch % 2_000 == 500 ? "rare" : "topic-" + batch % 50)
+                .start();
+        scene.publish(40_000);
+        scene.cluster.machines().forEach(SimMachine::kill);
+        scene.cluster.ids().forEach(scene.cluster::start);
+        scene.cluster.awaitHealthy();
+        scene.run(1_000);
+        double before = scene.cluster.metric("weft.store.read.bytes");
+
+        App app = scene.app("app", reader -> reader.topics("rare"));
+
+        scene.assertRead(app, 0, sent -> sent.topic().equals("rare"));
+        assertThat(scene.cluster.metric("weft.store.read.bytes") - before)
+                .isPositive()
+                .isLessThan(scene.end() * 1024 / 50.0);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Compression.class)
+    void compressedBatchesAreFilteredWithAndWithoutTheRightToAll(Compression compression) {
+        scene.start(publisher -> publisher.compression(compression));
+        scene.cluster.clientMachine("limited").actAs(new Limited("topic-3", "mine"));
+        scene.publish(1_000);
+        App most = scene.app("most", reader -> reader.keyShare(0, 2));
+        App limited = scene.app("limited", reader -> reader);
+        scene.run(1_000);
+        scene.publish(1_000);
+
+        scene.assertRead(most, 0, sent -> Routing.ofKey(sent.key()) % 2 == 0);
+        scene.assertRead(limited, 0, sent -> sent.topic().equals("topic-3"));
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            value = FrameType.class,
+            names = {"APPEND", "BYTES"})
+    void damageOnTheWayNeitherChangesNorHidesAMessage(FrameType type) {
+        scene.cluster.set("push.readers", type == FrameType.BYTES ? "0" : "8");
+        App app = scene.start().app("app", reader -> reader.keyShare(0, 4));
+        scene.run(1_000);
+        int[] frames = {0};
+        scene.cluster.world().network().expectMalformedFrames();
+        scene.cluster.world().network().intercept(frame -> {
+            if (frame.type() == type && frame.to() == app.machine && ++frames[0] % 3 == 0) {
+                int index = frame.body().readerIndex()
+                        + 4
+                        + frames[0] * 7 % (frame.body().readableBytes() - 4);
+                frame.body().setByte(index, frame.body().getByte(index) ^ 1);
+            }
+            return Verdict.DELIVER;
+        });
+
+        scene.startLoad(Duration.ofMillis(10));
+        scene.run(12_000);
+        scene.stopLoad();
+
+        scene.assertRead(app, 0, sent -> Routing.ofKey(sent.key()) % 4 == 0);
+        assertThat(frames[0]).isGreaterThan(10);
+    }
+}
