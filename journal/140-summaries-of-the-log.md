@@ -38,7 +38,24 @@ and within it the consumer goes on from the log's start: it skips nothing that i
 ends of runs would have made it exact, at the price of deleting more, or later, than was asked.
 
 A client that is told a latest offset may wait until its position gets there. If that offset was only an upper bound, because of
-a hole, the listener that gave it moves the consumer there with an empty batch, as a compacted Kafka topic does.
+a hole, the listener that gave it moves the consumer there with an empty batch, as a compacted Kafka topic does. At first that
+listener also went on giving the same offset, so that it would never fall. After a real upgrade that left a quiet partition's latest
+offset 200,000 too high for good, so now it falls to the exact one.
+
+## What it costs and shows
+
+| Batch of 1 KiB messages | On the lane, for each message | On the summary's loop |
+| --- | --- | --- |
+| One message | 19 ns | 21 ns |
+| 64 of one topic | 7 ns | 3 ns |
+| 64 of 64 topics | 14 ns | 19 ns |
+
+Those are thread CPU times of `RecentBatches` and `Tally` in a loop, with a warm cache, on JDK 17. In
+`bench/point --nodes 5 --workload main --rates 200000 --busiest 60` at 3bec691, the servers took 30 µs a message, or 6.1 cores,
+and their summary threads less than 0.05. The machine was busy, so no change in latency or peak rate was measured.
+
+`weft-kafka/interop/run quiet` restarts Kafka's Java consumer, kcat and kafkajs on quiet topics, after retention has passed their
+offsets. On 2a076a4 all three skipped both records that came meanwhile. At 3bec691 all three got them.
 
 ## For filtered reads
 

@@ -10,6 +10,7 @@ import io.weft.protocol.summary.SummaryMessages.AskSummaries;
 import io.weft.protocol.summary.SummaryMessages.AskTopicTotals;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.summary.SummaryMessages.SetPartitions;
+import io.weft.protocol.summary.SummaryMessages.TopicTotals;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.time.Instant;
@@ -78,7 +79,9 @@ public final class Log {
 
     /** How many messages each topic has had, trimmed ones included, by name. Rates follow from two calls. */
     public CompletableFuture<Map<String, Long>> topicTotalsAsync() {
-        return askSummaries(new AskTopicTotals()).thenApply(totals -> {
+        return askIfUpgraded(new AskTopicTotals()).thenApply(answer -> {
+            TopicTotals totals =
+                    answer.orElseThrow(() -> new WeftException(Request.TOO_NEW.code(), Request.TOO_NEW.message()));
             Map<String, Long> byName = new TreeMap<>();
             totals.topics().forEach(topic -> byName.put(topic.name(), topic.messages()));
             return byName;

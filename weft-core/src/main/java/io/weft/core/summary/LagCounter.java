@@ -28,8 +28,8 @@ import java.util.stream.IntStream;
  * LagRefiner} settle what those leave in doubt. It answers one question at a time.
  */
 final class LagCounter {
-    /** A description can take a MiB. */
-    private static final int GROUPS_AT_ONCE = 8;
+    /** A description waits for a commit, and can take a MiB. */
+    private static final int GROUPS_AT_ONCE = 32;
 
     private static final int MAX_BACKLOGS = 1 << 18;
 

@@ -76,8 +76,7 @@ public final class OffsetFinder {
                     answer.setOffset(bounds(principal, name).earliest());
                 } else if (wanted.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
                     PartitionBounds own = bounds(principal, name);
-                    answer.setOffset(
-                            Math.max(own.latest(), context.cache().guessedEnds.getOrDefault(name, 0L)));
+                    answer.setOffset(own.latest());
                     if (!own.exact()) {
                         guessed.computeIfAbsent(name, absent -> new ArrayList<>())
                                 .add(answer);
@@ -123,8 +122,7 @@ public final class OffsetFinder {
     /** Returns whether the answers are exact now. */
     private boolean lower(TopicPartition name, List<ListOffsetsPartitionResponse> answers) {
         Contents contents = context.summaries().of(name);
-        long latest = Math.max(contents.latest(), context.cache().guessedEnds.getOrDefault(name, 0L));
-        answers.forEach(answer -> answer.setOffset(Math.min(answer.offset(), latest)));
+        answers.forEach(answer -> answer.setOffset(Math.min(answer.offset(), contents.latest())));
         return contents.isLatestExact();
     }
 
