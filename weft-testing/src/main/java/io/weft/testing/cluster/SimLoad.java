@@ -74,6 +74,15 @@ public final class SimLoad {
                 publishers().mapToLong(SimPublisher::takeLongestWaitNs).max().orElse(0));
     }
 
+    /** The 99th percentile of the batches' waits for their acknowledgements, since the last call. */
+    public Duration takeWaitP99() {
+        List<Long> waitsNs = publishers()
+                .flatMap(publisher -> publisher.takeWaitsNs().stream())
+                .sorted()
+                .toList();
+        return Duration.ofNanos(waitsNs.isEmpty() ? 0 : waitsNs.get(waitsNs.size() * 99 / 100));
+    }
+
     /** How far the plain reader has come. */
     public long delivered() {
         return clients.get(0).readers.get(0).position();

@@ -27,6 +27,7 @@ final class SimPublisher {
     private final LongSupplier numbers;
     private final boolean named;
     private final List<Sent> unanswered = new ArrayList<>();
+    private final List<Long> waitsNs = new ArrayList<>();
     private @Nullable CompletableFuture<Publisher> opening;
     private @Nullable Publisher publisher;
     private @Nullable Throwable lastFailure;
@@ -54,6 +55,14 @@ final class SimPublisher {
         long waitNs = Math.max(longestWaitNs, isSettled() ? 0 : world.nowNs() - unanswered.get(0).sentNs);
         longestWaitNs = 0;
         return waitNs;
+    }
+
+    /** Of the batches that were acknowledged since the last call, and those that wait still. */
+    List<Long> takeWaitsNs() {
+        List<Long> taken = new ArrayList<>(waitsNs);
+        unanswered.forEach(sent -> taken.add(world.nowNs() - sent.sentNs));
+        waitsNs.clear();
+        return taken;
     }
 
     boolean isSettled() {
@@ -130,6 +139,7 @@ final class SimPublisher {
             acknowledged += messages;
             newestAcknowledgedSentNs = Math.max(newestAcknowledgedSentNs, sentNs);
             longestWaitNs = Math.max(longestWaitNs, world.nowNs() - sentNs);
+            waitsNs.add(world.nowNs() - sentNs);
             record(Outcome.ACKNOWLEDGED, firstPosition);
         }
 

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** One end of a simulated connection. It holds the packets that are on their way to it. */
 final class SimConnection implements Connection {
     private static final int HIGH_WATER_BYTES = 2 << 20;
+    private static final long RETRANSMIT_NS = 200_000_000;
     private static final Failure RESET = new Failure(Failure.Code.UNREACHABLE, "connection reset");
 
     private final SimWorld world;
@@ -38,6 +39,9 @@ final class SimConnection implements Connection {
     private @Nullable History welcome;
 
     private long incomingBytes;
+    /** When the last packet is sent again, if it was lost. A packet that follows it reveals the loss much sooner. */
+    private long retransmitNs;
+
     private boolean full;
     private boolean pumping;
     private boolean reading = true;
@@ -155,12 +159,28 @@ final class SimConnection implements Connection {
         SimConnection to = peer();
         if (!to.closed) {
             long sentNs = world.localNs();
-            long dueNs = sentNs + extraNs + world.network().delayNs(machine, to.machine, body.length);
+            SimNetwork network = world.network();
+            long delayNs = network.delayNs(machine, to.machine, body.length);
+            long dueNs = sentNs + extraNs + delayNs + network.enqueue(machine, to.machine, HEADER_BYTES + body.length);
+            to.retransmitBy(dueNs + 2 * delayNs);
+            if (network.loses(machine, to.machine)) {
+                dueNs += RETRANSMIT_NS;
+                to.retransmitNs = dueNs;
+            }
             to.incoming.add(new Packet(sentNs, dueNs, type, body, end));
             to.incomingBytes += body.length;
             full |= to.incomingBytes > HIGH_WATER_BYTES;
             to.pump();
         }
+    }
+
+    private void retransmitBy(long dueNs) {
+        if (dueNs < retransmitNs && !incoming.isEmpty()) {
+            Packet lost = incoming.removeLast();
+            incoming.add(new Packet(lost.sentNs, dueNs, lost.type, lost.body, lost.end));
+            pumping = false;
+        }
+        retransmitNs = 0;
     }
 
     /** Arranges for the first packet to be received, once it is due and can get through. */

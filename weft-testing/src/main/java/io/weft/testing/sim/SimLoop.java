@@ -105,7 +105,7 @@ final class SimLoop implements Loop {
     void wake() {
         if (!turnScheduled) {
             turnScheduled = true;
-            world.at(freeAtNs() + world.vary(WAKE_NS), turn);
+            world.at(host.machine().scheduledNs(freeAtNs()) + world.vary(WAKE_NS), turn);
         }
     }
 

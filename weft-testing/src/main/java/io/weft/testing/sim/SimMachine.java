@@ -22,6 +22,8 @@ public final class SimMachine {
     private Principal principal = Principal.TRUSTED;
     private boolean powered = true;
     private long clockStepMs;
+    private long runningNs = 1;
+    private long periodNs = 1;
 
     SimMachine(SimWorld world, String address) {
         this.world = world;
@@ -92,6 +94,18 @@ public final class SimMachine {
         if (host != null) {
             host.setPaused(false);
         }
+    }
+
+    /** Lets the machine's threads run only in the first part of each period. With the whole period, they always run. */
+    public void starve(Duration running, Duration period) {
+        runningNs = running.toNanos();
+        periodNs = period.toNanos();
+    }
+
+    /** When a thread that is ready at a time gets a processor. */
+    long scheduledNs(long readyNs) {
+        long phaseNs = readyNs % periodNs;
+        return phaseNs < runningNs ? readyNs : readyNs - phaseNs + periodNs;
     }
 
     public void stepClock(Duration step) {

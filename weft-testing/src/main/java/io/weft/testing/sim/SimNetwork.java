@@ -23,6 +23,8 @@ public final class SimNetwork {
     private final SimWorld world;
     private final Set<Link> cut = new HashSet<>();
     private final Map<SimMachine, Long> extraDelaysNs = new HashMap<>();
+    private final Map<SimMachine, Integer> lossPercents = new HashMap<>();
+    private final Map<SimMachine, Cap> caps = new HashMap<>();
     private List<Runnable> stalled = new ArrayList<>();
     private Function<Frame, Verdict> interceptor = frame -> Verdict.DELIVER;
     private long delayNs = 100_000;
@@ -40,6 +42,16 @@ public final class SimNetwork {
     /** Adds a delay to all that a machine sends and gets. */
     public void slow(SimMachine machine, Duration extra) {
         extraDelaysNs.put(machine, extra.toNanos());
+    }
+
+    /** Loses some of the frames that a machine sends and gets. As with TCP they come late, and hold up their connection. */
+    public void lose(SimMachine machine, int percent) {
+        lossPercents.put(machine, percent);
+    }
+
+    /** Limits what a machine sends, and what it gets. All its connections share one queue each way. */
+    public void cap(SimMachine machine, long bytesPerS) {
+        caps.put(machine, new Cap(bytesPerS));
     }
 
     /** Stops what one machine sends to another, and not the other way. */
@@ -61,6 +73,8 @@ public final class SimNetwork {
     public void heal() {
         cut.clear();
         extraDelaysNs.clear();
+        lossPercents.clear();
+        caps.clear();
         changed();
     }
 
@@ -90,6 +104,20 @@ public final class SimNetwork {
         return world.vary(delayNs) + extraNs + bytes * NS_PER_BYTE;
     }
 
+    /** Puts a frame in the queues of capped links, and returns how long it waits there. */
+    long enqueue(SimMachine from, SimMachine to, int bytes) {
+        long nowNs = world.localNs();
+        Cap sender = from == to ? null : caps.get(from);
+        Cap receiver = from == to ? null : caps.get(to);
+        long sentNs = sender == null ? nowNs : sender.pass(Cap.OUT, nowNs, bytes);
+        return (receiver == null ? sentNs : receiver.pass(Cap.IN, nowNs, bytes) - nowNs + sentNs) - nowNs;
+    }
+
+    boolean loses(SimMachine from, SimMachine to) {
+        int percent = lossPercents.getOrDefault(from, 0) + lossPercents.getOrDefault(to, 0);
+        return percent > 0 && from != to && world.random().nextInt(100) < percent;
+    }
+
     boolean carries(SimMachine from, SimMachine to) {
         return from.isPowered() && to.isPowered() && (from == to || cut.isEmpty() || !cut.contains(new Link(from, to)));
     }
@@ -116,6 +144,23 @@ public final class SimNetwork {
 
         public static Verdict delay(Duration delay) {
             return new Verdict(1, delay);
+        }
+    }
+
+    private static final class Cap {
+        static final int OUT = 0;
+        static final int IN = 1;
+
+        private final long bytesPerS;
+        private final long[] freeAtNs = new long[2];
+
+        Cap(long bytesPerS) {
+            this.bytesPerS = bytesPerS;
+        }
+
+        long pass(int direction, long nowNs, int bytes) {
+            freeAtNs[direction] = Math.max(nowNs, freeAtNs[direction]) + bytes * 1_000_000_000L / bytesPerS;
+            return freeAtNs[direction];
         }
     }
 
