@@ -44,16 +44,16 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public Appender overwrite(String name, boolean cached) throws IOException {
+    public Appender overwrite(String name) throws IOException {
         Path file = path.resolve(name);
-        if (cached || !suitsDirectIo()) {
-            return new CachedAppender(file);
+        if (!suitsDirectIo()) {
+            return new CachedAppender(new OpenFile(FileChannel.open(file, WRITE)));
         }
         try {
             return new DirectAppender(file);
         } catch (FileSystemException | UnsupportedOperationException e) {
             // Only an open shows that a file system has no direct I/O.
-            return new CachedAppender(file);
+            return new CachedAppender(new OpenFile(FileChannel.open(file, WRITE)));
         }
     }
 
@@ -130,6 +130,25 @@ public final class FileDisk implements Disk {
     }
 
     private record OpenFile(FileChannel channel) implements File, FileSource {
+        private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(Appender.BLOCK_BYTES);
+
+        /** It pads to a whole block, or the kernel would first read the rest of a reused file's old block from the disk. */
+        @Override
+        public void append(long offset, List<ByteBuf> pieces) throws IOException {
+            ByteBuffer[] gathered = new ByteBuffer[pieces.size() + 1];
+            long end = offset;
+            for (int i = 0; i < pieces.size(); i++) {
+                gathered[i] = pieces.get(i).nioBuffer();
+                end += gathered[i].remaining();
+            }
+            int padding = (int) -end & (Appender.BLOCK_BYTES - 1);
+            gathered[pieces.size()] = ZEROS.slice(0, padding);
+            channel.position(offset);
+            for (long left = end - offset + padding; left > 0; ) {
+                left -= channel.write(gathered);
+            }
+        }
+
         @Override
         public void write(long offset, ByteBuf bytes) throws IOException {
             long position = offset;

@@ -33,7 +33,7 @@ class AppenderTest {
         new Random(1).nextBytes(bytes);
         Disk disk = new FileDisk(folder);
         int end = 0;
-        try (Disk.Appender appender = disk.overwrite("used", cached);
+        try (Disk.Appender appender = cached ? new CachedAppender(disk.open("used")) : disk.overwrite("used");
                 Disk.File reader = disk.open("used")) {
             for (int length : LENGTHS) {
                 ByteBuf all = Unpooled.wrappedBuffer(bytes);
@@ -99,6 +99,6 @@ class AppenderTest {
     @Test
     void aFileThatHasVanishedIsNotCreatedAgain() throws IOException {
         Disk disk = new FileDisk(folder);
-        assertThatThrownBy(() -> disk.overwrite("gone", false)).isInstanceOf(NoSuchFileException.class);
+        assertThatThrownBy(() -> disk.overwrite("gone")).isInstanceOf(NoSuchFileException.class);
     }
 }

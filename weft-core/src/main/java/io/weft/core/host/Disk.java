@@ -19,12 +19,8 @@ public interface Disk {
     /** Opens a file, and creates it empty if it is missing. */
     File open(String name) throws IOException;
 
-    /**
-     * Opens a file that exists, to overwrite it from its start.
-     *
-     * @param cached whether the bytes will be read soon. If not, they need not pass through the page cache
-     */
-    Appender overwrite(String name, boolean cached) throws IOException;
+    /** Opens a file that exists, to overwrite it from its start with bytes that need not pass through the page cache. */
+    Appender overwrite(String name) throws IOException;
 
     /**
      * Opens a file to read what the medium holds, and not what the page cache remembers of it.
@@ -73,6 +69,9 @@ public interface Disk {
 
         /** Writes all readable bytes, and leaves the buffer's indexes alone. */
         void write(long offset, ByteBuf bytes) throws IOException;
+
+        /** The same for several buffers, and for one thread at a time. It may clobber the rest of the last block. */
+        void append(long offset, List<ByteBuf> pieces) throws IOException;
 
         /** After a failed sync, nothing written since the last good one may be trusted, whatever a retry says. */
         void sync() throws IOException;

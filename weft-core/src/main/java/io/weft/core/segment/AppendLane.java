@@ -34,14 +34,30 @@ import org.slf4j.LoggerFactory;
  * <p>A segment is taken from offset 0, without gaps, through one session, and under the incarnation that it was
  * registered with. So no offset is written twice. All that arrives for a segment during one sync goes into the next.
  * After any failure the segment takes nothing more, and nothing written since its last good sync is acknowledged.
+ *
+ * <p>Under a light load, one commit of the {@link Journal} serves all segments, and this loop waits for it itself while the
+ * disk is quick. Otherwise each segment's own file is synced by a disk loop.
  */
 final class AppendLane {
+    static final int NO_JOURNAL = -1;
+
     private static final Logger LOG = LoggerFactory.getLogger(AppendLane.class);
     private static final int DISK_LOOPS = 6;
     private static final String TEST_FILE = "write-test";
 
     /** A session is not read while one of its segments has this much waiting for the disk, or any beyond the node's share. */
     private static final int MAX_WAITING_BYTES = 16 << 20;
+
+    /** The journal writes each byte twice, so it is left alone above this many bytes a second, and for a larger commit. */
+    private static final long MAX_JOURNAL_RATE = 24 << 20;
+
+    private static final int MAX_JOURNAL_COMMIT_BYTES = 256 << 10;
+    private static final long HALF_LIFE_NS = 250_000_000;
+
+    /** After a commit that took this long, the next ones are left to disk loops until the disk has been quick for a while. */
+    private static final long SLOW_COMMIT_NS = 20_000_000;
+
+    private static final long SLOW_FOR_NS = 2_000_000_000L;
 
     private static final Failure CLOSED = new Failure(Failure.Code.NOT_FOUND, "the segment takes no more appends");
 
@@ -55,9 +71,15 @@ final class AppendLane {
     private final OncePerTurn commit;
     private final Long2ObjectLinkedOpenHashMap<Appender> appenders = new Long2ObjectLinkedOpenHashMap<>();
     private final List<Appender> due = new ArrayList<>();
+    private final @Nullable GroupCommit group;
     private boolean hasFailed;
+    /** The bytes that have arrived, halved every {@link #HALF_LIFE_NS}. */
+    private long recentBytes;
 
-    AppendLane(Host host, Cluster cluster, Shelf shelf, Use use, String name) {
+    private long halvedNs;
+
+    /** @param journalLane the number of its journal, or {@link #NO_JOURNAL} */
+    AppendLane(Host host, Cluster cluster, Shelf shelf, Use use, String name, int journalLane) {
         this.cluster = cluster;
         this.shelf = shelf;
         this.use = use;
@@ -65,10 +87,11 @@ final class AppendLane {
         this.folder = host.disk();
         this.disks = new DiskLoops(host, cluster.loop(), name + "-disk", DISK_LOOPS);
         this.syncTime = host.metrics().timer("weft.store.sync", "use", use == Use.BATCHES ? "batches" : "system");
-        this.commit = new OncePerTurn(cluster.loop(), () -> {
-            due.forEach(disks::submit);
-            due.clear();
-        });
+        this.commit = new OncePerTurn(cluster.loop(), this::commit);
+        this.group = journalLane == NO_JOURNAL
+                ? null
+                : new GroupCommit(new Journal(host, cluster, shelf, disks, journalLane));
+        this.halvedNs = cluster.loop().nowNs();
         cluster.onChange(() -> endWhere(appender -> Spares.isOver(cluster.view(), appender.segment)));
     }
 
@@ -107,6 +130,24 @@ final class AppendLane {
         } else {
             appender.add(body);
         }
+    }
+
+    private void commit() {
+        if (group == null || !isLight() || !group.start()) {
+            due.forEach(disks::submit);
+            due.clear();
+        }
+    }
+
+    private void countRecent(int bytes) {
+        long halvings = (cluster.loop().nowNs() - halvedNs) / HALF_LIFE_NS;
+        halvedNs += halvings * HALF_LIFE_NS;
+        recentBytes = (recentBytes >> Math.min(halvings, Long.SIZE - 1)) + bytes;
+    }
+
+    /** At a steady rate, the recent bytes rise to those of two half-lives. */
+    private boolean isLight() {
+        return recentBytes < MAX_JOURNAL_RATE * 2 * HALF_LIFE_NS / 1_000_000_000L;
     }
 
     private void onAskRoom(StoreMessages.AskRoom request, Reply<Done> reply) {
@@ -148,15 +189,79 @@ final class AppendLane {
         }
     }
 
-    /** One open segment. While it is with a disk loop, that loop owns {@code writing}, {@code copy} and {@code file}. */
+    /** One commit of the journal, for all the segments that are due. */
+    private final class GroupCommit implements DiskLoops.Job {
+        private final Journal journal;
+        private final List<Appender> members = new ArrayList<>();
+        private long startedNs;
+        private long slowUntilNs = cluster.loop().nowNs();
+
+        GroupCommit(Journal journal) {
+            this.journal = journal;
+        }
+
+        /** Returns whether it will see to all that is due, now or after the commit that is under way. */
+        boolean start() {
+            if (!members.isEmpty()) {
+                return true;
+            }
+            long bytes = 0;
+            for (int i = due.size() - 1; i >= 0; i--) {
+                Appender appender = due.get(i);
+                // A replay finds a file by its header, which the first sync of the file itself makes durable.
+                if (appender.writingEnd == 0 || appender.ended) {
+                    disks.submit(due.remove(i));
+                } else {
+                    bytes += appender.received - appender.writingEnd;
+                }
+            }
+            if (due.isEmpty() || bytes > MAX_JOURNAL_COMMIT_BYTES || !journal.begin(due.size(), (int) bytes)) {
+                return false;
+            }
+            members.addAll(due);
+            due.clear();
+            members.forEach(Appender::onStart);
+            startedNs = cluster.loop().nowNs();
+            if (startedNs - slowUntilNs >= 0) {
+                DiskLoops.runHere(this);
+            } else {
+                disks.submit(this);
+            }
+            return true;
+        }
+
+        @Override
+        public void run() throws IOException {
+            for (Appender member : members) {
+                member.copy.append(member.writing, member.writingEnd, journal);
+            }
+            journal.commit();
+            members.forEach(member -> member.copy.onDurable(member.writingEnd));
+        }
+
+        @Override
+        public void onDone(@Nullable IOException failure) {
+            long nowNs = cluster.loop().nowNs();
+            slowUntilNs = nowNs - startedNs > SLOW_COMMIT_NS ? nowNs + SLOW_FOR_NS : slowUntilNs;
+            if (failure == null) {
+                syncTime.record(nowNs - startedNs, TimeUnit.NANOSECONDS);
+            }
+            journal.end(failure != null);
+            members.forEach(member -> member.answer(failure));
+            members.clear();
+            if (!due.isEmpty()) {
+                commit.request();
+            }
+        }
+    }
+
+    /** One open segment. While it is being written, the loop that does so owns {@code writing} and {@code copy}. */
     private final class Appender implements DiskLoops.Job {
         private final long segment;
         private final Session session;
-        private final boolean cached;
+        private final CopyWriter copy;
         private List<ByteBuf> waiting = new ArrayList<>();
         private List<ByteBuf> writing = new ArrayList<>();
-        private @Nullable Copy copy;
-        private Disk.@Nullable Appender file;
         private int received;
         private int writingEnd;
         private int writingBytes;
@@ -168,11 +273,12 @@ final class AppendLane {
         Appender(long segment, Session session) {
             this.segment = segment;
             this.session = session;
-            this.cached = isReadHere(segment);
+            this.copy = new CopyWriter(shelf, segment, use, isReadHere(segment));
         }
 
         void add(ByteBuf records) {
             waiting.add(records.retainedSlice());
+            countRecent(records.readableBytes());
             received += records.readableBytes();
             boolean fits = memory.take(records.readableBytes()) || use != Use.BATCHES;
             if (!fits) {
@@ -194,7 +300,7 @@ final class AppendLane {
             }
             session.tell(new StoreMessages.AppendRefused(segment, cause));
             if (!submitted) {
-                unpin();
+                close();
             }
         }
 
@@ -213,32 +319,30 @@ final class AppendLane {
 
         @Override
         public void run() throws IOException {
-            if (writing.isEmpty()) {
-                return;
+            if (!writing.isEmpty()) {
+                copy.appendAndSync(writing, writingEnd);
             }
-            Copy target = copy != null ? copy : create();
-            shelf.claim(target, writingEnd, use);
-            if (file == null) {
-                file = shelf.overwrite(target);
-                writing.add(0, SegmentFiles.header(segment));
-            }
-            file.appendAndSync(writing);
-            shelf.onSynced(target, writingEnd);
         }
 
         @Override
         public void onDone(@Nullable IOException failure) {
+            if (failure == null) {
+                syncTime.record(cluster.loop().nowNs() - startedNs, TimeUnit.NANOSECONDS);
+            }
+            answer(failure);
+        }
+
+        void answer(@Nullable IOException failure) {
             submitted = false;
             release(writing);
             memory.giveBack(writingBytes);
             if (ended) {
-                unpin();
+                close();
             } else if (failure != null) {
                 LOG.warn("Refusing appends to segment {}: {}", segment, failure.getMessage());
                 hasFailed |= !(failure instanceof FreeFiles.FullException);
                 end(failure(failure));
             } else {
-                syncTime.record(cluster.loop().nowNs() - startedNs, TimeUnit.NANOSECONDS);
                 Connection connection = session.connection();
                 ByteBuf frame = connection.frame(FrameType.SYNCED, StoreMessages.SYNCED_BYTES);
                 connection.send(frame.writeLong(segment).writeInt(writingEnd));
@@ -246,15 +350,6 @@ final class AppendLane {
                     submit();
                 }
             }
-        }
-
-        private Copy create() throws IOException {
-            Copy created = shelf.create(segment, use, cached);
-            copy = created;
-            if (!shelf.add(created)) {
-                throw new IOException("segment " + segment + " has been written before");
-            }
-            return created;
         }
 
         private void submit() {
@@ -270,18 +365,14 @@ final class AppendLane {
             session.connection().setReading(!pause);
         }
 
-        private void unpin() {
-            try {
-                if (file != null) {
-                    file.close();
-                }
-            } catch (IOException e) {
-                LOG.warn("Cannot close the file of segment {}: {}", segment, e.getMessage());
-            }
-            if (copy != null) {
-                shelf.unpin(copy);
-                copy = null;
-            }
+        private void close() {
+            disks.submit(
+                    () -> {
+                        copy.close();
+                        return new Done();
+                    },
+                    done -> {},
+                    e -> LOG.warn("Cannot close the file of segment {}: {}", segment, e.getMessage()));
         }
 
         private static void release(List<ByteBuf> buffers) {

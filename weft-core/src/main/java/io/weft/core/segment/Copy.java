@@ -30,6 +30,12 @@ final class Copy {
     /** The size of the file, which is larger than the segment if the file has been used before. */
     volatile long fileBytes;
 
+    /** Whether the page cache has bytes of it that no sync has begun for. Their writer keeps it pinned meanwhile. */
+    volatile boolean dirty;
+
+    /** Whether a sync has failed, so that bytes from before may be missing on the medium whatever a later one says. */
+    boolean syncFailed;
+
     boolean sealed;
     int pins;
 

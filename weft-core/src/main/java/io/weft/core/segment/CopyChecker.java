@@ -85,6 +85,7 @@ final class CopyChecker {
         }
         try {
             shelf.open(copy);
+            shelf.sync(copy);
             boolean whole =
                     copy.readableBytes >= segment.length() && (copy.sealed || copy.writtenHere || isIntact(segment));
             if (whole) {

@@ -43,6 +43,18 @@ final class DiskLoops {
         this.limit = limit;
     }
 
+    /** For a job that is not expected to wait for long. */
+    static void runHere(Job job) {
+        job.onStart();
+        IOException failure = null;
+        try {
+            job.run();
+        } catch (IOException e) {
+            failure = e;
+        }
+        job.onDone(failure);
+    }
+
     void submit(Job job) {
         if (idle.isEmpty() && started < limit) {
             idle.add(new Worker(host.newLoop(name + "-" + started++)));

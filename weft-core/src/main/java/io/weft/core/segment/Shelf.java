@@ -1,5 +1,6 @@
 package io.weft.core.segment;
 
+import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Settings;
 import io.weft.core.segment.FreeFiles.Free;
@@ -96,10 +97,56 @@ final class Shelf {
         copy.fileBytes = Math.max(copy.fileBytes, end);
     }
 
-    /** What writes a new, pinned copy's file, header first. */
+    /** Makes sure that there is room for a file that is no copy to grow. */
+    void claim(long bytes, Use use) throws IOException {
+        freeFiles.claim(bytes, use);
+    }
+
+    /** Writes the next bytes of a pinned copy's file to the page cache. It must stay pinned until {@link #sync}. */
+    void append(Copy copy, long fileOffset, List<ByteBuf> pieces) throws IOException {
+        open(copy).append(fileOffset, pieces);
+        copy.dirty = true;
+    }
+
+    /** The same for records from a journal, in a copy that an earlier process left open. */
+    void restore(Copy copy, int offset, ByteBuf records) throws IOException {
+        open(copy).write((long) SegmentFiles.HEADER_BYTES + offset, records);
+        copy.readableBytes = Math.max(copy.readableBytes, offset + records.readableBytes());
+        copy.fileBytes = Math.max(copy.fileBytes, (long) SegmentFiles.HEADER_BYTES + copy.readableBytes);
+        copy.dirty = true;
+    }
+
+    /** Syncs what the page cache has been given of a pinned copy. After a failure it is read through before it is sealed. */
+    void sync(Copy copy) throws IOException {
+        synchronized (copy) {
+            if (copy.dirty) {
+                copy.dirty = false;
+                try {
+                    open(copy).sync();
+                } catch (IOException e) {
+                    copy.dirty = true;
+                    copy.syncFailed = true;
+                    copy.writtenHere = false;
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Fails unless all that was ever appended to a copy is durable in its file. The copy need not be pinned. */
+    void checkpoint(Copy copy) throws IOException {
+        synchronized (copy) {
+            if (copy.syncFailed) {
+                throw new IOException("a sync of segment " + copy.segment + " has failed");
+            }
+            sync(copy);
+        }
+    }
+
+    /** What writes a new, pinned copy's file past the page cache, header first. */
     Disk.Appender overwrite(Copy copy) throws IOException {
         synchronized (copy) {
-            return disk.overwrite(copy.name, copy.cached);
+            return disk.overwrite(copy.name);
         }
     }
 

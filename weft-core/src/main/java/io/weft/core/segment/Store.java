@@ -21,12 +21,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Wires a broker's replica of the segment store: a loop for appends and a few for fetches in each lane, and a system loop
  * for the appends that are not batches and for keeping, repair and scrubbing.
  */
 public final class Store {
+    private static final Logger LOG = LoggerFactory.getLogger(Store.class);
+
     /** One append lane can feed many readers, whose sends cost more than its writes. */
     private static final int FETCH_LOOPS_FOR_A_LANE = 4;
 
@@ -37,9 +41,11 @@ public final class Store {
     private final Shelf shelf;
     private final Pusher pusher;
     private final int lanes;
+    private final boolean replayed;
     private final List<Host.Lane> appendLanes = new ArrayList<>();
 
     private Store(Host host, Agent agent, Shelf shelf, Pusher pusher) {
+        this.replayed = replayJournals(host, shelf);
         this.host = host;
         this.agent = agent;
         this.shelf = shelf;
@@ -62,6 +68,17 @@ public final class Store {
                 host.halt("cannot read the folder of segments: " + e.getMessage());
             }
         });
+    }
+
+    /** A node must start on a full disk. The copies that it could not complete count as missing until a later start does. */
+    private static boolean replayJournals(Host host, Shelf shelf) {
+        try {
+            new JournalFiles().replay(host.disk(), shelf);
+            return true;
+        } catch (IOException e) {
+            LOG.warn("Cannot replay the journal, which is kept for the next start: {}", e.getMessage());
+            return false;
+        }
     }
 
     private void startSystem(Cluster cluster) {
@@ -89,7 +106,7 @@ public final class Store {
         Keeper keeper = new Keeper(cluster, shelf, checker, keeperDisk, retentionBytes);
         Scrubber scrubber = new Scrubber(host, loop, shelf, keeper, checker, bulkDisk);
         Repairer repairer = new Repairer(host, cluster, shelf, keeper, checker, keeperDisk, bulkDisk);
-        Routes routes = new AppendLane(host, cluster, shelf, Use.SYSTEM, "store-system")
+        Routes routes = new AppendLane(host, cluster, shelf, Use.SYSTEM, "store-system", AppendLane.NO_JOURNAL)
                 .routes()
                 .onRequest(StoreMessages.Repair.class, repairer::onOrder)
                 .onRequest(
@@ -100,7 +117,7 @@ public final class Store {
                                 failure -> reply.fail(AppendLane.failure(failure))));
         serveFetches(segment -> loop.execute(() -> scrubber.suspect(segment)));
         for (int i = 0; i < lanes; i++) {
-            startAppendLane("store-" + i, new Host.Lane(loop, routes));
+            startAppendLane(i, new Host.Lane(loop, routes));
         }
     }
 
@@ -143,10 +160,12 @@ public final class Store {
         host.serve(Service.FETCH, fetchLanes);
     }
 
-    private void startAppendLane(String name, Host.Lane system) {
+    private void startAppendLane(int lane, Host.Lane system) {
+        String name = "store-" + lane;
+        int journal = replayed ? lane : AppendLane.NO_JOURNAL;
         Loop loop = host.newLoop(name);
         loop.execute(() -> {
-            Routes routes = new AppendLane(host, agent.cluster(loop), shelf, Use.BATCHES, name).routes();
+            Routes routes = new AppendLane(host, agent.cluster(loop), shelf, Use.BATCHES, name, journal).routes();
             system.loop().execute(() -> onAppendLane(new Host.Lane(loop, routes), system));
         });
     }

@@ -22,6 +22,7 @@ public final class SimDisk {
     private boolean cutsRewrite;
     private boolean greedy;
     private boolean garbles;
+    private boolean forgets;
 
     SimDisk(SimWorld world, Runnable cutPower) {
         this.world = world;
@@ -59,6 +60,11 @@ public final class SimDisk {
     /** Makes it a disk that Weft's guarantees exclude: a power cut destroys the synced bytes of blocks being rewritten. */
     public void garbleTornBlocks() {
         garbles = true;
+    }
+
+    /** From now on a failed sync marks its file's pages as clean, as Linux does, so that a retry succeeds in vain. */
+    public void forgetFailedWrites() {
+        forgets = true;
     }
 
     public void failNextSyncs(int count) {
@@ -126,6 +132,10 @@ public final class SimDisk {
             int slash = path.lastIndexOf('/');
             simFolder(path.substring(0, slash)).plant(path.substring(slash + 1), file.copy());
         });
+    }
+
+    boolean forgetsFailedWrites() {
+        return forgets;
     }
 
     boolean hasFailed() {

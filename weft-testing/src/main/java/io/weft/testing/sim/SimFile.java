@@ -66,6 +66,11 @@ final class SimFile {
         syncedSize = size;
     }
 
+    /** What has been written stays in the cache, but no later sync takes it to the medium. */
+    void forgetWrites() {
+        dirty.clear();
+    }
+
     /**
      * The cache is gone. Unsynced sectors are all lost, or each survives with a chance, and then the length may be old,
      * new or between. Of the others, one in four is torn: each of its bytes is old or new.

@@ -63,7 +63,7 @@ final class SimFolder implements Disk {
     }
 
     @Override
-    public Appender overwrite(String name, boolean cached) throws IOException {
+    public Appender overwrite(String name) throws IOException {
         return new Handle(existing(name), true);
     }
 
@@ -144,16 +144,21 @@ final class SimFolder implements Disk {
 
         @Override
         public void appendAndSync(List<ByteBuf> pieces) throws IOException {
-            boolean rewrites = appendedBytes % BLOCK_BYTES != 0;
+            append(appendedBytes, pieces);
+            sync();
+        }
+
+        @Override
+        public void append(long offset, List<ByteBuf> pieces) throws IOException {
+            appendedBytes = offset;
             for (ByteBuf piece : pieces) {
                 write(appendedBytes, piece);
                 appendedBytes += piece.readableBytes();
             }
             file().write(appendedBytes, Unpooled.wrappedBuffer(PADDING, 0, (int) -appendedBytes & (BLOCK_BYTES - 1)));
-            if (rewrites) {
+            if (offset % BLOCK_BYTES != 0) {
                 disk.afterRewrite();
             }
-            sync();
         }
 
         @Override
@@ -168,7 +173,14 @@ final class SimFolder implements Disk {
 
         @Override
         public void sync() throws IOException {
-            disk.beforeSync();
+            try {
+                disk.beforeSync();
+            } catch (IOException e) {
+                if (disk.forgetsFailedWrites()) {
+                    file().forgetWrites();
+                }
+                throw e;
+            }
             file().sync();
         }
 

@@ -83,7 +83,7 @@ class SimWorldTest {
         Disk.File file = folder.open("used");
         file.write(Disk.Appender.BLOCK_BYTES - 1, Unpooled.wrappedBuffer(new byte[] {1, 2}));
 
-        folder.overwrite("used", false).appendAndSync(List.of(Unpooled.copyLong(7)));
+        folder.overwrite("used").appendAndSync(List.of(Unpooled.copyLong(7)));
 
         ByteBuf edge = Unpooled.buffer();
         file.read(Disk.Appender.BLOCK_BYTES - 1, edge, 2);
