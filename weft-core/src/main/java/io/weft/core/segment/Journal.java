@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * A lane's write-ahead journal: one write and one sync make appends to many segments durable, while their own files are
  * written only to the page cache. A start {@link JournalFiles#replay replays} it.
  *
- * <p>It has two files, and turns to the other when one is full or a few seconds old. A checkpoint then syncs the copies that
+ * <p>It has two files, and turns to the other when one is full or half a second old. A checkpoint then syncs the copies that
  * the file has entries for. A file is overwritten only after its checkpoint has succeeded, so every confirmed byte is always
  * durable in the journal or in its copy. After a failed checkpoint the journal takes nothing more until the node restarts.
  *
@@ -30,8 +30,8 @@ final class Journal {
     private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
     private static final int MAX_FILE_BYTES = 8 << 20;
 
-    /** Nothing checks the journal for damage, so no byte depends on it for longer than it would wait for the scrub. */
-    private static final long TURN_NS = 4_000_000_000L;
+    /** It keeps checkpoints small. And nothing checks the journal for damage, so no byte may depend on it for long. */
+    private static final long TURN_NS = 500_000_000;
 
     private final Cluster cluster;
     private final Disk folder;
@@ -61,7 +61,7 @@ final class Journal {
 
     Journal(Host host, Cluster cluster, Shelf shelf, DiskLoops disks, int lane) {
         this.cluster = cluster;
-        this.folder = host.disk();
+        this.folder = shelf.folder();
         this.shelf = shelf;
         this.disks = disks;
         this.lane = lane;

@@ -45,8 +45,9 @@ final class JournalFiles {
         finishRecord(out, at, key, position);
     }
 
-    /** Makes all that the folder's journals hold durable in the segments' own files, and then empties them. It blocks. */
-    void replay(Disk folder, Shelf shelf) throws IOException {
+    /** Makes all that a shelf's journals hold durable in the segments' own files, and then empties them. It blocks. */
+    void replay(Shelf shelf) throws IOException {
+        Disk folder = shelf.folder();
         for (String name : folder.list().stream().filter(NAME.asMatchPredicate()).toList()) {
             try (Disk.File file = folder.open(name)) {
                 ByteBuf bytes = Unpooled.buffer((int) file.size());

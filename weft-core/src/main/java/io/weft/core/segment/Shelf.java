@@ -296,6 +296,10 @@ final class Shelf {
         closeExcess();
     }
 
+    Disk folder() {
+        return disk;
+    }
+
     void syncFolder() throws IOException {
         disk.syncFolder();
     }

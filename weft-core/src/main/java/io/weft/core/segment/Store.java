@@ -45,7 +45,7 @@ public final class Store {
     private final List<Host.Lane> appendLanes = new ArrayList<>();
 
     private Store(Host host, Agent agent, Shelf shelf, Pusher pusher) {
-        this.replayed = replayJournals(host, shelf);
+        this.replayed = replayJournals(shelf);
         this.host = host;
         this.agent = agent;
         this.shelf = shelf;
@@ -71,9 +71,9 @@ public final class Store {
     }
 
     /** A node must start on a full disk. The copies that it could not complete count as missing until a later start does. */
-    private static boolean replayJournals(Host host, Shelf shelf) {
+    private static boolean replayJournals(Shelf shelf) {
         try {
-            new JournalFiles().replay(host.disk(), shelf);
+            new JournalFiles().replay(shelf);
             return true;
         } catch (IOException e) {
             LOG.warn("Cannot replay the journal, which is kept for the next start: {}", e.getMessage());

@@ -17,6 +17,7 @@ public final class SimDisk {
     private long syncNs = 300_000;
     private long capacityBytes = Long.MAX_VALUE;
     private long changesUntilPowerCut = -1;
+    private long syncs;
     private int syncsToFail;
     private boolean failed;
     private boolean cutsRewrite;
@@ -74,6 +75,10 @@ public final class SimDisk {
     /** The paths of all files, sorted. */
     public List<String> paths() {
         return List.copyOf(files().keySet());
+    }
+
+    public long syncs() {
+        return syncs;
     }
 
     public long usedBytes() {
@@ -177,6 +182,7 @@ public final class SimDisk {
 
     void beforeSync() throws IOException {
         beforeChange();
+        syncs++;
         world.block(world.vary(syncNs));
         if (syncsToFail > 0) {
             syncsToFail--;
