@@ -65,8 +65,9 @@ final class Journal {
         this.shelf = shelf;
         this.disks = disks;
         this.lane = lane;
-        this.maxFileBytes = Math.min(
-                MAX_FILE_BYTES, SegmentWriter.segmentBytes(host.settings(), SegmentInfo.Kind.BATCHES) / 4);
+        // Files grow by whole blocks, so with the smallest segments there is no journal.
+        int shareBytes = SegmentWriter.segmentBytes(host.settings(), SegmentInfo.Kind.BATCHES) / 8;
+        this.maxFileBytes = Math.min(MAX_FILE_BYTES, shareBytes & -Disk.Appender.BLOCK_BYTES);
         cluster.loop().every(TURN_NS, () -> {
             create();
             mustTurn |= committing || length > 0;

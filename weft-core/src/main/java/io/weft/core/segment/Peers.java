@@ -189,7 +189,7 @@ final class Peers {
                 peer.behind.ask(() -> session(peer));
                 peer.beside.ask(() -> besideSession(peer));
             }
-            boolean frozen = Math.min(waitNs, peer.beside.waitNs(nowNs)) > answerNs;
+            boolean frozen = Math.min(waitNs, peer.beside.waitNs(nowNs)) > answerNs && !areAllInSyncs(segment, nowNs);
             boolean queued = peer.behind.waitNs(nowNs) > LATE_NS && waitNs < ALL_SILENT_NS;
             boolean stalled =
                     frozen || (!queued && waitNs > Math.max(patienceNs, Math.min(4 * othersNs, ALL_SILENT_NS)));
@@ -220,6 +220,18 @@ final class Peers {
 
     void close() {
         peers.values().forEach(Peer::disconnect);
+    }
+
+    /** A lane that waits for its own sync is silent. If this node's is and all the others are, their shared disk has stalled. */
+    private boolean areAllInSyncs(OpenSegment segment, long nowNs) {
+        boolean own = false;
+        for (Peer peer : segment.peers) {
+            own |= peer.replica.node() == cluster.self().id();
+            if (peer.beside.waitNs(nowNs) == 0) {
+                return false;
+            }
+        }
+        return own;
     }
 
     private long patienceNs(long leastNs, ToLongFunction<Peer> peakNs) {

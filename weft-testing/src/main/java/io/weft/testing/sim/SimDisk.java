@@ -18,6 +18,7 @@ public final class SimDisk {
     private long capacityBytes = Long.MAX_VALUE;
     private long changesUntilPowerCut = -1;
     private long syncs;
+    private long stalledUntilNs;
     private int syncsToFail;
     private boolean failed;
     private boolean cutsRewrite;
@@ -36,6 +37,11 @@ public final class SimDisk {
 
     public void setSyncTime(Duration usual) {
         syncNs = usual.toNanos();
+    }
+
+    /** No sync ends within this time from now. */
+    public void stall(Duration time) {
+        stalledUntilNs = world.nowNs() + time.toNanos();
     }
 
     public void setCapacity(long bytes) {
@@ -183,7 +189,7 @@ public final class SimDisk {
     void beforeSync() throws IOException {
         beforeChange();
         syncs++;
-        world.block(world.vary(syncNs));
+        world.block(Math.max(0, stalledUntilNs - world.localNs()) + world.vary(syncNs));
         if (syncsToFail > 0) {
             syncsToFail--;
             failed = true;

@@ -95,7 +95,7 @@ class JournalTest {
         StoreRig rig = new StoreRig(1, 2, 5, "segment.bytes", "128MiB");
         List<StoreRig.Load> loads = loads(rig);
         rig.run(1000);
-        rig.ids().forEach(node -> rig.machine(node).disk().setSyncTime(ofMillis(200)));
+        rig.ids().forEach(node -> rig.machine(node).disk().stall(ofMillis(400)));
         rig.run(1000);
         loads.forEach(StoreRig.Load::finish);
         assertThat(rig.counter("weft.store.moves")).isZero();
@@ -106,7 +106,7 @@ class JournalTest {
         StoreRig rig = new StoreRig(1, 2, 5, "segment.bytes", "128MiB");
         StoreRig.Load load = rig.new Load(1);
         rig.run(1000);
-        rig.machine(2).disk().setSyncTime(ofMillis(5000));
+        rig.machine(2).disk().stall(ofMillis(5000));
         rig.run(1000);
         load.finish();
         assertThat(load.longestWaitMs).isLessThan(150);
