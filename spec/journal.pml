@@ -14,7 +14,7 @@
  * fail: -DSEAL_AFTER_FAILURE
  * fail: -DEMPTY_BEFORE_SYNC
  */
-#define RECORDS 4
+#define RECORDS 3
 
 byte confirmed, medium, pages, journal[2];
 bit half;
@@ -53,6 +53,8 @@ end:
         atomic { !crashed -> dirty = true };
         atomic { !crashed -> journal[half] = (fresh -> 0 : journal[half]) | 1 << next; fresh = false; SAFE };
         atomic { !crashed && !closed -> confirmed = confirmed | 1 << next; next++; SAFE }
+    /* A commit for another segment. */
+    :: atomic { !crashed && fresh && !stopped -> journal[half] = 0; fresh = false; SAFE }
     :: atomic { !crashed && !fresh && !checkpointing -> half = 1 - half; fresh = true; checkpointing = true }
     od
 }
