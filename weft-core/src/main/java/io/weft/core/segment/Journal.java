@@ -161,13 +161,10 @@ final class Journal {
         length = 0;
         mustTurn = false;
         checkpointing = true;
-        disks.submit(
-                () -> checkpoint(full, written),
-                done -> checkpointing = false,
-                failure -> {
-                    LOG.warn("The journal is not used until this node restarts: {}", failure.getMessage());
-                    stopped = true;
-                });
+        disks.submit(() -> checkpoint(full, written), done -> checkpointing = false, failure -> {
+            LOG.warn("The journal is not used until this node restarts: {}", failure.getMessage());
+            stopped = true;
+        });
     }
 
     private Done checkpoint(Disk.@Nullable Appender full, Set<Copy> written) throws IOException {

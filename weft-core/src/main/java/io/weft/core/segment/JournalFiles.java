@@ -48,7 +48,8 @@ final class JournalFiles {
     /** Makes all that a shelf's journals hold durable in the segments' own files, and then empties them. It blocks. */
     void replay(Shelf shelf) throws IOException {
         Disk folder = shelf.folder();
-        for (String name : folder.list().stream().filter(NAME.asMatchPredicate()).toList()) {
+        for (String name :
+                folder.list().stream().filter(NAME.asMatchPredicate()).toList()) {
             try (Disk.File file = folder.open(name)) {
                 ByteBuf bytes = Unpooled.buffer((int) file.size());
                 file.read(0, bytes, bytes.capacity());

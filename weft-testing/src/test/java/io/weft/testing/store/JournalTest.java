@@ -26,7 +26,9 @@ class JournalTest {
         loads.forEach(StoreRig.Load::finish);
 
         long syncs = rig.machine(1).disk().syncs();
-        assertThat(syncs).as("where a sync for each of three segments makes over 800").isBetween(200L, 500L);
+        assertThat(syncs)
+                .as("where a sync for each of three segments makes over 800")
+                .isBetween(200L, 500L);
         rig.verify();
     }
 
