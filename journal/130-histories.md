@@ -28,7 +28,12 @@ it stops, the root waits again, and the next recovery stops the other. So `recov
 **Further faults found.** Segment ids were given out again after a recovery, so a broker that came back late could hold other bytes
 under a live id. They are now skipped. `accept.root.loss` rolled the log back without a new history, and now begins one.
 
-**Not covered.** Readers of release 0.1, and Kafka's consumers, cannot be told. A cluster whose disks are all rolled back together
+**Kafka's clients** hold two ids that the listener chose, and both now tell the history. A producer's id has its serial, so one from before
+a recovery is fenced; until then its retry could be told an offset that had been given up. A member's id names the history. An error in a
+heartbeat would not do, since Java's client only logs it, so the member is asked to join again and fails there. Leader epochs would reach
+consumers with no group too, but they make a client seek and carry on, and kafkajs has none. They were not built.
+
+**Not covered.** Readers of release 0.1, and Kafka's consumers that have no group, cannot be told. A cluster whose disks are all rolled back together
 cannot know.
 
 **Cost.** 16 bytes in each handshake, one comparison for a descriptor, and one more call for a frame in the client.

@@ -56,8 +56,12 @@ final class Control {
         topics = new TopicTable(loop, weft, options.nodeId(), options.shared());
         discovery = new Discovery(options.clusterId(), listeners, topics);
         topicAdmin = new TopicAdmin(topics, options.shared());
-        coordinator =
-                new Coordinator(loop, weft.groups(), listeners, options.memory().share(MemoryUse.KAFKA_GROUPS));
+        coordinator = new Coordinator(
+                loop,
+                weft.groups(),
+                listeners,
+                options.history(),
+                options.memory().share(MemoryUse.KAFKA_GROUPS));
         offsets = new Offsets(weft.groups(), coordinator, topics);
         groupAdmin = new GroupAdmin(weft.groups(), coordinator);
         loop.execute(new Sweeper(loop, weft.groups(), coordinator, options.shared())::sweepLater);

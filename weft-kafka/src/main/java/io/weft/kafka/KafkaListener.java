@@ -13,6 +13,7 @@ import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.produce.PartitionWriters;
 import io.weft.kafka.produce.Unpacker;
 import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.netty.ConnectionLimit;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.NettyLoop;
@@ -64,6 +65,7 @@ public final class KafkaListener {
             InetSocketAddress bind,
             @Nullable SslContext tls,
             Gate gate,
+            HistoryGate history,
             int threads,
             ConnectionLimit clients,
             MemoryBudget memory,

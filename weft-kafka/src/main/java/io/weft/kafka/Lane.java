@@ -31,6 +31,7 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
                 new Producer.Context(
                         loop,
                         weft,
+                        options.history(),
                         control.listeners,
                         control.topics,
                         new Unpacker(),

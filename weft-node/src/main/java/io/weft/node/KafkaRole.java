@@ -57,6 +57,7 @@ final class KafkaRole {
                 new InetSocketAddress(configuration.bindAddress().getAddress(), port),
                 configuration.serverTls(),
                 gate,
+                host.historyGate(),
                 settings.get(THREADS),
                 host.clients(),
                 host.memory(),

@@ -210,8 +210,8 @@ public final class NodeAgent implements Agent {
         if (joiner.self().incarnation() != 0
                 && (before.self().incarnation() == 0
                         || before.view().facts() != views.view().facts())) {
-            History history = Lineage.of(views.view(), host.settings().get(NodeSettings.CLUSTER_ID))
-                    .history();
+            Lineage lineage = Lineage.of(views.view(), host.settings().get(NodeSettings.CLUSTER_ID));
+            History history = lineage.history();
             if (host.historyGate().history().anyBranch().excludes(history)) {
                 haltForRecovery();
                 return;
@@ -219,7 +219,7 @@ public final class NodeAgent implements Agent {
             if (!history.equals(host.historyGate().history())) {
                 LOG.info("Node {} has the history {}", joiner.self().id(), history);
             }
-            host.historyGate().enter(history);
+            host.historyGate().enter(history, lineage.earlier().isKnown() ? lineage.firstSerial() : 0);
         }
         if (before.self() != joiner.self() || before.view() != views.view() || before.leader() != finder.leader()) {
             knowledge = new ClusterHandle.Knowledge(joiner.self(), views.view(), finder.leader());

@@ -11,6 +11,7 @@ import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.Register;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.wire.Failure;
@@ -54,12 +55,14 @@ public final class Coordinator {
     private final Groups store;
     private final MemoryShare memory;
     private final Listeners listeners;
+    private final MemberIds memberIds;
     private final long process;
     private final Map<String, Group> groups = new HashMap<>();
     private final Map<String, CompletableFuture<Void>> loading = new HashMap<>();
     private List<Node> seenListeners = List.of();
 
-    public Coordinator(Loop loop, Groups store, Listeners listeners, MemoryShare memory) {
+    public Coordinator(Loop loop, Groups store, Listeners listeners, HistoryGate history, MemoryShare memory) {
+        this.memberIds = new MemberIds(history);
         this.memory = memory;
         this.loop = loop;
         this.store = store;
@@ -69,6 +72,7 @@ public final class Coordinator {
     }
 
     public CompletableFuture<JoinGroupResponseData> join(Caller caller, JoinGroupRequestData request) {
+        memberIds.check(request.memberId(), Errors.INCONSISTENT_CLUSTER_ID);
         int sessionMs = request.sessionTimeoutMs();
         if (sessionMs < LEAST_SESSION_MS || sessionMs > LONGEST_SESSION_MS) {
             throw Errors.INVALID_SESSION_TIMEOUT.exception();
@@ -84,11 +88,12 @@ public final class Coordinator {
                         .toList());
         return with(caller, request.groupId(), true, group -> {
             reserve(terms.bytes(), request.memberId().isEmpty());
-            return group.join(request, terms);
+            return group.join(request, terms, memberIds);
         });
     }
 
     public CompletableFuture<SyncGroupResponseData> sync(Caller caller, SyncGroupRequestData request) {
+        checkHistory(request.memberId());
         return with(caller, request.groupId(), false, group -> {
             reserve(
                     request.assignments().stream()
@@ -100,6 +105,7 @@ public final class Coordinator {
     }
 
     public CompletableFuture<HeartbeatResponseData> heartbeat(Caller caller, HeartbeatRequestData request) {
+        checkHistory(request.memberId());
         return with(caller, request.groupId(), false, group -> completedFuture(group.heartbeat(request)));
     }
 
@@ -120,6 +126,11 @@ public final class Coordinator {
             // Whoever has seen the last member go may delete the group at once.
             return group.isEmpty() ? group.flush().thenApply(stored -> response) : completedFuture(response);
         });
+    }
+
+    /** Sends a member of another history back to join, where it fails. */
+    void checkHistory(String memberId) {
+        memberIds.check(memberId, Errors.REBALANCE_IN_PROGRESS);
     }
 
     /** Reads a group for a caller, without taking it. */

@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -104,7 +103,7 @@ final class Group {
         }
     }
 
-    CompletableFuture<JoinGroupResponseData> join(JoinGroupRequestData request, Member.Terms terms) {
+    CompletableFuture<JoinGroupResponseData> join(JoinGroupRequestData request, Member.Terms terms, MemberIds ids) {
         Member member = request.memberId().isEmpty() ? null : member(request.memberId(), request.groupInstanceId());
         Member replaced = member == null ? instance(request.groupInstanceId()) : member;
         admit(request.protocolType(), terms, replaced);
@@ -113,7 +112,7 @@ final class Group {
                 members.remove(replaced.id);
                 replaced.refuse(Errors.FENCED_INSTANCE_ID);
             }
-            member = new Member(UUID.randomUUID().toString(), terms, loop.nowNs());
+            member = new Member(ids.next(), terms, loop.nowNs());
             members.put(member.id, member);
         }
         member.refuse(Errors.REBALANCE_IN_PROGRESS);

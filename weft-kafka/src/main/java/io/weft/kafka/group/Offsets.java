@@ -44,6 +44,7 @@ public final class Offsets {
     }
 
     public CompletableFuture<OffsetCommitResponseData> commit(Caller caller, OffsetCommitRequestData request) {
+        coordinator.checkHistory(request.memberId());
         OffsetCommitResponseData response = new OffsetCommitResponseData();
         Map<String, Offset> offsets = new HashMap<>();
         List<OffsetCommitResponsePartition> accepted = new ArrayList<>();

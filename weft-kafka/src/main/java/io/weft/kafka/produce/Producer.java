@@ -5,6 +5,7 @@ import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
@@ -44,7 +45,13 @@ public final class Producer {
      * @param unanswered the batches that have been published and have no outcome yet
      */
     public record Context(
-            Loop loop, Weft weft, Listeners listeners, TopicTable topics, Unpacker unpacker, Budget unanswered) {}
+            Loop loop,
+            Weft weft,
+            HistoryGate history,
+            Listeners listeners,
+            TopicTable topics,
+            Unpacker unpacker,
+            Budget unanswered) {}
 
     private record Key(long producerId, String topic, int partition) {}
 
@@ -129,6 +136,12 @@ public final class Producer {
     }
 
     private Sequence sequence(Principal principal, Append append) {
+        if (ProducerIds.isFromBefore(
+                append.batch.producerId(), context.history().firstSerial())) {
+            throw Errors.PRODUCER_FENCED.exception(
+                    "the cluster has been recovered or restored, and has another history than "
+                            + "when this producer began: open a new producer");
+        }
         Key key = new Key(append.batch.producerId(), append.topic, append.partition);
         if (sequences.size() >= MAX_SEQUENCES && !sequences.containsKey(key)) {
             sequences.values().stream().filter(Sequence::isIdle).forEach(Sequence::close);

@@ -11,6 +11,7 @@ import io.weft.protocol.publish.Stamps;
  */
 final class ProducerIds {
     private static final int HIGH_SHIFT = 59;
+    private static final int SERIAL_BITS = HIGH_SHIFT - Buckets.BITS - Buckets.SLOT_BITS;
 
     private ProducerIds() {}
 
@@ -18,6 +19,12 @@ final class ProducerIds {
         int hour = (int) (wallMs / HOUR_MS) & Stamps.MAX;
         return (Buckets.withSlot(publisher, hour) & ((1L << HIGH_SHIFT) - 1))
                 | (long) (hour >>> Buckets.SLOT_BITS) << HIGH_SHIFT;
+    }
+
+    /** Whether an id was issued before a serial, unless that is 0. An id keeps only a serial's low bits, so they wrap. */
+    static boolean isFromBefore(long id, long serial) {
+        long distance = (id >>> Buckets.BITS + Buckets.SLOT_BITS) - serial;
+        return serial != 0 && distance << Long.SIZE - SERIAL_BITS < 0;
     }
 
     /**

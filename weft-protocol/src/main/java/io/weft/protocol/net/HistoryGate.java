@@ -14,6 +14,7 @@ public final class HistoryGate {
     private final Map<Session, Guest> guests = new ConcurrentHashMap<>();
     private final AtomicLong arrivals = new AtomicLong();
     private volatile History history = History.NONE;
+    private volatile long firstSerial;
 
     private record Guest(long number, Session session, Loop loop, History expected) {}
 
@@ -21,11 +22,17 @@ public final class HistoryGate {
         return history;
     }
 
+    /** If a recovery began this history, the publishers of earlier ones have serials below this. Otherwise it is 0. */
+    public long firstSerial() {
+        return firstSerial;
+    }
+
     /** Call it before anything of the new history reaches the loops that serve. */
-    public void enter(History next) {
+    public void enter(History next, long nextFirstSerial) {
         if (next.equals(history)) {
             return;
         }
+        firstSerial = nextFirstSerial;
         history = next;
         // In order of arrival, so that a simulated run repeats.
         guests.values().stream()

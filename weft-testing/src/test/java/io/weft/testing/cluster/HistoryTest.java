@@ -125,7 +125,7 @@ class HistoryTest {
         cluster.awaitHealthy();
         cluster.machine(1).kill();
         SimHost stranger = cluster.machine(1).start(new Settings(Map.of()));
-        stranger.historyGate().enter(new History(7, 0));
+        stranger.historyGate().enter(new History(7, 0), 0);
         for (Service service : List.of(Service.FRONT, Service.BROKER)) {
             stranger.serve(service, List.of(new Host.Lane(stranger.newLoop("stranger"), new Routes())));
         }
