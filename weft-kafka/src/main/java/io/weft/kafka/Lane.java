@@ -3,7 +3,7 @@ package io.weft.kafka;
 import io.weft.client.Log;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
-import io.weft.kafka.common.Fresh;
+import io.weft.kafka.common.Futures;
 import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.fetch.Fetcher;
 import io.weft.kafka.fetch.PartitionSummaries;
@@ -39,7 +39,7 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
                 new Fetcher.Context(
                         loop,
                         log,
-                        new Fresh<>(log::boundsAsync),
+                        Futures.shared(log::boundsAsync),
                         new PartitionSummaries(loop, log, control.topics),
                         control.topics,
                         cache,

@@ -11,8 +11,8 @@ import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.net.SharedQuestion;
 import io.weft.protocol.wire.Failure;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,8 +34,7 @@ final class StatusDesk {
 
     private final Settings settings;
     private final ClusterHandle cluster;
-    private final List<Reply<Status.Report>> waiting = new ArrayList<>();
-    private boolean inquiring;
+    private final SharedQuestion<Status.Report> status = new SharedQuestion<>(this::inquire);
 
     StatusDesk(Settings settings, ClusterHandle cluster) {
         this.settings = settings;
@@ -43,26 +42,14 @@ final class StatusDesk {
     }
 
     void answer(Reply<Status.Report> reply) {
-        if (waiting.size() >= MAX_WAITING) {
+        if (status.waiting() >= MAX_WAITING) {
             reply.fail(Failure.Code.UNAVAILABLE, "too many requests for the status: try again later");
             return;
         }
-        waiting.add(reply);
-        inquire();
+        status.ask(reply::send);
     }
 
-    private void inquire() {
-        if (inquiring || waiting.isEmpty()) {
-            return;
-        }
-        inquiring = true;
-        List<Reply<Status.Report>> replies = List.copyOf(waiting);
-        waiting.clear();
-        Consumer<Status.Report> onReport = report -> {
-            replies.forEach(reply -> reply.send(report));
-            inquiring = false;
-            inquire();
-        };
+    private void inquire(Consumer<Status.Report> onReport) {
         if (cluster.rootLeader() == null) {
             askVoters(onReport);
         } else {

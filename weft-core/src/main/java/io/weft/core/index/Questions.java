@@ -9,6 +9,7 @@ import io.weft.protocol.index.IndexMessages.Found;
 import io.weft.protocol.index.IndexMessages.SeekTime;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.SharedQuestion;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,14 +23,15 @@ final class Questions {
     /** Beyond this many that wait, a question is refused as unavailable. */
     private static final int MOST_WAITING = 65_536;
 
-    private final Cluster cluster;
     private final Epochs epochs;
     private final List<Seek> seeks = new ArrayList<>();
-    private List<Asker> askers = new ArrayList<>();
-    private boolean asking;
+    private final SharedQuestion<Consumer<Asker>> rootProgress;
 
     Questions(Cluster cluster, Epochs epochs, Routes routes) {
-        this.cluster = cluster;
+        this.rootProgress = new SharedQuestion<>(onAnswer -> cluster.askRoot(
+                new AskProgress(),
+                answer -> onAnswer.accept(asker -> asker.then.accept(answer)),
+                failure -> onAnswer.accept(asker -> asker.reply.fail(failure))));
         this.epochs = epochs;
         routes.onRequest(AskBounds.class, this::onAskBounds).onRequest(SeekTime.class, this::onSeekTime);
     }
@@ -73,34 +75,14 @@ final class Questions {
         return true;
     }
 
-    /** An answer that was asked for before the question came could miss an acknowledged message, so it is not shared. */
     private void withProgress(Reply<?> reply, Consumer<Progress> then) {
         if (admit(reply)) {
-            askers.add(new Asker(reply, then));
-            askProgress();
+            rootProgress.ask(outcome -> outcome.accept(new Asker(reply, then)));
         }
-    }
-
-    private void askProgress() {
-        if (asking || askers.isEmpty()) {
-            return;
-        }
-        asking = true;
-        List<Asker> served = askers;
-        askers = new ArrayList<>();
-        Consumer<Consumer<Asker>> finish = answer -> {
-            asking = false;
-            served.forEach(answer);
-            askProgress();
-        };
-        cluster.askRoot(
-                new AskProgress(),
-                progress -> finish.accept(asker -> asker.then.accept(progress)),
-                failure -> finish.accept(asker -> asker.reply.fail(failure)));
     }
 
     private boolean admit(Reply<?> reply) {
-        boolean room = askers.size() + seeks.size() < MOST_WAITING;
+        boolean room = rootProgress.waiting() + seeks.size() < MOST_WAITING;
         if (!room) {
             reply.fail(Failure.Code.UNAVAILABLE, "this index server has too many open questions: ask another");
         }

@@ -2,6 +2,7 @@ package io.weft.kafka.common;
 
 import io.weft.client.WeftException;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.SharedQuestion;
 import io.weft.protocol.wire.Failure;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -16,6 +17,19 @@ public final class Futures {
             CompletableFuture<? extends T> source, CompletableFuture<T> target) {
         return source.handle((value, thrown) ->
                 thrown == null ? target.complete(value) : target.completeExceptionally(cause(thrown)));
+    }
+
+    /** Makes a {@link SharedQuestion} of one that is answered by a future, on the loop that uses the result. */
+    public static <T> Supplier<CompletableFuture<T>> shared(Supplier<CompletableFuture<T>> question) {
+        SharedQuestion<CompletableFuture<T>> shared = new SharedQuestion<>(onAnswer -> {
+            CompletableFuture<T> asked = question.get();
+            asked.whenComplete((value, thrown) -> onAnswer.accept(asked));
+        });
+        return () -> {
+            CompletableFuture<T> answer = new CompletableFuture<>();
+            shared.ask(asked -> pipe(asked, answer));
+            return answer;
+        };
     }
 
     /** Starts some work on a loop. Cancelling the result, as a closing connection does, cancels the work's future. */

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.weft.client.Bounds;
 import io.weft.client.Log;
 import io.weft.kafka.common.Budget;
-import io.weft.kafka.common.Fresh;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
@@ -58,7 +57,7 @@ public final class Fetcher {
     public record Context(
             Loop loop,
             Log log,
-            Fresh<Bounds> bounds,
+            Supplier<CompletableFuture<Bounds>> bounds,
             PartitionSummaries summaries,
             TopicTable topics,
             BlockCache cache,

@@ -1,7 +1,7 @@
 package io.weft.kafka.fetch;
 
 import io.weft.client.Log;
-import io.weft.kafka.common.Fresh;
+import io.weft.kafka.common.Futures;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.summary.Contents;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ public final class PartitionSummaries {
     private final Loop loop;
     private final Log log;
     private final TopicTable topics;
-    private final Fresh<Void> question = new Fresh<>(this::ask);
+    private final Supplier<CompletableFuture<Void>> question = Futures.shared(this::ask);
     private final Set<String> wanted = new HashSet<>();
     private final Map<String, Summary> summaries = new HashMap<>();
     private @Nullable CompletableFuture<Void> soon;

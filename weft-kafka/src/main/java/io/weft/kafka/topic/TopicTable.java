@@ -7,7 +7,6 @@ import io.weft.client.GroupInfo;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Weft;
-import io.weft.kafka.common.Fresh;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Register;
 import io.weft.kafka.common.SharedSettings;
@@ -59,8 +58,8 @@ public final class TopicTable {
     private final int nodeId;
     private final Supplier<SharedSettings> shared;
     private final Map<String, Shape> shapes = new ConcurrentHashMap<>(Map.of(WHOLE_LOG, new Shape(1, 0)));
-    private final Fresh<Optional<GroupInfo>> stored;
-    private final Fresh<List<String>> published;
+    private final Supplier<CompletableFuture<Optional<GroupInfo>>> stored;
+    private final Supplier<CompletableFuture<List<String>>> published;
     private CompletableFuture<?> lastCreation = completedFuture(null);
 
     /** {@code maxBatchBytes} is 0 if the topic has no limit of its own. */
@@ -84,8 +83,8 @@ public final class TopicTable {
         this.registrar = new PartitionRegistrar(loop, weft.log());
         this.nodeId = nodeId;
         this.shared = shared;
-        this.published = new Fresh<>(weft::topicsAsync);
-        this.stored = new Fresh<>(() -> Register.read(weft.groups(), GROUP).thenApply(info -> {
+        this.published = Futures.shared(weft::topicsAsync);
+        this.stored = Futures.shared(() -> Register.read(weft.groups(), GROUP).thenApply(info -> {
             info.ifPresent(group -> learn(group.offsets()));
             return info;
         }));
