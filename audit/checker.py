@@ -4,111 +4,27 @@ It first merges all acknowledgements and reads into one log. Each rule then comp
 records with that log. A violation is named after its rule.
 """
 
+import copy
 import gc
-import json
 from bisect import bisect_left
-from collections import Counter, defaultdict, namedtuple
-from functools import lru_cache
-from itertools import accumulate, groupby
-from sys import intern
+from collections import defaultdict
+from itertools import groupby
 
-NEVER = float("inf")
-SLACK_NS = 20_000_000  # Between a recorded time and the client library's own reading of the clock.
+from group_rules import GroupRules
+from histories import NEVER, SLACK_NS, History, Report, Sent, highest_before, kafka_hash
+from kafka_rules import KafkaRules
+from operation_rules import OperationRules
 
 # For each call, the failures that the manual lets a correct caller see.
 NO_ANSWER = {"UNREACHABLE", "UNAVAILABLE"}
 INTERRUPTED = NO_ANSWER | {"FENCED", "TRIMMED"}
 ALLOWED_ERRORS = {"open": NO_ANSWER | {"TRIMMED"}, "commit": NO_ANSWER | {"FENCED"},
-                  "bounds": NO_ANSWER, "describe": NO_ANSWER, "search": NO_ANSWER, "after-reset": INTERRUPTED,
-                  "take-back": INTERRUPTED | {"INVALID"}, "switch": INTERRUPTED | {"INVALID"}}
-
-Event = namedtuple("Event", "kind time fields")
-
-
-@lru_cache(maxsize=None)
-def split_once(text):
-    """Many readers record the same fields, and share one list of them."""
-    return text.split()
+                  "bounds": NO_ANSWER, "describe": NO_ANSWER, "search": NO_ANSWER, "lag": NO_ANSWER,
+                  "after-reset": INTERRUPTED, "take-back": INTERRUPTED | {"INVALID"},
+                  "switch": INTERRUPTED | {"INVALID"}}
 
 
-def parse_event(line):
-    kind, time, rest = (line + " ").split(" ", 2)
-    return Event(intern(kind), int(time), split_once(rest) if kind == "message" else rest.split())
-
-
-class History:
-    """One client's record. A last line without its end was cut off by a kill, and is left out."""
-
-    def __init__(self, name, text):
-        header, *lines = text.split("\n")[:-1] or ['{"kind": "empty"}']
-        self.name, self.header = name, json.loads(header)
-        self.kind = self.header["kind"]
-        self.events = list(map(parse_event, lines))
-        self.kinds = {event.kind for event in self.events}
-
-    def all(self, *kinds):
-        return [] if self.kinds.isdisjoint(kinds) else [e for e in self.events if e.kind in kinds]
-
-    def time_of(self, kind):
-        return next((event.time for event in self.events if event.kind == kind), NEVER)
-
-
-class Sent:
-    """A message, and what became of it."""
-
-    __slots__ = ("id", "history", "time", "content", "extras", "batch", "topic", "key",
-                 "outcome", "outcome_time", "code", "position", "seen_time")
-
-    def __init__(self, history, event):
-        self.history, self.time = history, event.time
-        self.id, self.content, self.extras, self.batch = event.fields
-        self.topic, self.key, _ = self.content.split("/")
-        self.outcome = self.code = self.position = None
-        self.outcome_time = self.seen_time = NEVER
-
-    def __str__(self):
-        return f"{self.id} (position {self.position}, outcome {self.outcome})"
-
-
-class Report:
-    def __init__(self):
-        self.counts, self.faults, self.violations = Counter(), Counter(), defaultdict(list)
-
-    def violation(self, rule, text):
-        self.violations[rule].append(text)
-
-    def add(self, other):
-        self.counts += other.counts
-        self.faults += other.faults
-        for rule, texts in other.violations.items():
-            self.violations[rule] += texts
-
-    def __str__(self):
-        def listed(counter):
-            return ", ".join(f"{name} {count:,}" for name, count in sorted(counter.items()) if count)
-
-        lines = [f"counts: {listed(self.counts)}", f"faults: {listed(self.faults) or 'none recorded'}"]
-        for rule, texts in self.violations.items():
-            lines.append(f"VIOLATION {rule}, {len(texts):,} times:")
-            lines += [f"  {text[:1500]}" for text in texts[:4]]
-        return "\n".join([*lines, f"verdict: {'FAIL' if self.violations else 'PASS'}"])
-
-
-@lru_cache(maxsize=None)
-def kafka_hash(key):
-    """MurmurHash2 with Kafka's seed, made positive as its default partitioner does."""
-    data, m, mask = key.encode(), 0x5BD1E995, 0xFFFFFFFF
-    h, whole = 0x9747B28C ^ len(data), len(data) // 4 * 4
-    for i in range(0, whole, 4):
-        k = int.from_bytes(data[i:i + 4], "little") * m & mask
-        h = (h * m ^ (k ^ k >> 24) * m) & mask
-    if whole < len(data):
-        h = (h ^ int.from_bytes(data[whole:], "little")) * m & mask
-    h = (h ^ h >> 13) * m & mask
-    return (h ^ h >> 15) & 0x7FFFFFFF
-
-
-class Checker:
+class Checker(GroupRules, KafkaRules, OperationRules):
     def __init__(self, histories):
         self.histories = histories
         self.report = Report()
@@ -118,6 +34,8 @@ class Checker:
         self.sent = {}  # By id.
         self.sent_by = defaultdict(list)  # By history, in send order.
         self.log = {}  # By position.
+        self.repeats = defaultdict(list)  # By id, the further positions of a message that may have several.
+        self.partitions = {}
 
     def of_kind(self, *kinds):
         return [history for history in self.histories if history.kind in kinds]
@@ -128,15 +46,23 @@ class Checker:
         self.check_attempts()
         self.check_real_time()
         self.check_bounds()
+        self.check_settings()
+        self.check_new_histories()
+        self.check_backup()
         for history in self.of_kind("publisher"):
             self.check_outcomes(history)
             self.check_send_order(history)
+            self.check_repeats(history)
         for history in self.of_kind("file"):
             self.check_file(history)
         for histories in self.grouped("publisher", "name"):
             self.check_name(histories)
         self.check_readers()
-        self.check_searches()
+        for history in self.of_kind("search"):
+            self.check_searches(history)
+            self.check_edges(history)
+        for history in self.of_kind("lag"):
+            self.check_lag(history)
         for history in self.of_kind("idle-group"):
             self.check_idle_groups(history)
         for histories in self.grouped("member", "group"):
@@ -158,7 +84,8 @@ class Checker:
                 message = Sent(history, event)
                 self.sent[message.id] = message
                 self.sent_by[history].append(message)
-        for history in self.histories:
+        # Acknowledgements go first, so that a message with several positions has the acknowledged one.
+        for history in sorted(self.histories, key=lambda history: history.kind != "publisher"):
             if "-kafka-" in history.name:
                 self.counts.update({"Kafka acks": len(history.all("ack")),
                                     "Kafka deliveries": len(history.all("message"))})
@@ -198,7 +125,12 @@ class Checker:
         self.place(message, int(position), time, history)
 
     def place(self, message, position, time, history):
-        if self.log.get(position, message) is not message:
+        if message.position not in (None, position) and message.history.header.get("repeats"):
+            if position not in self.repeats[message.id]:
+                self.repeats[message.id].append(position)
+            message = copy.copy(message)
+            message.position, message.seen_time = position, time
+        if self.log.get(position, message).id != message.id:
             self.fail("reassigned", f"{history.name} has {message.id} at {position}, "
                       f"where another client has {self.log[position].id}")
         elif message.position not in (None, position):
@@ -209,6 +141,13 @@ class Checker:
 
     def between(self, first, end):
         return self.ordered[bisect_left(self.positions, first):bisect_left(self.positions, end)]
+
+    def partition(self, topic, partition, partitions):
+        key = topic, partition, partitions
+        if key not in self.partitions:
+            self.partitions[key] = [m for m in self.ordered
+                                    if m.topic == topic and kafka_hash(m.key) % partitions == partition]
+        return self.partitions[key]
 
     def check_run(self):
         """Nothing crashed or hung, and the last reader went over all that is left of the log."""
@@ -224,16 +163,9 @@ class Checker:
                     self.fail("error", f"{history.name}: {' '.join(fields)}")
         self.finished = bool(self.run.all("finished"))
         reached = [int(event.fields[0]) for history in self.of_kind("reader")
-                   if history.header.get("final") for event in history.all("at")]
+                   if history.header.get("style") == "final" for event in history.all("at")]
         if not self.finished or not self.counts["ack"] or max(reached, default=-1) < self.end:
             self.fail("incomplete", f"no final read reached the end of the log, {self.end}")
-
-    def check_attempts(self):
-        """A command succeeds if its user has the right, and otherwise fails, though not as wrong usage."""
-        for _, _, (right, status, *text) in self.run.all("attempt"):
-            self.counts["tries of a right"] += 1
-            if status != {"may": "0", "may-not": "1"}[right]:
-                self.fail("rights", f"a user who {right} got the exit status {status}: {' '.join(text)}")
 
     def check_real_time(self):
         """What was acknowledged or read before a message was sent lies before that message."""
@@ -248,10 +180,13 @@ class Checker:
         queries = [(int(fields[0]), time, int(fields[1]), int(fields[2]), history)
                    for history in self.histories for _, time, fields in history.all("bounds")]
         self.counts["end queries"] += len(queries)
-        end_before = highest_before([(m.seen_time, m.position + 1) for m in self.ordered]
-                                    + [(answered, end) for _, answered, _, end, _ in queries])
-        start_before = highest_before([(answered, start) for _, answered, start, _, _ in queries]
-                                      + [(e.time, int(e.fields[0])) for e in self.run.all("trim-done")])
+        end_before = self.end_before = highest_before(
+            [(m.seen_time, m.position + 1) for m in self.ordered]
+            + [(answered, end) for _, answered, _, end, _ in queries])
+        start_before = self.start_before = highest_before(
+            [(answered, start) for _, answered, start, _, _ in queries]
+            + [(e.time, int(e.fields[0])) for e in self.run.all("trim-done")])
+        self.starts = sorted((asked, start) for asked, _, start, _, _ in queries if start >= 0)
         for asked, answered, start, end, history in queries:
             last = self.log.get(end - 1)
             if end < end_before(asked):
@@ -264,6 +199,11 @@ class Checker:
         starts += [(event.time, int(event.fields[0])) for history in self.histories
                    for event in history.all("trimmed", "start")]
         self.check_trimming(starts)
+
+    def start_after(self, time):
+        """The log's start as it was told to the next query. All from there on was kept until that time."""
+        index = bisect_left(self.starts, (time,))
+        return self.starts[index][1] if index < len(self.starts) else self.start
 
     def check_trimming(self, starts):
         """The log's start moves only as far as an operator or retention.time allows."""
@@ -307,17 +247,23 @@ class Checker:
                     self.fail("lost-appears", f"{message} is in the log")
                 if history.header.get("forbidden"):
                     self.fail("rights", f"{message} was published without the right")
+                if message.topic == "refused":
+                    self.fail("refusal", f"{message} was not refused")
                 if stopped:
                     self.fail("after-loss", f"{message} follows {stopped}, which stops its publisher")
             if ended and message.outcome == "ack":
                 self.fail("after-unknown", f"{message} follows {ended}")
-            if message.outcome == "lost" and not ended and previous != "lost":
+            if message.outcome == "lost" and message.topic == "refused":
+                self.counts["messages refused"] += 1
+            elif message.code in ("DENIED", "INVALID") and not stopped:
+                self.fail("refusal", f"{message} was {message.code} for another message's sake")
+            elif message.outcome == "lost" and not ended and previous != "lost":
                 self.check_loss_is_due(message, message.outcome_time)
             if message.outcome == "unknown":
                 ended = message
             if message.outcome == "lost" and history.header.get("stops"):
                 stopped = message
-            previous = message.outcome
+            previous = previous if message.topic == "refused" and not stopped else message.outcome
 
     def may_overtake(self, answered, message):
         """Kafka's producer completes a batch when its answer comes, though an older one may wait at another listener."""
@@ -327,7 +273,7 @@ class Checker:
     def check_loss_is_due(self, message, time):
         """Without a refusal, a publisher gives up only at its delivery timeout."""
         timeout_ns = message.history.header.get("timeout_ms", 0) * 1e6
-        refused = message.code in ("FENCED", "DENIED", "FULL", "-")
+        refused = message.code in ("FENCED", "FULL", "-") or message.topic == "refused"
         if not refused and time + SLACK_NS < message.time + timeout_ns:
             self.fail("early-loss", f"{message} was dropped after {(time - message.time) / 1e6:.0f} ms")
 
@@ -408,7 +354,10 @@ class Checker:
             topics, share = history.header.get("topics"), history.header.get("share")
             partition, partitions = history.header.get("partition", (0, 1))
             position, got = None, []
-            for kind, _, fields in history.events:
+            given_up = self.given_up() if history.header.get("style") == "recovered" else ()
+            if "partition" in history.header:
+                self.check_resets(history)
+            for kind, time, fields in history.events:
                 if kind in ("start", "seek", "trimmed"):
                     position, got = int(fields[0]), []
                 elif kind == "message":
@@ -419,118 +368,16 @@ class Checker:
                     due = [m.position for m in self.between(position, reached)
                            if (topics is None or m.topic in topics)
                            and kafka_hash(m.key) % partitions == partition
-                           and (share is None or shares.get(m.key, share) == share)]
+                           and (share is None or shares.get(m.key, share) == share) and m.position not in given_up]
+                    if got != due:
+                        returned = set(got)
+                        due = [p for p in due if p in returned or not self.is_untold_trim(history, p, time)]
                     if got != due or reached < position:
                         self.fail("reader", f"{history.name}, from {position} to {reached}, missed "
                                   f"{sorted(set(due) - set(got))[:5]} and got {got[:5]}...")
                     position, got = reached, []
-            if history.header.get("final") and history.time_of("start") < self.run.time_of("bounds"):
+            if history.header.get("style") == "final" and history.time_of("start") < self.run.time_of("bounds"):
                 self.fail("incomplete", f"{history.name} began before the faults were over")
-
-    def check_searches(self):
-        """A search by time gives the partition's first kept record whose timestamp has reached it."""
-        @lru_cache(maxsize=None)
-        def records(topic, partition, partitions):
-            return [(int(m.extras.split("/")[0]), m) for m in self.ordered
-                    if m.topic == topic and kafka_hash(m.key) % partitions == partition]
-
-        for history in self.of_kind("search"):
-            for _, _, (asked, topic, *numbers) in history.all("found"):
-                partition, partitions, time, start, offset = map(int, numbers)
-                self.counts["searches by time"] += 1
-                late = [m for stamp, m in records(topic, partition, partitions) if stamp >= time]
-                # The start was asked for afterwards, so all from there on was kept during the search.
-                first = next((m for m in late if m.position >= start), None)
-                if offset < 0:
-                    wrong = first and first.seen_time < int(asked)
-                else:
-                    wrong = (first and first.position < offset or offset >= self.end and self.finished
-                             or offset in self.log and self.log[offset] not in late)
-                if wrong:
-                    self.fail("search", f"{history.name} got {offset} for the time {time}, not {first}")
-
-    def check_idle_groups(self, history):
-        """An unused Kafka group keeps its offset for all of kafka.group.expiry."""
-        expiry_ns = (self.run.header.get("group_expiry_s") or NEVER) * 1e9
-        for kind, time, (offset,) in history.all("commit", "kept"):
-            if kind == "commit":
-                committed, since = offset, time
-            elif offset == "-1" and time + SLACK_NS >= since + expiry_ns:
-                self.counts["Kafka groups expired"] += 1
-            elif offset != committed:
-                self.fail("early-expiry", f"{history.name} found {offset} for {committed} "
-                          f"after {(time - since) / 1e9:.1f} s")
-
-    def check_group(self, histories):
-        """Follows each key of a shared group, or the whole stream of an exclusive one."""
-        header = histories[0].header
-        previous, latest = {}, {}  # For each position, the one before it in its stream.
-        for message in self.ordered:
-            if message.topic in header["topics"]:
-                stream = message.key if header["by_key"] else None
-                previous[message.position] = latest.get(stream)
-                latest[stream] = message.position
-        offered, committed = self.collect_commits(histories)
-        # A member that meets a trim has to seek, and so skips and repeats with good reason.
-        floor = max([self.base] + [int(e.fields[0]) for h in histories for e in h.all("trimmed")])
-        sought = floor > self.base
-        delivered = set()
-        for history in histories:
-            last, opening = {}, history.time_of("opening")
-            for _, time, fields in history.all("message"):
-                position = int(fields[0])
-                delivered.add(position)
-                if position not in previous:
-                    self.fail("group-filter", f"{history.name} got {position} of another topic")
-                    continue
-                stream = self.log[position].key if header["by_key"] else None
-                before = previous[position]
-                if (before is not None and before >= floor and last.get(stream) != before
-                        and offered.get(before, NEVER) > time):
-                    self.fail("group-skip", f"{history.name} got {position}, but had not just had "
-                              f"{before}, and no member had committed that")
-                last[stream] = position
-                if not sought and any(done < opening for done, _ in committed.get(position, ())):
-                    self.fail("group-rewind", f"{history.name} joined after the commit of {position}, "
-                              "and got it again")
-        for position, commits in committed.items():
-            if len(commits) > 1 and not sought:
-                self.fail("stale-commit", f"{position} was committed by {[name for _, name in commits]}")
-        missed = [position for position in previous if position >= floor and position not in delivered]
-        if missed and self.finished:
-            self.fail("group-skip", f"{header['group']} never got {missed[:5]}, of {len(missed)}")
-        self.counts["group joins"] += len(histories)
-        self.counts["groups that met a trim"] += sought
-
-    def collect_commits(self, histories):
-        """By position: when a commit that may have covered it began, and those that surely did."""
-        offered, committed = {}, defaultdict(list)
-        for history in histories:
-            uncommitted, last_poll = [], []
-            for kind, time, fields in history.events:
-                if kind == "poll":
-                    last_poll = []
-                elif kind == "message":
-                    uncommitted.append(int(fields[0]))
-                    last_poll.append(int(fields[0]))
-                elif kind == "commit":
-                    for position in uncommitted:
-                        offered[position] = min(offered.get(position, NEVER), time)
-                    uncommitted = []
-                elif kind == "committed":
-                    # Only the last poll counts: at its start the member may have given slots up.
-                    self.counts["commits"] += 1
-                    for position in last_poll:
-                        committed[position].append((time, history.name))
-        return offered, committed
-
-
-def highest_before(facts):
-    """From (time, number) pairs, makes a function that gives the highest number before a time."""
-    facts = sorted(facts)
-    times = [time for time, _ in facts]
-    highest = [0, *accumulate((number for _, number in facts), max)]
-    return lambda time: highest[bisect_left(times, time)]
 
 
 def check_folder(folder):

@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import time
+from collections import defaultdict
 
 PORT = 28000
 KAFKA_PORT = 28100
@@ -26,7 +27,7 @@ class Network:
         run("ip", "link", "add", "hub", "type", "bridge")
         run("ip", "address", "add", "192.168.90.254/24", "dev", "hub")
         run("ip", "link", "set", "hub", "up")
-        self.holders, self.cut_hosts = {}, set()
+        self.holders, self.cut_hosts, self.slow_hosts = {}, set(), set()
         for host in range(1, count + 1):
             # The namespace lasts as long as this cat, which ends when its input closes.
             holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"],
@@ -46,16 +47,25 @@ class Network:
         """The prefix that runs a command on a host."""
         return ("nsenter", f"--net=/proc/{self.holders[host].pid}/ns/net")
 
-    def cut(self, sources, targets):
-        """Silently drops what the sources send to the targets."""
+    def cut(self, sources, targets, percent=100):
+        """Silently drops what the sources send to the targets, or a share of it."""
+        share = f"numgen random mod 100 < {percent}" if percent < 100 else ""
         for target in targets:
             addresses = ", ".join(self.ip(host) for host in sources if host != target)
             self.cut_hosts.add(target)
             run(*self.on(target), "nft", "-f", "-", text=True, input=(
                 "add table ip cut\nadd chain ip cut in { type filter hook input priority 0; }\n"
-                f"add rule ip cut in ip saddr {{ {addresses} }} drop\n"))
+                f"add rule ip cut in ip saddr {{ {addresses} }} {share} drop\n"))
+
+    def throttle(self, host, mbit_s):
+        """Limits what a host sends, behind a queue of 200 ms."""
+        self.slow_hosts.add(host)
+        run(*self.on(host), "tc", "qdisc", "replace", "dev", "eth0", "root", "tbf",
+            "rate", f"{mbit_s}mbit", "burst", "128k", "latency", "200ms")
 
     def heal(self):
+        while self.slow_hosts:
+            run(*self.on(self.slow_hosts.pop()), "tc", "qdisc", "del", "dev", "eth0", "root")
         while self.cut_hosts:
             run(*self.on(self.cut_hosts.pop()), "nft", "delete", "table", "ip", "cut")
 
@@ -83,6 +93,7 @@ class Cluster:
         self.stores = list(range(1, stores + 1))
         self.nodes = list(range(1, stores + relays + 1))
         self.processes = {}
+        self.tls, self.overrides = tls, defaultdict(dict)  # For each node, settings beside its file's.
         self.on_crash = print
         addresses = ",".join(f"{network.ip(node)}:{PORT + node}" for node in self.nodes)
         listeners = ",".join(f"{network.ip(node)}:{KAFKA_PORT + node}" for node in self.stores)
@@ -112,7 +123,8 @@ class Cluster:
     def start(self, nodes):
         for node in nodes:
             with open(self.folder / f"node-{node}.log", "ab") as log:
-                command = self.tools.weft("node", "--config", self.config(node))
+                command = self.tools.weft("node", "--config", self.config(node), *(
+                    f"--set={key}={value}" for key, value in self.overrides[node].items()))
                 self.processes[node] = subprocess.Popen(
                     [*self.network.on(node), *command], stdin=subprocess.DEVNULL, stdout=log,
                     stderr=log, start_new_session=True, env={"GLIBC_TUNABLES": TUNABLES, **os.environ})
@@ -151,11 +163,15 @@ class Cluster:
         self.wipe(node)
         (self.folder / f"old-{node}").rename(self.data(node))
 
-    def flip_bits(self, node, random):
-        """Flips one bit in the written part of some segments and of some of the root's files."""
+    def files(self, node, of_root=False):
+        """The root's files, or those in all of a node's other folders."""
+        return sorted(path for path in self.data(node).glob("*/**/*")
+                      if path.is_file() and path.is_relative_to(self.data(node) / "root") == of_root)
+
+    def flip_bits(self, node, random, in_root):
+        """Flips one bit in the written part of eight of the store's files, and of some of the root's."""
         flipped = []
-        for part, count in (("segments", 8), ("root", random.randint(0, 2))):
-            paths = sorted(path for path in (self.data(node) / part).rglob("*") if path.is_file())
+        for paths, count in ((self.files(node), 8), (self.files(node, of_root=True), in_root)):
             for path in random.sample(paths, min(count, len(paths))):
                 try:
                     with open(path, "r+b") as file:
@@ -163,6 +179,7 @@ class Cluster:
                             offset = random.randrange(len(written))
                             bit = 1 << random.randrange(8)
                             os.pwrite(file.fileno(), bytes([written[offset] ^ bit]), offset)
+                            os.fsync(file.fileno())
                             flipped.append(f"{path.relative_to(self.folder)}@{offset}")
                 except FileNotFoundError:
                     pass  # The running node has just renamed or deleted it.

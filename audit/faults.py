@@ -1,34 +1,42 @@
 """The faults that are done to a cluster under load, one after another.
 
 After each, the cluster must become healthy in the sense of docs/operations.md. Only then may
-other nodes lose data, so no more than f nodes lack data at a time.
+other nodes lose data, so no more than f nodes lack data at a time. Kills, pauses and cuts lose
+none, so a `flurry` of them may follow each fault without that wait, in the middle of repair.
 """
 
 import random
 import signal
+import threading
 import time
+from contextlib import contextmanager
+
+SCRUB_PAUSE_S, SCRUB_BYTES_S = 10, 16 << 20
 
 
 class Faults:
-    def __init__(self, cluster, recording, seed, trims, only=None):
+    def __init__(self, cluster, recording, seed, also=(), flurry=0, only=None):
         self.cluster, self.recording, self.network = cluster, recording, cluster.network
-        self.random = random.Random(seed)
+        self.random, self.flurry = random.Random(seed), flurry
         self.client_hosts = [len(cluster.nodes) + 1, len(cluster.nodes) + 2]
         self.damaged = set()  # Nodes with flipped bits that nobody may have noticed yet.
         self.deck = [self.kill, self.pause, self.wipe, self.old_disk, self.flip, self.kill_all,
                      self.kill_all_and_wipe, self.storm, self.reshard, self.terminate,
-                     self.lose_relays, self.move_shard, self.stutter]
+                     self.lose_relays, self.move_shard, self.stutter, self.slow_node,
+                     self.slow_node, self.wipe_beside_slow_node, self.odd_file, self.change_setting]
         if self.network.can_cut:
             self.deck += [self.partition, self.one_way_cut, self.shatter, self.forget_while_cut,
                           self.muffle_leader]
         if len(cluster.stores) > 2 * cluster.faults + 1:
             self.deck += [self.drain]
-        if trims:
-            self.deck += [self.trim, self.trim]
+        if cluster.tls:
+            self.deck += [self.replace_key]
+        self.deck += [getattr(self, name) for name in also]
         if only:
             self.deck = [fault for fault in self.deck if fault.__name__ in only]
             assert self.deck, f"this scenario has none of the faults {only}"
         self.outdated = {}  # For each restarted node, an incarnation from before the restart.
+        self.odd_node = self.random.choice(cluster.stores)
         self.status = None
         self.await_health()
 
@@ -41,6 +49,8 @@ class Faults:
                     return
                 fault()
                 self.network.heal()
+                for _ in range(self.flurry):
+                    self.jolt()
                 self.await_health()
                 self.recording.await_acknowledgement(f"after {fault.__name__}")
 
@@ -61,7 +71,8 @@ class Faults:
 
         self.cluster.restart_crashed()
         self.status = self.recording.await_status(is_healthy, "healthy")
-        self.recording.history.event("healthy")
+        shown = {**self.status.get("settings", {}), "history": self.status.get("history")}
+        self.recording.history.event("healthy", *(f"{key}={value}" for key, value in shown.items() if value))
 
     def start(self, nodes):
         for node in self.status["nodes"]:
@@ -110,10 +121,9 @@ class Faults:
         self.start(nodes)
 
     def terminate(self):
-        nodes = self.minority()[:1]
-        self.note("sigterm", nodes)
-        self.cluster.kill(nodes, signal.SIGTERM)
-        self.start(nodes)
+        node = self.minority()[0]
+        self.note("sigterm", node)
+        self.restart(node)
 
     def pause(self):
         nodes = self.minority()
@@ -167,10 +177,79 @@ class Faults:
                 self.cluster.send(nodes, signal.SIGCONT)
             self.sleep(1.2)
 
+    def jolt(self):
+        """One short fault, with no wait for the cluster to get over it."""
+        nodes = self.minority()
+        kind = self.random.choice(["kill", "pause", "slow"] + ["cut"] * self.network.can_cut)
+        self.note(f"short-{kind}", nodes)
+        if kind == "kill":
+            self.cluster.kill(nodes)
+            self.start(nodes)
+        elif kind == "slow":
+            with self.slowed(nodes[0]):
+                self.sleep(1.5)
+        else:
+            if kind == "cut":
+                self.split(nodes, self.rest(nodes))
+            else:
+                self.cluster.send(nodes, signal.SIGSTOP)
+            self.sleep(1)
+            self.cluster.send(nodes, signal.SIGCONT)
+            self.network.heal()
+        self.sleep(1)
+
+    # Nodes that are slow but alive
+
+    @contextmanager
+    def slowed(self, node):
+        """Gives a node a quarter of its processor time, a thin link or a lossy one. Yields which."""
+        way = self.random.choice(["processor"] + ["link", "loss"] * self.network.can_cut)
+        over = threading.Event()
+
+        def starve():
+            while not over.wait(0.01):
+                self.cluster.send([node], signal.SIGSTOP)
+                time.sleep(0.03)
+                self.cluster.send([node], signal.SIGCONT)
+
+        starver = threading.Thread(target=starve if way == "processor" else None)
+        starver.start()
+        if way == "link":
+            self.network.throttle(node, self.random.choice([2, 10, 50]))
+        elif way == "loss":
+            self.network.cut(self.rest([node]) + self.client_hosts, [node], self.random.choice([2, 10, 25]))
+        try:
+            yield way
+        finally:
+            over.set()
+            starver.join()
+            self.network.heal()
+
+    def slow_node(self):
+        node = self.random.choice([self.status["root_leader"], self.random.choice(self.status["shards"])["node"],
+                                   self.random.choice(self.cluster.nodes)])
+        with self.slowed(node) as way:
+            self.note(f"slow-{way}", node)
+            time.sleep(2)
+            self.expect_progress(f"with node {node} slow")
+
+    def wipe_beside_slow_node(self):
+        """What was written around a slow node must still have a copy when f others are destroyed."""
+        nodes = self.may_lose_data()
+        slow = self.random.choice([node for node in self.cluster.stores if node not in nodes])
+        with self.slowed(slow) as way:
+            self.note("wipe-beside-slow", nodes, way, slow)
+            self.sleep(3)
+            self.cluster.kill(nodes)
+        self.wipe_disks(nodes)
+        self.start(nodes)
+
     # Disks
 
     def wipe(self):
-        nodes = self.may_lose_data()
+        self.destroy(self.may_lose_data())
+
+    def destroy(self, nodes):
         self.note("wipe", nodes)
         self.cluster.kill(nodes)
         self.wipe_disks(nodes)
@@ -203,10 +282,23 @@ class Faults:
     def flip(self):
         nodes = self.may_lose_data()
         self.damaged.update(nodes)
-        self.note("bit-flips", *(self.cluster.flip_bits(node, self.random) for node in nodes))
+        self.note("bit-flips", *(self.cluster.flip_bits(node, self.random, self.random.randint(0, 2))
+                                 for node in nodes))
         self.sleep(2)
         self.cluster.kill(nodes)
         self.start(nodes)
+
+    def hide_damage(self):
+        """After a round of the scrub, a healthy status must make it safe to destroy f other nodes."""
+        nodes = self.may_lose_data()
+        self.note("hidden-damage", *(self.cluster.flip_bits(node, self.random, 0) for node in nodes))
+        # No broker holds more than the log, whose messages have under 1,000 bytes on average.
+        round_s = (self.status["end"] - self.status["start"]) * 1000 / SCRUB_BYTES_S
+        time.sleep(1.5 * (SCRUB_PAUSE_S + round_s))
+        self.await_health()
+        self.damaged.clear()
+        self.destroy(self.random.sample([node for node in self.cluster.stores if node not in nodes],
+                                        self.cluster.faults))
 
     # The network
 
@@ -275,8 +367,7 @@ class Faults:
         self.cluster.tools = tools
         for node in self.random.sample(self.cluster.nodes, len(self.cluster.nodes)):
             self.note("upgrade", node)
-            self.cluster.kill([node], signal.SIGTERM)
-            self.start([node])
+            self.restart(node)
             self.await_health()
             self.pause()
             self.await_health()
@@ -309,6 +400,48 @@ class Faults:
             self.start(nodes)
             self.recording.await_status(lambda status: status["ready"], "ready")
         self.admin("drain", drained, "--cancel")
+
+    def restart(self, node):
+        self.cluster.kill([node], signal.SIGTERM)
+        self.start([node])
+
+    def odd_file(self):
+        """One node asks for settings that would delete or refuse nearly everything. It keeps them."""
+        self.note("odd-settings", self.odd_node)
+        self.cluster.overrides[self.odd_node].update({
+            "retention.time": "1s", "retention.bytes": "4MiB", "topics.max": 1, "batch.max.bytes": "64KiB",
+            "shard.names": 1, "kafka.group.expiry": "1s"})
+        self.restart(self.odd_node)
+
+    def change_setting(self):
+        """A setting that was changed must outlive the leader that changed it."""
+        setting = f"topics.max={self.random.randrange(1000, 9000)}"
+        self.note("change-setting", setting)
+        self.admin("settings", setting)
+        self.recording.history.event("set", setting)
+        self.kill()
+
+    def replace_key(self):
+        """A node's key is an admin's until the node has another. Then every node must refuse it."""
+        node = self.random.choice(self.cluster.nodes)
+        self.note("replace-key", node)
+        folder, name, overrides = self.cluster.folder, f"key-{time.monotonic_ns()}", self.cluster.overrides[node]
+        old = {"WEFT_TOKEN_FILE": None, "WEFT_CERT_FILE": overrides.get("tls.cert", f"{folder}/node-{node}.pem"),
+               "WEFT_KEY_FILE": overrides.get("tls.key", f"{folder}/node-{node}.key")}
+        self.recording.attempt("may", "tokens", "list", env=old)
+        self.recording.attempt("may", "certificate", name, "--dir", folder, "--node-host", self.network.ip(node))
+        overrides.update({"tls.cert": f"{folder}/{name}.pem", "tls.key": f"{folder}/{name}.key"})
+        self.restart(node)
+        self.await_health()
+        time.sleep(1)  # A revocation takes "about a second".
+        for address in self.cluster.env["WEFT_SERVER"].split(","):
+            self.recording.attempt("may-not", "tokens", "list", "--server", address, env=old)
+
+    def back_up(self):
+        self.note("backup")
+        began = time.monotonic_ns()
+        if self.admin("backup", self.cluster.folder / "backup").returncode == 0:
+            self.recording.history.event("backup", began)
 
     def trim(self):
         position = self.status["end"] // 3

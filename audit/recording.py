@@ -13,7 +13,10 @@ import subprocess
 import threading
 import time
 import zlib
+from collections import defaultdict
 from pathlib import Path
+
+from operation_rules import REFUSAL
 
 HERE = Path(__file__).resolve().parent
 
@@ -23,16 +26,19 @@ class Stuck(Exception):
 
 
 class Tools:
-    """The command lines for one build of Weft, and for the clients, which it compiles."""
+    """The command lines for one build of Weft, and for the clients, which it compiles.
+
+    An `old` build gets only the clients that release 0.1 can compile.
+    """
 
     @staticmethod
     def find_lib(weft):
         return Path(subprocess.check_output([weft, "--print-lib"], text=True).strip())
 
-    def __init__(self, lib, classes):
-        self.lib, self.classes = lib, classes
+    def __init__(self, lib, classes, old=False):
+        self.lib, self.classes, self.main = lib, classes, "Recorder" if old else "NewerRecorder"
         if not classes.exists():
-            sources = sorted((HERE / "clients").glob("*.java"))
+            sources = sorted((HERE / "clients").glob("*.java" if old else "**/*.java"))
             javac = ["javac", "-proc:none", "-cp", f"{self.lib}/*", "-d", classes]
             subprocess.run([*javac, *sources], check=True)
 
@@ -70,11 +76,18 @@ def content(topic, key, value):
 
 
 class Recording:
-    """All clients of one run. `hosts` are two command prefixes that place a client on a host."""
+    """All clients of one run. `hosts` are two command prefixes that place a client on a host.
 
-    def __init__(self, tools, folder, env, seed, rate, patience, hosts=((), ()), bulk_rate=0, **run):
-        self.tools, self.folder, self.patience, self.hosts = tools, folder, patience, hosts
+    `builds` has one build, or an old and a new one, which then take turns.
+    """
+
+    def __init__(self, builds, folder, env, seed, rate, patience, hosts=((), ()), bulk_rate=0, crowd_rate=0,
+                 **run):
+        self.builds, self.folder, self.patience, self.hosts = builds, folder, patience, hosts
+        self.tools = builds[0]  # The operator's, which is upgraded last.
+        self.turns = defaultdict(lambda: itertools.cycle(builds))
         self.env, self.bulk_rate = {**os.environ, **env}, bulk_rate
+        self.crowd = (300, crowd_rate // 2) if crowd_rate else (30, rate // 8)  # On each host.
         self.random = random.Random(seed)
         self.rate = max(1, rate // 14)  # About fourteen publishers are busy at a time.
         self.numbers = itertools.count(1)
@@ -87,10 +100,11 @@ class Recording:
     # The weft command
 
     def weft(self, *args, env=None, text=None):
+        """A variable that `env` sets to None is left out."""
+        env = {key: value for key, value in {**self.env, **(env or {})}.items() if value is not None}
         try:
-            return subprocess.run(self.tools.weft(*args), env={**self.env, **(env or {})},
-                                  input=text or "", capture_output=True, text=True,
-                                  timeout=self.patience)
+            return subprocess.run(self.tools.weft(*args), env=env, input=text or "", capture_output=True,
+                                  text=True, timeout=self.patience)
         except subprocess.TimeoutExpired as e:
             raise Stuck(f"weft {args} did not return in {self.patience} s") from e
 
@@ -115,12 +129,13 @@ class Recording:
         self.children.append(child)
         return child
 
-    def start_client(self, prefix, host, clients, env=None):
+    def start_client(self, prefix, host, clients, env=None, tools=None):
         name = f"{prefix}{next(self.numbers)}"
+        tools = tools or next(self.turns[clients if prefix == "victim" else "others"])
+        self.history.event("client", name, tools.main)
         # Kafka's client decrypts in Java. Without the optimizing compiler it cannot follow a heavy log.
-        command = self.tools.java("command", "Recorder", self.folder, name,
-                                  self.random.getrandbits(60), self.base, self.rate, *clients.split(),
-                                  optimized="kafka-read" in clients)
+        command = tools.java("command", tools.main, self.folder, name, self.random.getrandbits(60),
+                             self.base, self.rate, *clients.split(), optimized="kafka-read" in clients or "crowd" in clients)
         self.clients[name] = self.spawn(name, [*host, *command], env)
         return name
 
@@ -133,20 +148,22 @@ class Recording:
 
     def start(self):
         """Starts the load."""
-        self.start_client("witness", (), "publish:plain publish:idle read:direct read:spot")
+        self.start_client("witness", (), "publish:plain publish:idle publish:quiet read:direct read:spot")
         common = "publish:plain publish:hasty publish:brittle read:spot read:tail "
         self.start_client("east", self.hosts[0], common + "read:all read:share0 group:shared:steady")
         self.start_client("west", self.hosts[1], common + "read:topics read:share1 "
                           "group:shared:fickle group:exclusive:fickle")
+        for host in self.hosts:
+            self.start_client("crowd", host, "crowd-publish:%d:%d read:spot-some" % self.crowd + " read:some" * 6)
         if "WEFT_CA_FILE" in self.env:
             self.start_limited_user()
         for name, host in zip(("named1", "named2"), self.hosts):
             self.background(self.harass, host, f"publish:{name} publish:plain "
                             "group:shared:steady group:exclusive:steady", 5)
         if "AUDIT_KAFKA" in self.env:
-            self.start_client("steady", self.hosts[0],
-                              "kafka-publish kafka-read:orders kafka-read:__weft_log kafka-group")
-            self.background(self.harass, self.hosts[1], "kafka-publish kafka-group", 10)
+            self.start_client("steady", self.hosts[0], "kafka-publish:plain kafka-read:orders "
+                              "kafka-read:quiet kafka-read:__weft_log kafka-group")
+            self.background(self.harass, self.hosts[1], "kafka-publish:plain kafka-group", 10)
         if self.bulk_rate:
             self.start_bulk()
         self.background(self.publish_lines)
@@ -155,9 +172,22 @@ class Recording:
 
     def start_newer(self):
         """Starts the clients whose promises an older version did not make."""
-        kafka = " kafka-search kafka-idle-groups" if "AUDIT_KAFKA" in self.env else ""
-        self.start_client("asker", (), "switch-topics" + kafka)
+        self.tools = self.builds[-1]
+        settings = self.await_status(lambda status: status["settings"], "upgraded")["settings"]
+        self.history.event("newer")
+        # No link of this host is cut: a request that only the network holds up may land after its retry.
+        clients = "switch-topics lag choosing-group:steady"
+        if "AUDIT_KAFKA" in self.env:
+            clients += " kafka-search kafka-idle-groups kafka-publish:repeating"
+        self.start_client("asker", (), clients, tools=self.tools)
+        clients = "choosing-group:fickle choosing-group:fickle"
+        if settings["batch.max.bytes"] == "4MiB":
+            clients += " refused-publish:size:plain refused-publish:size:stopping"
+        self.start_client("chooser", self.hosts[1], clients, tools=self.tools)
         if "WEFT_CA_FILE" in self.env:
+            env = self.create_user("picky", *(f"--publish={topic}" for topic in ("orders", "trucks", "notes")))
+            self.start_client("picky", self.hosts[0], "refused-publish:rights:plain "
+                              "refused-publish:rights:stopping", env, self.tools)
             self.background(self.overreach, *self.create_watcher())
 
     def start_bulk(self):
@@ -169,7 +199,7 @@ class Recording:
             self.start_client("bulk", host, bulk("plain", "plain", "plain", "hasty"))
         self.background(self.harass, self.hosts[0], bulk("plain", "named3"), 8)
         if "AUDIT_KAFKA" in self.env:
-            self.start_client("bulk", self.hosts[1], "kafka-bulk-publish")
+            self.start_client("bulk", self.hosts[1], "kafka-publish:bulk")
 
     def background(self, task, *args):
         def guarded():
@@ -202,31 +232,39 @@ class Recording:
                 self.kill_client(old)
                 old = new
 
+    def create_user(self, name, *rights):
+        """Returns the variables with which a client is that user."""
+        token = self.folder / f"{name}.token"
+        token.write_text(self.attempt("may", "tokens", "create", f"{name}-{self.base}", *rights).stdout)
+        return {"WEFT_TOKEN_FILE": str(token)}
+
     def start_limited_user(self):
         """A user who may read one topic and publish to none tries both."""
-        user = f"auditor-{self.base}"
-        token = self.folder / "limited.token"
-        token.write_text(self.weft("tokens", "create", user, "--read", "orders").stdout)
-        env = {"WEFT_TOKEN_FILE": str(token)}
+        env = self.create_user("limited", "--read", "orders")
         self.start_client("limited", (), "read:rights", env)
         history = History(self.folder, "forbidden", kind="publisher", forbidden=True)
         history.event("send", "forbidden.0", content("orders", None, "forbidden.0"), "-", 0)
-        answer = self.weft("publish", "--topic", "orders", "--acks", env=env, text="forbidden.0\n")
+        answer = self.attempt("may-not", "publish", "--topic", "orders", "--acks", env=env, text="forbidden.0\n")
         self.record_outcome(history, "forbidden.0", answer.stdout.strip() or "lost")
 
     def create_watcher(self):
         """Makes an idle group, and a user who may watch it and read its topic."""
-        group, token = f"watched-{self.base}", self.folder / "watcher.token"
+        group = f"watched-{self.base}"
         self.attempt("may", "read", "--group", group, "--topic", "orders", "--from", "end", "--count", 1, "--follow")
-        token.write_text(self.weft("tokens", "create", group, "--watch", group, "--read", "orders").stdout)
-        return group, {"WEFT_TOKEN_FILE": str(token)}
+        return group, self.create_user("watched", "--watch", group, "--read", "orders")
 
-    def attempt(self, right, *args, env=None):
-        """A timeout is neither a grant nor a refusal, so the command is repeated while patience lasts."""
+    def attempt(self, right, *args, env=None, text=None):
+        """Repeats a command that was neither granted nor refused, while patience lasts."""
+        def is_undecided(answer):
+            if right == "may":
+                return "no answer" in answer.stderr
+            return answer.returncode == 1 and not REFUSAL.search(answer.stderr)
+
         deadline = time.monotonic() + self.patience
-        while "no answer" in (answer := self.weft(*args, env=env)).stderr and time.monotonic() < deadline:
-            pass
+        while is_undecided(answer := self.weft(*args, env=env, text=text)) and time.monotonic() < deadline:
+            self.history.event("undecided", args, answer.stderr)
         self.history.event("attempt", right, answer.returncode, args, answer.stderr)
+        return answer
 
     def overreach(self, group, env):
         """The watcher tries to do more than look, during the faults and after, and is then revoked."""
@@ -274,7 +312,7 @@ class Recording:
         while not self.calm.is_set():
             name = f"lines{next(self.numbers)}"
             history = History(self.folder, name, kind="publisher", timeout_ms=1000)
-            child = self.spawn("lines", self.tools.weft(
+            child = self.spawn("lines", next(self.turns["lines"]).weft(
                 "publish", "--topic", "trucks", "--key-separator", "=", "--acks", "--timeout", 1))
 
             def record_outcomes():
@@ -304,27 +342,40 @@ class Recording:
         history = History(self.folder, "file", kind="file")
         command = ("publish", "--topic", "notes", "--name", f"file-{self.base}", "--resume")
         lines = []
+
+        def add_line():
+            message = f"file.{len(lines)}"
+            history.event("send", message, content("notes", None, message), "-", len(lines))
+            lines.append(message + "\n")
+
         while not self.calm.is_set():
-            child = self.spawn("file", self.tools.weft(*command))
+            child = self.spawn("file", next(self.turns["file"]).weft(*command))
             killer = threading.Timer(self.random.uniform(3, 9), child.kill)
             killer.start()
             try:
                 child.stdin.write("".join(lines))
                 while not self.calm.wait(0.02):
-                    message = f"file.{len(lines)}"
-                    history.event("send", message, content("notes", None, message), "-", len(lines))
-                    lines.append(message + "\n")
+                    add_line()
                     child.stdin.write(lines[-1])
             except BrokenPipeError:
                 pass  # Killed, as planned.
             killer.join()
             child.wait()
             self.history.event("fault", "client-kill", "file")
+        add_line()
         deadline = time.monotonic() + self.patience
         while (answer := self.weft(*command, text="".join(lines))).returncode != 0:
             if time.monotonic() > deadline:
                 raise Stuck(f"weft publish --resume still fails: {answer.stderr}")
         history.event("closed")
+        # Lines that an old build published have no fingerprint, and may have been trimmed.
+        for changed in {len(lines) - 1, 0 if len(self.builds) == 1 else len(lines) - 1}:
+            self.resume_other(command, [*lines[:changed], "other\n", *lines[changed + 1:], "more\n"])
+        self.resume_other(command, lines[:-1])
+
+    def resume_other(self, command, lines):
+        answer = self.weft(*command, text="".join(lines))
+        self.history.event("other-input", answer.returncode, answer.stderr)
 
     def read_with_command(self, end):
         """Reads the last messages with `weft read`, and again in two steps as a group."""
@@ -357,6 +408,7 @@ class Recording:
                 self.history.event("stuck", f"{name} did not '{order}' in {self.patience} s")
             else:
                 child.stdout.readline()
+        self.history.event("obeyed", order, f"in {time.monotonic() - deadline + self.patience:.1f} s")
 
     def finish(self):
         """Call it once the faults are over. Every client must then get to the end of the log."""
@@ -373,13 +425,16 @@ class Recording:
         self.tell_all(f"finish {status['end']}")
         self.history.event("finished", status["end"])
 
+    def kill_clients(self):
+        for name in list(self.clients):
+            self.kill_client(name)
+
     def close(self):
         """Ends every process that this recording started."""
         self.calm.set()
         for thread in self.threads:
             thread.join(10)
-        for name in list(self.clients):
-            self.kill_client(name)
+        self.kill_clients()
         for child in self.children:
             child.kill()
             child.wait()

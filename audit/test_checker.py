@@ -5,17 +5,74 @@ import re
 import sys
 from pathlib import Path
 
-from checker import Checker, History, kafka_hash
+from checker import Checker
+from histories import History, kafka_hash
 
 # Times are in seconds here. The log is: a0 a1 a3 n0 n1 m0 f0 f1. Only a2 and n2 stay out of it.
 CORRECT = {
     "run": """{"kind": "run", "group_expiry_s": 30, "base": 0}
         attempt 50 may 0 describe
-        attempt 51 may-not 1 reset
+        attempt 51 may-not 1 reset no right to group g
+        other-input 51 1 Nothing was published
+        newer 0
+        healthy 52 history=h topics.max=5
+        set 53 topics.max=6
+        healthy 54 history=h topics.max=6
+        backup 20 13000000000
         trim 55 1
         trim-done 56 1
         bounds 61 60 1 8
-        finished 70 8""",
+        finished 70 8
+        given-up 80 2 8
+        recovered 81 i 1 8
+        restored 90 j 0 4""",
+    "survivor": """{"kind": "survivor"}
+        outlived 82 poll OTHER_HISTORY""",
+    "recovered": """{"kind": "reader", "style": "recovered"}
+        start 82 1
+        message 83 1 a1 t/y/2 5 -
+        at 83 8""",
+    "picky": """{"kind": "publisher", "timeout_ms": 2000}
+        send 1 p0 refused/x/1 5 0
+        send 1 p1 t/x/1 5 1
+        lost 2 p0 DENIED
+        lost 4 p1 UNAVAILABLE""",
+    "lag": """{"kind": "lag"}
+        lag 25 24000000000 t 2 2 true
+        lag 25 24000000000 t 2 9 false""",
+    "c-kafka-consumer": """{"kind": "reader", "topics": ["t"], "partition": [0, 1]}
+        seek 57 0
+        trimmed 58 1 0
+        message 59 1 a1 t/y/2 5 -
+        at 59 2
+        seek 59 0
+        message 59 1 a1 t/y/2 5 -
+        at 59 2""",
+    "chooser": """{"kind": "member", "group": "c", "by_key": true, "topics": ["t"]}
+        opening 30
+        poll 31
+        assigned 31 1 2
+        message 31 0 a0 t/x/1 5 -
+        message 31 1 a1 t/y/2 5 -
+        slots 31 1 2
+        commit 32 1
+        poll 33
+        taken 33 1
+        commit 33
+        error 33 commit FENCED
+        gone 33""",
+    "heir": """{"kind": "member", "group": "c", "by_key": true, "topics": ["t"]}
+        opening 31
+        poll 32
+        assigned 32 1 2
+        message 33 2 a3 t/x/4 5 -
+        message 33 1 a1 t/y/2 5 -
+        message 33 5 m0 t/y/8 5 -
+        poll 35
+        revoked 35 2
+        commit 35
+        committed 36
+        gone 36""",
     "a": """{"kind": "publisher", "timeout_ms": 2000}
         send 1 a0 t/x/1 5 0
         send 1 a1 t/y/2 5 0
@@ -63,7 +120,7 @@ CORRECT = {
         message 30 1 a1 t/y/2 5 -
         message 30 5 m0 t/y/8 5 -
         at 30 8""",
-    "final": """{"kind": "reader", "final": true}
+    "final": """{"kind": "reader", "style": "final"}
         start 62 1
         message 63 1 a1 t/y/2 5 -
         message 63 2 a3 t/x/4 5 -
@@ -74,8 +131,9 @@ CORRECT = {
         message 63 7 f1 u/-/10 7 -
         at 63 8""",
     "search": """{"kind": "search"}
-        found 20 19000000000 t 0 1 5 1 1
-        found 21 20000000000 t 0 1 6 0 -1""",
+        found 20 19000000000 t 0 1 5 0
+        found 21 20000000000 t 0 1 6 -1
+        edges 21 20000000000 t 0 1 1 6""",
     "idle": """{"kind": "idle-group"}
         commit 10 7
         kept 39 7
@@ -100,6 +158,8 @@ CORRECT = {
         committed 43""",
 }
 
+REPEATING = [("a", "2000}", '2000, "repeats": true}')]
+
 # The rule that must catch it, and the edits: (history, old text, new text).
 PLANTED = [
     ("reassigned", ("a", "ack 7 a3 2", "ack 7 a3 3")),
@@ -115,9 +175,9 @@ PLANTED = [
     ("reader", ("share", "at 30", "message 30 3 n0 u/x/5 5 -\nat 30")),
     ("reader", ("tail", '"reader"', '"reader", "partition": [0, 1000]')),
     ("share", ("share", "at 30", "message 30 5 m0 t/y/8 5 -\nat 30")),
-    ("search", ("search", "5 1 1", "5 1 2")),
-    ("search", ("search", "5 1 1", "5 1 -1")),
-    ("search", ("search", "6 0 -1", "6 0 2")),
+    ("search", ("search", "1 5 0", "1 5 2")),
+    ("search", ("search", "1 5 0", "1 5 -1")),
+    ("search", ("search", "6 -1", "6 2")),
     ("hole", ("final", "message 63 6 f0 u/-/9 7 -\n", "")),
     ("incomplete", ("m", "m0 5", "m0 9")),
     ("incomplete", ("run", "finished 70 8", "healthy 70")),
@@ -136,6 +196,37 @@ PLANTED = [
     ("rights", ("m", '"stops"', '"forbidden"')),
     ("rights", ("run", "may-not 1", "may-not 0")),
     ("rights", ("run", "may 0", "may 1")),
+    ("rights", ("run", "no right to group g", "no answer")),
+    ("resume", ("run", "other-input 51 1", "other-input 51 0")),
+    ("resume", ("run", "Nothing was published", "no answer")),
+    ("refusal", ("picky", "lost 4 p1 UNAVAILABLE", "lost 2 p1 DENIED")),
+    ("refusal", ("m", "m0 t/y/8", "m0 refused/y/8")),
+    ("early-loss", ("picky", "lost 4", "lost 2")),
+    ("settings", ("run", "54 history=h topics.max=6", "54 history=h topics.max=5")),
+    ("settings", ("run", "set 53 topics.max=6\n", "")),
+    ("settings", ("run", "54 history=h", "54 history=g")),
+    ("history", ("run", "recovered 81 i", "recovered 81 h")),
+    ("history", ("run", "restored 90 j", "restored 90 i")),
+    ("history", ("survivor", "OTHER_HISTORY", "SUCCESS")),
+    ("backup", ("run", "j 0 4", "j 0 3")),
+    ("backup", ("run", "j 0 4", "j 2 4")),
+    ("reader", ("run", "given-up 80 2 8", "given-up 80 2 7")),
+    ("lag", ("lag", "2 2 true", "2 1 true")),
+    ("lag", ("lag", "2 2 true", "2 6 true")),
+    ("lag", ("lag", "2 9 false", "2 0 false")),
+    ("edges", ("search", "1 1 6", "1 2 6")),
+    ("edges", ("search", "1 1 6", "1 1 5")),
+    ("edges", ("search", "1 1 6", "1 1 9")),
+    ("false-reset", ("c-kafka-consumer", "58 1 0", "58 1 1")),
+    ("reader", ("c-kafka-consumer", "seek 59 0\nmessage 59 1 a1 t/y/2 5 -", "seek 59 0")),
+    ("late-retry", *REPEATING, ("final", "at 63 8", "message 63 8 a1 t/y/2 5 -\nat 63 9")),
+    ("listener", ("chooser", "slots 31 1 2", "slots 31 1 3")),
+    ("listener", ("chooser", "taken 33 1", "assigned 33 1")),
+    ("listener", ("chooser", "taken 33 1", "taken 33 3")),
+    ("listener", ("chooser", "error 33 commit FENCED", "committed 33")),
+    ("group-skip", ("chooser", "commit 32 1", "commit 32 2"), ("chooser", "commit 33\n", "")),
+    ("group-skip", ("heir", "message 33 1 a1 t/y/2 5 -\n", ""), ("chooser", "commit 33\n", "")),
+    ("stale-commit", ("heir", "gone 36", "gone 36\npoll 37\nmessage 37 5 m0 t/y/8 5 -\ncommitted 38")),
     ("after-loss", ("a", "2000}", '2000, "stops": true}')),
     ("after-unknown", ("a", "lost 6", "unknown 6")),
     ("silent-gap", ("a", "lost 6 a2 UNAVAILABLE\n", "")),
@@ -187,7 +278,10 @@ def main():
     assert "outcome-order" in violations(around_a_loss, kafka), "a success overtook a loss"
     for rule, *edits in PLANTED:
         assert rule in violations(edits, kafka), f"{rule} missed {edits} from Kafka's producer"
-    rules = set(re.findall(r'fail\("([a-z-]+)"', Path(__file__).with_name("checker.py").read_text()))
+    harmless = violations([*REPEATING, ("final", "at 63 8", "message 63 8 a3 t/x/4 5 -\nat 63 9")])
+    assert not {"late-retry", "duplicate"} & set(harmless), "the last record may be stored again"
+    sources = "".join(path.read_text() for path in Path(__file__).parent.glob("*.py"))
+    rules = set(re.findall(r'fail\("([a-z-]+)"', sources))
     assert not (unproved := rules - {rule for rule, *_ in PLANTED}), f"nothing planted for {unproved}"
     print(f"The checker passes a correct record, and catches all {len(PLANTED)} planted violations.")
 

@@ -29,6 +29,16 @@ record Draft(
     return of(id, TOPICS[Math.min(random.nextInt(32), 2)], padding, random);
   }
 
+  /** About 1 KiB, mostly for one of many topics, of which some are busy and some are rare. */
+  static Draft ofCrowd(String id, Random random) {
+    String topic = random.nextInt(32) == 0 ? TOPICS[random.nextInt(2)] : crowdTopic(random);
+    return of(id, topic, 1000, random);
+  }
+
+  static String crowdTopic(Random random) {
+    return "t" + random.nextInt(1 + random.nextInt(64));
+  }
+
   static Draft of(String id, String topic, int padding, Random random) {
     // Groups are checked key by key, so only the topic that they do not read has keyless messages.
     boolean keyless = topic.equals("notes") && random.nextBoolean();

@@ -8,13 +8,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -30,7 +29,8 @@ import org.apache.kafka.common.utils.Utils;
  * the same rules judge both. Kafka orders only a partition, so each partition has its own record.
  */
 final class KafkaClients {
-  private static final String TOPIC = "orders";
+  static final String TOPIC = "orders";
+  static final String QUIET = "quiet";
   private static final String WHOLE_LOG = "__weft_log";
   private static final Duration POLL = Duration.ofMillis(200);
   private final Recorder recorder;
@@ -41,9 +41,16 @@ final class KafkaClients {
     this.random = random;
   }
 
-  /** An idempotent producer that never gives up, so that every message must be in the log once. */
-  void produce(boolean bulk) throws Exception {
+  /**
+   * A producer that never gives up, so that every message must be in the log. The "plain" and
+   * "bulk" ones are idempotent. The "repeating" one is not, and has one request in flight.
+   */
+  void produce(String style) throws Exception {
+    boolean bulk = style.equals("bulk");
+    boolean repeats = style.equals("repeating");
     Map<String, Object> settings = settings();
+    settings.put("enable.idempotence", !repeats);
+    settings.put("max.in.flight.requests.per.connection", repeats ? 1 : 5);
     settings.put("batch.size", bulk ? 256 << 10 : 16 << 10);
     String[] codecs = {"none", "gzip", "snappy", "lz4", "zstd"};
     settings.put("compression.type", codecs[random.nextInt(codecs.length)]);
@@ -54,7 +61,8 @@ final class KafkaClients {
     try (var producer = new KafkaProducer<>(settings, bytes, bytes)) {
       int partitions = producer.partitionsFor(TOPIC).size();
       while (histories.size() < partitions) {
-        histories.add(recorder.history("kafka-producer", "{'kind':'publisher','timeout_ms':600000}"));
+        String header = "{'kind':'publisher','timeout_ms':600000,'repeats':" + repeats + "}";
+        histories.add(recorder.history("kafka-producer", header));
       }
       AtomicBoolean acknowledgedAfterStop = new AtomicBoolean();
       for (long number = 0; !acknowledgedAfterStop.get(); number++) {
@@ -84,29 +92,10 @@ final class KafkaClients {
     histories.forEach(history -> history.event("closed"));
   }
 
-  /** Commits an offset for one new group after another, and watches each until it has expired. */
-  void abandonGroups() throws Exception {
-    try (History history = recorder.history("kafka-idle", "{'kind':'idle-group'}")) {
-      for (int round = 0; !recorder.finishing(); round++) {
-        Map<String, Object> settings = settings();
-        settings.put("group.id", "idle-" + recorder.base + "-" + round);
-        try (var consumer = consumer(settings)) {
-          TopicPartition partition = new TopicPartition(TOPIC, 0);
-          consumer.partitionsFor(TOPIC);
-          history.event("commit", round);
-          consumer.commitSync(Map.of(partition, new OffsetAndMetadata(round)));
-          OffsetAndMetadata kept;
-          do {
-            Thread.sleep(500);
-            kept = consumer.committed(Set.of(partition)).get(partition);
-            history.event("kept", kept == null ? -1 : kept.offset());
-          } while (kept != null && !recorder.finishing());
-        }
-      }
-    }
-  }
-
-  /** Follows every partition of a topic, or the whole log, with no group. */
+  /**
+   * Follows every partition of a topic, or the whole log, with no group. On the quiet topic it keeps
+   * going back to just after its last record, as a consumer does that restarts from its commit.
+   */
   void consume(String topic) throws Exception {
     try (var consumer = consumer(settings())) {
       Set<TopicPartition> partitions = Set.of();
@@ -115,6 +104,7 @@ final class KafkaClients {
         partitions = partitionsOf(consumer, topic);
       }
       Map<TopicPartition, History> histories = new HashMap<>();
+      Map<TopicPartition, Long> resumed = new HashMap<>();
       consumer.assign(partitions);
       for (TopicPartition partition : partitions) {
         String header =
@@ -127,46 +117,27 @@ final class KafkaClients {
         histories.get(partition).event("seek", recorder.base);
         consumer.seek(partition, recorder.base);
       }
-      while (partitions.stream().anyMatch(p -> consumer.position(p) < recorder.end)) {
+      while (!recorder.finishing() || !hasReachedTheEnds(consumer, partitions, consumer::position)) {
         try {
           var records = consumer.poll(POLL);
           histories.forEach(
               (partition, history) -> {
-                records.records(partition).forEach(record -> record(history, record));
+                for (var record : records.records(partition)) {
+                  record(history, record);
+                  resumed.put(partition, record.offset() + 1);
+                }
                 history.event("at", consumer.position(partition));
+                if (topic.equals(QUIET) && !recorder.finishing() && random.nextInt(20) == 0) {
+                  consumer.seek(partition, resumed.getOrDefault(partition, recorder.base));
+                  history.event("seek", consumer.position(partition));
+                }
               });
         } catch (OffsetOutOfRangeException e) {
           e.partitions().forEach(p -> skipTrimmed(consumer, p, histories.get(p)));
         }
       }
-    }
-  }
-
-  /** Asks again and again for each partition's first record that has reached some time. */
-  void search() throws Exception {
-    long beganMs = System.currentTimeMillis();
-    try (History history = recorder.history("kafka-search", "{'kind':'search'}");
-        var consumer = consumer(settings())) {
-      while (!recorder.finishing()) {
-        Thread.sleep(random.nextInt(1500));
-        long time = random.nextLong(beganMs, System.currentTimeMillis() + 10_000);
-        Map<TopicPartition, Long> times = new HashMap<>();
-        partitionsOf(consumer, TOPIC).forEach(partition -> times.put(partition, time));
-        long asked = System.nanoTime();
-        Map<TopicPartition, OffsetAndTimestamp> answers;
-        try {
-          answers = consumer.offsetsForTimes(times, Duration.ofSeconds(20));
-        } catch (TimeoutException e) {
-          history.event("error", "search", "UNAVAILABLE", e); // It may have to read the whole log.
-          continue;
-        }
-        var starts = consumer.beginningOffsets(times.keySet());
-        for (TopicPartition p : times.keySet()) {
-          long offset = answers.get(p) == null ? -1 : answers.get(p).offset();
-          history.event(
-              "found", asked, TOPIC, p.partition(), times.size(), time, starts.get(p), offset);
-        }
-      }
+      // The listener has said that there is no more, which vouches for the rest of the log.
+      histories.values().forEach(history -> history.event("at", recorder.end));
     }
   }
 
@@ -218,11 +189,21 @@ final class KafkaClients {
 
   /** Whether the group has committed the end of every partition, other members' too. */
   private boolean hasCommittedAll(KafkaConsumer<byte[], byte[]> consumer) {
-    return consumer.committed(partitionsOf(consumer, TOPIC)).values().stream()
-        .allMatch(commit -> commit != null && commit.offset() >= recorder.end);
+    Set<TopicPartition> partitions = partitionsOf(consumer, TOPIC);
+    var commits = consumer.committed(partitions);
+    return hasReachedTheEnds(
+        consumer, partitions, p -> commits.get(p) == null ? -1 : commits.get(p).offset());
   }
 
-  private static Set<TopicPartition> partitionsOf(KafkaConsumer<?, ?> consumer, String topic) {
+  private static boolean hasReachedTheEnds(
+      KafkaConsumer<?, ?> consumer,
+      Set<TopicPartition> partitions,
+      ToLongFunction<TopicPartition> offset) {
+    return consumer.endOffsets(partitions).entrySet().stream()
+        .allMatch(end -> offset.applyAsLong(end.getKey()) >= end.getValue());
+  }
+
+  static Set<TopicPartition> partitionsOf(KafkaConsumer<?, ?> consumer, String topic) {
     return consumer.partitionsFor(topic).stream()
         .map(info -> new TopicPartition(topic, info.partition()))
         .collect(Collectors.toSet());
@@ -234,7 +215,7 @@ final class KafkaClients {
     if (consumer.position(partition) >= start) {
       history.event("error", "fetch", "OUT_OF_RANGE", consumer.position(partition), "start", start);
     }
-    history.event("trimmed", start);
+    history.event("trimmed", start, consumer.position(partition));
     consumer.seek(partition, start);
   }
 
@@ -250,14 +231,14 @@ final class KafkaClients {
     history.event("message", record.offset(), History.id(record.value()), content, extras, "-");
   }
 
-  private static KafkaConsumer<byte[], byte[]> consumer(Map<String, Object> settings) {
+  static KafkaConsumer<byte[], byte[]> consumer(Map<String, Object> settings) {
     settings.put("enable.auto.commit", false);
     settings.put("auto.offset.reset", "none");
     settings.put("default.api.timeout.ms", 600_000);
     return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
-  private static Map<String, Object> settings() throws Exception {
+  static Map<String, Object> settings() throws Exception {
     Map<String, Object> settings = new HashMap<>();
     settings.put("bootstrap.servers", System.getenv("AUDIT_KAFKA"));
     settings.put("request.timeout.ms", 3000);

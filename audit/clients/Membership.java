@@ -1,18 +1,21 @@
+import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
 import io.weft.client.TrimmedException;
 import io.weft.client.WeftException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 
 /**
- * A member of the "exclusive" or the "shared" group. A "steady" one polls and commits. A "fickle"
- * one also leaves and joins again, skips commits, and dawdles past its session before it commits.
+ * A member of the "exclusive" group, or of one that is shared by key. A "steady" one polls and
+ * commits. A "fickle" one also leaves and joins again, skips commits, and dawdles past its session
+ * before it commits.
  */
-final class Membership {
+class Membership {
   private static final int SESSION_MS = 1500;
   private final Recorder recorder;
-  private final Random random;
+  final Random random;
 
   Membership(Recorder recorder, Random random) {
     this.recorder = recorder;
@@ -31,21 +34,43 @@ final class Membership {
     if (recorder.base > 0) {
       builder.from(recorder.base);
     }
-    if (mode.equals("shared")) {
+    boolean byKey = !mode.equals("exclusive");
+    if (byKey) {
       builder.sharedByKey();
     }
     String header =
         "{'kind':'member','group':'%s','by_key':%s,'topics':['orders','trucks']}"
-            .formatted(mode, mode.equals("shared"));
+            .formatted(mode, byKey);
     boolean finished = false;
     while (!finished) {
       try (History history = recorder.history(mode, header)) {
         history.event("opening");
-        try (Reader reader = Reading.open(history, builder)) {
+        try (Reader reader = open(history, builder)) {
           finished = reader != null && consume(history, reader, group, style.equals("fickle"));
         }
       }
       Thread.sleep(random.nextInt(1000));
+    }
+  }
+
+  Reader open(History history, ReaderBuilder builder) throws InterruptedException {
+    return Reading.open(history, builder);
+  }
+
+  List<Message> poll(History history, Reader reader) {
+    history.event("poll");
+    List<Message> messages = reader.poll(Duration.ofMillis(200));
+    history.messages(messages);
+    return messages;
+  }
+
+  void commit(History history, Reader reader) {
+    try {
+      history.event("commit");
+      reader.commit();
+      history.event("committed");
+    } catch (WeftException e) {
+      history.error("commit", e);
     }
   }
 
@@ -56,8 +81,7 @@ final class Membership {
     while (true) {
       boolean misbehave = fickle && !recorder.finishing();
       try {
-        history.event("poll");
-        history.messages(reader.poll(Duration.ofMillis(200)));
+        poll(history, reader);
       } catch (TrimmedException e) {
         history.event("trimmed", e.start());
         reader.seek(e.start());
@@ -70,13 +94,7 @@ final class Membership {
       if (misbehave && random.nextInt(4) == 0) {
         continue;
       }
-      try {
-        history.event("commit");
-        reader.commit();
-        history.event("committed");
-      } catch (WeftException e) {
-        history.error("commit", e);
-      }
+      commit(history, reader);
       if (recorder.finishing() && hasCommittedAll(history, group)) {
         return true;
       }

@@ -8,9 +8,12 @@ import io.weft.client.PublisherBuilder;
 import io.weft.client.WeftException;
 import io.weft.protocol.batch.Compression;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 
 /**
  * Publishes at a steady rate, and opens a new publisher whenever one has ended. The styles are:
@@ -20,24 +23,39 @@ import java.util.Random;
  *   <li>hasty: a short delivery timeout, so that batches are lost;
  *   <li>brittle: short timeouts, and it may stop at a loss, so that publishers end;
  *   <li>idle: silent for longer than the cluster's expiry, between bursts;
+ *   <li>quiet: the same for up to a minute, on a topic of its own;
+ *   <li>single: one of a crowd, which sends single messages at random moments;
  *   <li>named1, named2, named3: a name that other processes use too.
  * </ul>
  *
- * <p>With a rate of its own, a publisher sends batches of 64 KiB to 1 MiB instead. It keeps to its
+ * <p>With a rate of its own, any other publisher sends batches of 64 KiB to 1 MiB instead. It keeps to its
  * schedule, so after a stall it sends as fast as the cluster lets it.
  */
-final class Publishing {
+class Publishing {
   private final Recorder recorder;
-  private final Random random;
-  private final int bulkRate;
+  final Random random;
+  private final double ownRate;
   private long dueNs = System.nanoTime();
   private volatile boolean ended;
   private volatile boolean acknowledgedAfterStop;
 
-  Publishing(Recorder recorder, Random random, int bulkRate) {
-    this.bulkRate = bulkRate;
+  Publishing(Recorder recorder, Random random, double ownRate) {
+    this.ownRate = ownRate;
     this.recorder = recorder;
     this.random = random;
+  }
+
+  /** Runs publishers that share a rate by Zipf's law, and returns when all have closed. */
+  static void runCrowd(Recorder recorder, Random random, int count, int rate) throws Exception {
+    double sum = IntStream.rangeClosed(1, count).mapToDouble(rank -> 1.0 / rank).sum();
+    List<Thread> threads = new ArrayList<>();
+    for (int rank = 1; rank <= count; rank++) {
+      Publishing one = new Publishing(recorder, new Random(random.nextLong()), rate / sum / rank);
+      threads.add(Recorder.start("single-" + rank, () -> one.run("single")));
+    }
+    for (Thread thread : threads) {
+      thread.join();
+    }
   }
 
   void run(String style) throws Exception {
@@ -48,11 +66,22 @@ final class Publishing {
     }
   }
 
+  /** The next message of a publisher that has no rate of its own. */
+  Draft draft(String id) {
+    return Draft.random(id, random);
+  }
+
+  /** Returns whether the batch is still atomic. */
+  boolean prepare(MessageBatch batch) {
+    return true;
+  }
+
   private void runOnePublisher(String style) throws Exception {
     boolean named = style.startsWith("named");
     boolean brittle = style.equals("brittle");
     boolean hasty = brittle || style.equals("hasty") || style.equals("named2");
-    boolean stops = named || (brittle && random.nextBoolean());
+    hasty |= style.equals("single") && random.nextInt(16) == 0;
+    boolean stops = named || style.equals("stopping") || (brittle && random.nextBoolean());
     int timeoutMs = hasty ? 40 + random.nextInt(named ? 1500 : 400) : 30_000;
     Compression anyCodec = Compression.values()[random.nextInt(Compression.values().length)];
     PublisherBuilder builder =
@@ -61,7 +90,8 @@ final class Publishing {
             .publisher()
             .deliveryTimeout(Duration.ofMillis(recorder.stopping ? 30_000 : timeoutMs))
             .giveUpTimeout(Duration.ofMillis(brittle ? 1000 : 30_000))
-            .compression(bulkRate > 0 && random.nextInt(4) > 0 ? Compression.NONE : anyCodec)
+            .maxMessageBytes(8 << 20)
+            .compression(ownRate > 0 && random.nextInt(4) > 0 ? Compression.NONE : anyCodec)
             .ownConnections(random.nextInt(4) == 0);
     if (named) {
       builder.name(style + "-" + recorder.base);
@@ -85,7 +115,7 @@ final class Publishing {
             "unconfirmed", outcome.orderedBefore(), outcome.messages(), outcome.position());
       }
       history.event("opened", publisher.orderedBefore());
-      new Session(history, publisher, stops).publish(style.equals("idle"));
+      new Session(history, publisher, style, stops).publish();
       publisher.close();
       history.event("closed");
     }
@@ -95,19 +125,27 @@ final class Publishing {
   private final class Session {
     private final History history;
     private final Publisher publisher;
+    private final String style;
     private final boolean stops;
     private long sent;
     private int bulkBytes;
 
-    Session(History history, Publisher publisher, boolean stops) {
+    Session(History history, Publisher publisher, String style, boolean stops) {
       this.history = history;
       this.publisher = publisher;
+      this.style = style;
       this.stops = stops;
     }
 
-    void publish(boolean idle) throws InterruptedException {
+    void publish() throws InterruptedException {
       while (!ended && !acknowledgedAfterStop) {
-        if (bulkRate > 0) {
+        if (style.equals("single")) {
+          sendSingle();
+          dueNs += (long) (random.nextExponential() * 1e9 / ownRate);
+          rest((dueNs - System.nanoTime()) / 1_000_000);
+          continue;
+        }
+        if (ownRate > 0) {
           sendBulk();
           continue;
         }
@@ -121,10 +159,18 @@ final class Publishing {
         }
         // The pauses are uneven, so that several batches are often on their way together.
         long pauseMs = random.nextBoolean() ? 0 : count * 2000L / recorder.rate;
-        Thread.sleep(idle && !recorder.stopping ? random.nextInt(15_000) : pauseMs);
+        int idleMs = style.equals("idle") ? 15_000 : style.equals("quiet") ? 60_000 : 0;
+        rest(idleMs > 0 ? random.nextInt(idleMs) : pauseMs);
       }
       if (ended) {
         sendSingle(); // A publisher that has ended must report this as lost.
+      }
+    }
+
+    /** Sleeps, but for no more than a moment once the recording is stopping. */
+    private void rest(long ms) throws InterruptedException {
+      for (long left = ms; left > 0; left = recorder.stopping ? 0 : left - 100) {
+        Thread.sleep(Math.min(left, 100));
       }
     }
 
@@ -139,22 +185,27 @@ final class Publishing {
           sendSingle();
         }
       }
-      dueNs += count * 1_000_000_000L / bulkRate;
+      dueNs += (long) (count * 1e9 / ownRate);
       if (random.nextInt(8) == 0) {
         Thread.sleep(Math.max(0, (dueNs - System.nanoTime()) / 1_000_000));
       }
     }
 
-    private Draft draft(long batch) {
+    private Draft next(long batch) {
       String id = history.name + "." + sent++;
-      Draft draft = bulkRate > 0 ? Draft.bulky(id, bulkBytes, random) : Draft.random(id, random);
+      Draft draft =
+          switch (style) {
+            case "single" -> Draft.ofCrowd(id, random);
+            case "quiet" -> Draft.of(id, "quiet", 10, random);
+            default -> ownRate > 0 ? Draft.bulky(id, bulkBytes, random) : draft(id);
+          };
       draft.recordIn(history, batch);
       return draft;
     }
 
     private void sendSingle() {
       boolean afterStop = recorder.stopping;
-      Draft d = draft(sent);
+      Draft d = next(sent);
       publisher
           .publish(d.topic(), Publisher.BY_KEY, d.timestamp(), d.key(), d.headers(), d.value())
           .whenComplete(
@@ -171,9 +222,10 @@ final class Publishing {
       boolean afterStop = recorder.stopping;
       long number = sent;
       MessageBatch batch = publisher.newBatch();
-      List<Draft> drafts = new ArrayList<>();
+      boolean atomic = prepare(batch);
+      Deque<Draft> drafts = new ArrayDeque<>();
       for (int i = 0; i < count; i++) {
-        Draft d = draft(number);
+        Draft d = next(atomic ? number : sent);
         drafts.add(d);
         byte[] value = d.value();
         batch.add(
@@ -186,13 +238,15 @@ final class Publishing {
             @Override
             public void onOrdered(long first, int messages) {
               for (int i = 0; i < messages; i++) {
-                acknowledged(drafts.get(i), first + i, afterStop);
+                acknowledged(drafts.remove(), first + i, afterStop);
               }
             }
 
             @Override
             public void onFailed(PublishException failure, int messages) {
-              drafts.subList(0, messages).forEach(d -> failed(d, failure));
+              for (int i = 0; i < messages; i++) {
+                failed(drafts.remove(), failure);
+              }
             }
           });
     }

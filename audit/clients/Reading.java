@@ -4,7 +4,9 @@ import io.weft.client.ReaderBuilder;
 import io.weft.client.TrimmedException;
 import io.weft.client.WeftException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /**
  * Readers without a group. The styles are:
@@ -12,11 +14,14 @@ import java.util.Random;
  * <ul>
  *   <li>all, direct, topics, share0, share1: one reader that follows the whole run, through relays,
  *       from the brokers, or with a filter;
+ *   <li>some: the same, for up to three of the crowd's topics;
  *   <li>rights: the same, for a user who may read only "orders" and names no topic;
  *   <li>tail: from the brokers with a small buffer. It dawdles, steps back and jumps to the end, so
  *       that bytes which were pushed ahead go unused;
  *   <li>spot: short reads of history and of the very end, with queries for the bounds;
- *   <li>final: everything that is left, from the brokers, after the faults.
+ *   <li>spot-some: the same, with a filter;
+ *   <li>final: everything that is left, from the brokers, after the faults;
+ *   <li>recovered, restored: the same, in a later history.
  * </ul>
  */
 final class Reading {
@@ -30,20 +35,25 @@ final class Reading {
   }
 
   void run(String style) throws Exception {
-    if (style.equals("spot")) {
-      spotCheck();
+    if (style.startsWith("spot")) {
+      spotCheck(style.equals("spot") ? List.of() : someTopics());
       return;
     }
     ReaderBuilder builder = recorder.weft.reader();
     String filter = "";
     switch (style) {
       case "all" -> builder.useRelays(true);
-      case "direct", "final" -> builder.useRelays(false);
+      case "direct", "final", "recovered", "restored" -> builder.useRelays(false);
       case "tail" -> builder.useRelays(false).bufferBytes(2 << 20);
       case "rights" -> filter = ",'topics':['orders']";
       case "topics" -> {
         builder.topics("trucks", "notes");
         filter = ",'topics':['trucks','notes']";
+      }
+      case "some" -> {
+        List<String> topics = someTopics();
+        builder.topics(topics.toArray(String[]::new)).useRelays(random.nextBoolean());
+        filter = filterOf(topics);
       }
       case "share0", "share1" -> {
         int share = style.charAt(5) - '0';
@@ -52,7 +62,7 @@ final class Reading {
       }
       default -> throw new IllegalArgumentException("no such reader: " + style);
     }
-    String header = "{'kind':'reader','final':" + style.equals("final") + filter + "}";
+    String header = "{'kind':'reader','style':'" + style + "'" + filter + "}";
     try (History history = recorder.history(style, header)) {
       Reader reader = null;
       while (reader == null) {
@@ -68,6 +78,14 @@ final class Reading {
       reader.close();
       history.event("closed");
     }
+  }
+
+  private List<String> someTopics() {
+    return Stream.generate(() -> Draft.crowdTopic(random)).limit(3).distinct().toList();
+  }
+
+  private static String filterOf(List<String> topics) {
+    return topics.isEmpty() ? "" : ",'topics':['" + String.join("','", topics) + "']";
   }
 
   private void wander(History history, Reader reader) throws InterruptedException {
@@ -87,8 +105,8 @@ final class Reading {
     history.event("seek", position);
   }
 
-  private void spotCheck() throws Exception {
-    try (History history = recorder.history("spot", "{'kind':'reader'}")) {
+  private void spotCheck(List<String> topics) throws Exception {
+    try (History history = recorder.history("spot", "{'kind':'reader'" + filterOf(topics) + "}")) {
       while (!recorder.finishing()) {
         Thread.sleep(random.nextInt(100));
         long asked = System.nanoTime();
@@ -102,14 +120,18 @@ final class Reading {
         history.event("bounds", asked, bounds.start(), bounds.end());
         long start = Math.max(bounds.start(), recorder.base);
         if (start < bounds.end()) {
-          readSomeOf(history, start, bounds.end());
+          readSomeOf(history, topics, start, bounds.end());
         }
       }
     }
   }
 
-  private void readSomeOf(History history, long start, long end) throws Exception {
+  private void readSomeOf(History history, List<String> topics, long start, long end)
+      throws Exception {
     ReaderBuilder builder = recorder.weft.reader().useRelays(random.nextBoolean());
+    if (!topics.isEmpty()) {
+      builder.topics(topics.toArray(String[]::new));
+    }
     long asked = System.nanoTime();
     int choice = random.nextInt(3);
     if (choice == 0) {
@@ -121,7 +143,7 @@ final class Reading {
       return;
     }
     long from = choice == 1 ? end - 1 : random.nextLong(start, end);
-    long until = Math.min(end, from + 1 + random.nextInt(1000));
+    long until = Math.min(end, from + 1 + random.nextInt(topics.isEmpty() ? 1000 : 10_000));
     try (Reader reader = open(history, builder.from(from).until(until))) {
       if (reader != null) {
         history.event("seek", from);

@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * "finish END" has each reader read up to END and close. It answers each with "done". At the end
  * of its input it exits at once.
  */
-public final class Recorder {
+public class Recorder {
   final Weft weft = connect();
   final Path folder;
   final String name;
@@ -32,7 +32,7 @@ public final class Recorder {
   volatile long end = Long.MAX_VALUE;
   private final AtomicInteger histories = new AtomicInteger();
 
-  private Recorder(String[] args) throws Exception {
+  Recorder(String[] args) throws Exception {
     folder = Path.of(args[0]);
     name = args[1];
     base = Long.parseLong(args[3]);
@@ -40,45 +40,49 @@ public final class Recorder {
   }
 
   public static void main(String[] args) throws Exception {
+    new Recorder(args).serve(args);
+  }
+
+  final void serve(String[] args) throws Exception {
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, e) -> {
           e.printStackTrace();
           Runtime.getRuntime().halt(1);
         });
-    Recorder recorder = new Recorder(args);
     Random seeds = new Random(Long.parseLong(args[2]));
     List<Thread> publishers = new ArrayList<>();
     List<Thread> readers = new ArrayList<>();
     for (String client : List.of(args).subList(5, args.length)) {
       Random random = new Random(seeds.nextLong());
-      Thread thread = start(client, () -> recorder.run(client, random));
+      Thread thread = start(client, () -> run(client, random));
       (client.contains("publish") ? publishers : readers).add(thread);
     }
     BufferedReader input = new BufferedReader(new InputStreamReader(System.in));
     for (String line; (line = input.readLine()) != null; ) {
       if (line.equals("stop")) {
-        recorder.stopping = true;
+        stopping = true;
         answerAfter(publishers);
       } else {
-        recorder.end = Long.parseLong(line.split(" ")[1]);
+        end = Long.parseLong(line.split(" ")[1]);
         answerAfter(readers);
       }
     }
     Runtime.getRuntime().halt(0);
   }
 
-  private void run(String client, Random random) throws Exception {
+  void run(String client, Random random) throws Exception {
     String[] parts = client.split(":");
     switch (parts[0]) {
       case "publish" -> new Publishing(this, random, 0).run(parts[1]);
       case "bulk-publish" -> new Publishing(this, random, Integer.parseInt(parts[2])).run(parts[1]);
+      case "crowd-publish" ->
+          Publishing.runCrowd(this, random, Integer.parseInt(parts[1]), Integer.parseInt(parts[2]));
       case "switch-topics" -> new Switching(this, random).run();
       case "read" -> new Reading(this, random).run(parts[1]);
       case "group" -> new Membership(this, random).run(parts[1], parts[2]);
-      case "kafka-publish" -> new KafkaClients(this, random).produce(false);
-      case "kafka-bulk-publish" -> new KafkaClients(this, random).produce(true);
-      case "kafka-idle-groups" -> new KafkaClients(this, random).abandonGroups();
-      case "kafka-search" -> new KafkaClients(this, random).search();
+      case "kafka-publish" -> new KafkaClients(this, random).produce(parts[1]);
+      case "kafka-idle-groups" -> new KafkaQuestions(this, random).abandonGroups();
+      case "kafka-search" -> new KafkaQuestions(this, random).search();
       case "kafka-read" -> new KafkaClients(this, random).consume(parts[1]);
       case "kafka-group" -> new KafkaClients(this, random).join();
       default -> throw new IllegalArgumentException("no such client: " + client);
@@ -118,11 +122,11 @@ public final class Recorder {
         });
   }
 
-  private interface Task {
+  interface Task {
     void run() throws Exception;
   }
 
-  private static Thread start(String name, Task task) {
+  static Thread start(String name, Task task) {
     Runnable body =
         () -> {
           try {
