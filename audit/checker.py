@@ -84,6 +84,7 @@ class Checker(GroupRules, KafkaRules, OperationRules):
                 message = Sent(history, event)
                 self.sent[message.id] = message
                 self.sent_by[history].append(message)
+        merged, deliveries = {}, 0  # A later read with the very same fields tells nothing new.
         # Acknowledgements go first, so that a message with several positions has the acknowledged one.
         for history in sorted(self.histories, key=lambda history: history.kind != "publisher"):
             if "-kafka-" in history.name:
@@ -91,7 +92,11 @@ class Checker(GroupRules, KafkaRules, OperationRules):
                                     "Kafka deliveries": len(history.all("message"))})
             for kind, time, fields in history.events:
                 if kind == "message":
-                    self.merge_read(history, time, *fields)
+                    deliveries += 1
+                    message = merged.get(id(fields))
+                    if message is None or time < message.seen_time:
+                        self.merge_read(history, time, *fields)
+                        merged[id(fields)] = self.log.get(int(fields[0]))
                 elif kind in ("ack", "lost", "unknown"):
                     self.merge_outcome(history, kind, time, *fields[:2])
         self.end = max(self.log, default=self.base - 1) + 1
@@ -100,7 +105,7 @@ class Checker(GroupRules, KafkaRules, OperationRules):
         # Retention can take positions before any reader has seen them. Then a message that is
         # missing from the merged log may be in the real one, and no rule may rely on its absence.
         self.holes = [p for p in range(self.base, self.end) if p not in self.log]
-        self.counts.update({"sent": len(self.sent), "in the log": len(self.log),
+        self.counts.update({"sent": len(self.sent), "in the log": len(self.log), "deliveries": deliveries,
                             "positions trimmed unseen": len(self.holes)})
 
     def merge_outcome(self, history, kind, time, message_id, detail):
@@ -113,7 +118,6 @@ class Checker(GroupRules, KafkaRules, OperationRules):
             self.place(message, int(detail), time, history)
 
     def merge_read(self, history, time, position, message_id, content, extras, routing):
-        self.counts["deliveries"] += 1
         message = self.sent.get(message_id)
         if message is None or time < message.time:
             return self.fail("invented", f"{history.name} read {message_id} at {position}, unsent")
@@ -367,7 +371,7 @@ class Checker(GroupRules, KafkaRules, OperationRules):
                     # A key that no share has had is expected of them all.
                     due = [m.position for m in self.between(position, reached)
                            if (topics is None or m.topic in topics)
-                           and kafka_hash(m.key) % partitions == partition
+                           and (partitions == 1 or kafka_hash(m.key) % partitions == partition)
                            and (share is None or shares.get(m.key, share) == share) and m.position not in given_up]
                     if got != due:
                         returned = set(got)

@@ -20,8 +20,11 @@ def split_once(text):
 
 
 def parse_event(line):
-    kind, time, rest = (line + " ").split(" ", 2)
-    return Event(intern(kind), int(time), split_once(rest) if kind == "message" else rest.split())
+    if line.startswith("message "):  # Nearly all are, and the plain constructor is slow.
+        _, time, rest = line.split(" ", 2)
+        return tuple.__new__(Event, ("message", int(time), split_once(rest)))
+    kind, time, *fields = line.split()
+    return Event(intern(kind), int(time), fields)
 
 
 class History:
