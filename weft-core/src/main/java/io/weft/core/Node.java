@@ -88,16 +88,14 @@ public final class Node {
         Set<Role> roles = host.settings().get(NodeSettings.ROLES);
         EpochSource epochs = IndexServer.start(host, agent);
         SummaryService summaries = new SummaryService(host, agent);
-        if (roles.contains(Role.ROOT)) {
-            startRoot(summaries);
-        }
+        Root root = roles.contains(Role.ROOT) ? startRoot(summaries) : null;
         if (roles.contains(Role.BROKER)) {
             Pusher pusher = new Pusher(host);
             Store.start(host, agent, pusher);
             Broker.start(host, agent, pusher, summaries::newLane);
         }
         if (roles.contains(Role.SEQUENCER)) {
-            Sequencer.start(host, agent, epochs, new Coordinator(agent::isUpgraded));
+            Sequencer.start(host, agent, epochs, new Coordinator(agent::isUpgraded), root);
         }
         Broker.addFrontRoutes(front);
         GroupRoutes.addTo(front);
@@ -138,10 +136,11 @@ public final class Node {
         agent.depart(onDone);
     }
 
-    private void startRoot(SummaryService summaries) {
+    private Root startRoot(SummaryService summaries) {
         Root root = new Root(host, agent);
         root.addAll(each -> addParts(each, summaries));
         root.start(machine -> RaftConsensus.start(host, root.loop(), machine));
+        return root;
     }
 
     /** It must start nothing, since it is also used for a root that only previews a log. */

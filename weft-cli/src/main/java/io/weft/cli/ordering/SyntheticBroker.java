@@ -1,5 +1,6 @@
 package io.weft.cli.ordering;
 
+import io.weft.core.cluster.GatheredShards;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ShardInfo;
@@ -128,11 +129,10 @@ final class SyntheticBroker {
         generation = shard.generation();
         sessions.forEach(Session::close);
         sessions.clear();
-        String address = Objects.requireNonNull(cluster.view().members().get(shard.node()))
-                .address();
+        Endpoint owner = Objects.requireNonNull(GatheredShards.ownerOf(cluster.view(), shard), "the shard has no owner");
         Routes routes = new Routes().onFrame(FrameType.ANSWERS, this::onAnswers);
         for (int i = 0; i < CONNECTIONS; i++) {
-            sessions.add(Session.connect(loop, new Endpoint(address, Service.SHARD, shard.id()), routes));
+            sessions.add(Session.connect(loop, owner, routes));
         }
         nextFrame.clear();
         gaps.clear();

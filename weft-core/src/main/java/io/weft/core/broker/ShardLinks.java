@@ -1,5 +1,6 @@
 package io.weft.core.broker;
 
+import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.protocol.front.Buckets;
@@ -50,7 +51,7 @@ final class ShardLinks {
     void onView(ClusterView view) {
         Map<Owner, ShardLink> current = new LinkedHashMap<>();
         for (ShardInfo shard : view.shards()) {
-            Endpoint endpoint = ShardRouter.endpoint(view, shard);
+            Endpoint endpoint = GatheredShards.ownerOf(view, shard);
             if (endpoint != null) {
                 Owner owner = new Owner(shard.generation(), shard.firstBucket(), shard.endBucket(), endpoint);
                 ShardLink link = byOwner.get(owner);

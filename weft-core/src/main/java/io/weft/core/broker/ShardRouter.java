@@ -1,5 +1,6 @@
 package io.weft.core.broker;
 
+import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Lineage;
@@ -41,12 +42,6 @@ public final class ShardRouter {
         cluster.onChange(this::leaveDeposedOwners);
         cluster.onChange(this::followHistory);
         followHistory();
-    }
-
-    /** Where a shard's owner listens, or null if it has none that is up. */
-    static @Nullable Endpoint endpoint(ClusterView view, ShardInfo shard) {
-        Member owner = view.members().get(shard.node());
-        return owner == null || !owner.up() ? null : new Endpoint(owner.address(), Service.SHARD, shard.id());
     }
 
     /** Exactly one callback follows, in a later task. After a passing failure the request may have taken effect. */
@@ -104,7 +99,7 @@ public final class ShardRouter {
 
     private @Nullable Session sessionFor(int bucket) {
         ShardInfo shard = cluster.view().shardOf(bucket);
-        Endpoint endpoint = shard == null ? null : endpoint(cluster.view(), shard);
+        Endpoint endpoint = shard == null ? null : GatheredShards.ownerOf(cluster.view(), shard);
         if (shard == null || endpoint == null) {
             return null;
         }

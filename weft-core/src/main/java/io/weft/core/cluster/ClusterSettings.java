@@ -9,6 +9,12 @@ public final class ClusterSettings {
 
     public static final Setting<Integer> SHARDS = Setting.number(
             "shards", 4, 1, MAX_SHARDS, "How many shards a new cluster gets. Later, use `weft admin reshard`");
+    public static final Setting<Integer> GATHER_BATCHES = Setting.number(
+            "shard.gather.batches",
+            600_000,
+            0,
+            100_000_000,
+            "Up to this many batches a second, up to four shards run on the thread of the root's leader. 0 spreads them always");
     public static final Setting<Long> FAILURE_TIMEOUT = Setting.duration(
             "failure.timeout",
             "250ms",
@@ -20,7 +26,7 @@ public final class ClusterSettings {
     public static final Setting<Integer> KAFKA_PORT =
             Setting.number("kafka.port", 0, 0, 65_535, "The port of the Kafka listener, or 0 for none");
 
-    public static final List<Setting<?>> ALL = List.of(SHARDS, FAILURE_TIMEOUT, VOTER_REPLACE_AFTER, KAFKA_PORT);
+    public static final List<Setting<?>> ALL = List.of(SHARDS, GATHER_BATCHES, FAILURE_TIMEOUT, VOTER_REPLACE_AFTER, KAFKA_PORT);
 
     private ClusterSettings() {}
 }

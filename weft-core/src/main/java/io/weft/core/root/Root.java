@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import io.weft.core.epoch.LocalRoot;
 import io.micrometer.core.instrument.Gauge;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -48,7 +49,7 @@ import org.slf4j.LoggerFactory;
  * The root role: a {@link RootMachine} on {@link Consensus}, the {@code ROOT} service, and the leader's work for as long as
  * this node leads. Add the parts, then start it.
  */
-public final class Root implements Requests {
+public final class Root implements Requests, LocalRoot {
     private static final Logger LOG = LoggerFactory.getLogger(Root.class);
 
     private final Host host;
@@ -84,8 +85,27 @@ public final class Root implements Requests {
         add(histories);
     }
 
+    @Override
     public Loop loop() {
         return loop;
+    }
+
+    @Override
+    public void beforeEpoch(Runnable task) {
+        if (spell == null) {
+            loop.afterTurn(task);
+        } else {
+            spell.beforeEpoch(task);
+        }
+    }
+
+    @Override
+    public void propose(Propose slice, Consumer<Propose.Grant> onGrant, Consumer<Failure> onFailure) {
+        if (spell == null || histories.isPending()) {
+            loop.execute(() -> onFailure.accept(Spell.NOT_LEADER));
+        } else {
+            spell.propose(slice, onGrant, onFailure);
+        }
     }
 
     public RootState state() {
@@ -326,7 +346,9 @@ public final class Root implements Requests {
                 leading, machine, consensus, timeoutNs, host.metrics().counter("weft.root.deaths"));
         coroner = detector;
         detector.start();
-        new ShardPlanner(leading, machine, shards, consensus, settings.get(ClusterSettings.SHARDS)).start();
+        GatherPolicy policy = new GatherPolicy(
+                settings.get(ClusterSettings.GATHER_BATCHES), host.memory(), shards.loads().totalBytes());
+        new ShardPlanner(leading, machine, shards, consensus, settings.get(ClusterSettings.SHARDS), policy).start();
         VoterKeeper keeper = new VoterKeeper(
                 leading, machine, members, consensus, settings.get(ClusterSettings.VOTER_REPLACE_AFTER));
         keeper.start();

@@ -15,10 +15,18 @@ final class ShardLoads {
     private final long[] counted = new long[Buckets.COUNT];
     private final long[] last = new long[Buckets.COUNT];
     private final long[] lasting = new long[Buckets.COUNT];
+    private long totalBytes;
 
     void count(Proposal slice) {
         RecordRef stored = slice.stored();
-        counted[slice.shard()] += stored == null ? slice.bodyBytes() : stored.length();
+        int bytes = stored == null ? slice.bodyBytes() : stored.length();
+        counted[slice.shard()] += bytes;
+        totalBytes += bytes;
+    }
+
+    /** Of all shards, since this node started. */
+    long totalBytes() {
+        return totalBytes;
     }
 
     /** Only load that has lasted for two periods counts, so a burst moves nothing. */

@@ -1,5 +1,7 @@
 package io.weft.core.root;
 
+import java.util.stream.IntStream;
+import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
@@ -37,23 +39,55 @@ final class ShardPlan {
         this.loadOf = loadOf;
     }
 
-    /** The most urgent step, or null. Shards are balanced only onto nodes that are steady. */
+    /** The step that must come before any other, or null. */
     @Nullable
-    Rearrange next(Predicate<Member> isSteady) {
+    Rearrange required() {
         if (view.shards().isEmpty()) {
             return recut(List.of(), 0, Buckets.COUNT);
         }
         Rearrange step = evacuate();
         step = step != null ? step : reshard();
-        step = step != null ? step : obeyPins();
+        return step != null ? step : obeyPins();
+    }
+
+    /** The step that puts all shards which the operator has not placed on one node's root loop, or null if they are there. */
+    @Nullable
+    Rearrange gather(Member host) {
+        if (view.shards().isEmpty()) {
+            return new Rearrange(
+                    List.of(),
+                    IntStream.range(0, wanted)
+                            .mapToObj(id -> new Slot(id, boundary(id), boundary(id + 1), host.id(), host.incarnation()))
+                            .toList());
+        }
+        GatheredShards gathered = GatheredShards.in(view);
+        List<ShardInfo> away = view.shards().stream()
+                .filter(shard -> isMovable(shard) && !(shard.node() == host.id() && gathered.includes(shard)))
+                .toList();
+        return away.isEmpty()
+                ? null
+                : new Rearrange(
+                        generations(away),
+                        away.stream().map(shard -> slot(shard, host)).toList());
+    }
+
+    /** The next step towards even loads, or null. Shards are balanced only onto nodes that are steady. */
+    @Nullable
+    Rearrange spread(Predicate<Member> isSteady) {
+        Rearrange step = reassign(view.shards().stream()
+                .filter(GatheredShards.in(view)::includes)
+                .toList());
         step = step != null ? step : balance(isSteady);
         return step != null ? step : swap(isSteady);
     }
 
     private @Nullable Rearrange evacuate() {
-        List<ShardInfo> leaving = view.shards().stream()
+        return reassign(view.shards().stream()
                 .filter(shard -> taker(shard.node()) == null)
-                .toList();
+                .toList());
+    }
+
+    private @Nullable Rearrange reassign(List<ShardInfo> leaving) {
         if (leaving.isEmpty()) {
             return null;
         }

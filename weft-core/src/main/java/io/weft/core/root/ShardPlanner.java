@@ -1,5 +1,7 @@
 package io.weft.core.root;
 
+import org.jspecify.annotations.Nullable;
+import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
@@ -48,6 +50,7 @@ final class ShardPlanner {
     private final Shards shards;
     private final Consensus consensus;
     private final int firstShards;
+    private final GatherPolicy policy;
     private final long leadingSinceNs;
     private Map<Long, Long> upSinceNs = Map.of();
     private SortedMap<Integer, Member> members = ClusterView.EMPTY.members();
@@ -56,13 +59,14 @@ final class ShardPlanner {
     private long calmUntilNs;
     private boolean busy;
 
-    ShardPlanner(Leadership leadership, RootState state, Shards shards, Consensus consensus, int firstShards) {
+    ShardPlanner(Leadership leadership, RootState state, Shards shards, Consensus consensus, int firstShards, GatherPolicy policy) {
         this.leadership = leadership;
         this.loop = leadership.loop();
         this.state = state;
         this.shards = shards;
         this.consensus = consensus;
         this.firstShards = firstShards;
+        this.policy = policy;
         this.leadingSinceNs = loop.nowNs();
         this.generations = generations(state.view());
         this.calmUntilNs = loop.nowNs();
@@ -71,6 +75,7 @@ final class ShardPlanner {
     void start() {
         shards.loads().forget();
         leadership.every(ShardLoads.PERIOD_NS, shards.loads()::endPeriod);
+        leadership.every(GatherPolicy.PERIOD_NS, () -> policy.endPeriod(shards.loads().totalBytes()));
         leadership.every(TICK_NS, this::plan);
         leadership.onViewChange(() -> {
             if (state.view().members() != members) {
@@ -87,10 +92,23 @@ final class ShardPlanner {
         }
         noteFailover(view);
         int wanted = shards.wanted() == 0 ? firstShards : shards.wanted();
-        Rearrange step = new ShardPlan(view, wanted, shards::pinOf, shards.loads()::of).next(this::isSteady);
+        ShardPlan plan = new ShardPlan(view, wanted, shards::pinOf, shards.loads()::of);
+        Member host = policy.host(view, consensus.leader(), wanted);
+        boolean first = view.shards().isEmpty();
+        Rearrange required = first && host != null ? null : plan.required();
+        if (required != null) {
+            begin(required, false);
+        } else if (host == null) {
+            begin(first ? null : plan.spread(this::isSteady), false);
+        } else if (first || isSteady(host)) {
+            begin(plan.gather(host), true);
+        }
+    }
+
+    private void begin(@Nullable Rearrange step, boolean gather) {
         if (step != null) {
             busy = true;
-            new Warming(step).start();
+            new Warming(step, gather).start();
         }
     }
 
@@ -135,6 +153,7 @@ final class ShardPlanner {
     /** One step, from its plan to its commit. */
     private final class Warming {
         private final Rearrange step;
+        private final boolean gather;
         private final long deadlineNs = loop.nowNs() + WARMING_NS;
         private final Sessions sessions = new Sessions(loop, new Routes());
         private long sinceEpoch = state.nextEpoch() - 1;
@@ -142,8 +161,9 @@ final class ShardPlanner {
         private int unanswered;
         private boolean allWarm;
 
-        Warming(Rearrange step) {
+        Warming(Rearrange step, boolean gather) {
             this.step = step;
+            this.gather = gather;
         }
 
         void start() {
@@ -169,9 +189,8 @@ final class ShardPlanner {
                 markedNs = loop.nowNs();
             }
             for (Slot slot : step.slots()) {
-                String address =
-                        Objects.requireNonNull(view.members().get(slot.node())).address();
-                sessions.to(new Endpoint(address, Service.SHARD, slot.shard()))
+                Member owner = Objects.requireNonNull(view.members().get(slot.node()));
+                sessions.to(GatheredShards.endpoint(owner, slot.shard(), gather))
                         .call(
                                 new AskWarm(slot.shard(), slot.firstBucket(), slot.endBucket(), sinceEpoch),
                                 5 * TICK_NS,
@@ -201,9 +220,9 @@ final class ShardPlanner {
             sessions.close();
             shards.loads().forget();
             leadership.submit(
-                    step,
+                    gather ? new Shards.Gather(step) : step,
                     done -> {
-                        LOG.info("Placed shards: {}", step.slots());
+                        LOG.info("{} shards: {}", gather ? "Gathered" : "Placed", step.slots());
                         generations = generations(state.view());
                         busy = false;
                         plan();

@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.OneCall;
 import io.weft.core.cluster.ShardInfo;
@@ -113,7 +114,7 @@ final class ShardProbe {
             isOpen = true;
             OneCall.send(
                     loop,
-                    new Endpoint(owner.address(), Service.SHARD, shard.id()),
+                    GatheredShards.endpoint(owner, shard.id(), GatheredShards.in(state.view()).includes(shard)),
                     new ShardRequests.Close(0, new ClosePublisher(Buckets.publisher(shard.firstBucket(), 0), 0)),
                     CALL_NS,
                     done -> {

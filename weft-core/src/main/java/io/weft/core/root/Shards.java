@@ -1,5 +1,8 @@
 package io.weft.core.root;
 
+import java.util.stream.Stream;
+import io.weft.core.cluster.Upgrade;
+import io.weft.core.cluster.GatheredShards;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.cluster.ClusterView;
@@ -38,6 +41,9 @@ final class Shards implements RootPart {
     /** Puts slots in the place of the given generations, unless one of those or of the slots' nodes has gone. */
     record Rearrange(List<Long> generations, List<Slot> slots) implements Request<Done> {}
 
+    /** The same, with the new generations on their node's root loop. */
+    record Gather(Rearrange step) implements Request<Done>, Upgrade.Required {}
+
     private record Saved(long lastGeneration, int wanted, List<MoveShard> pins) {}
 
     private final RootState state;
@@ -57,7 +63,8 @@ final class Shards implements RootPart {
 
     @Override
     public void register(Requests requests) {
-        requests.command(Rearrange.class, this::rearrange);
+        requests.command(Rearrange.class, step -> rearrange(step, false));
+        requests.command(Gather.class, gather -> rearrange(gather.step, true));
         requests.command(Reshard.class, this::reshard);
         requests.command(MoveShard.class, this::pin);
     }
@@ -107,7 +114,7 @@ final class Shards implements RootPart {
         return new Done();
     }
 
-    private Done rearrange(Rearrange command) {
+    private Done rearrange(Rearrange command, boolean gather) {
         ClusterView view = state.view();
         List<ShardInfo> replaced = view.shards().stream()
                 .filter(shard -> command.generations.contains(shard.generation()))
@@ -129,6 +136,12 @@ final class Shards implements RootPart {
                 .filter(id -> made.stream().noneMatch(shard -> shard.id() == id))
                 .toList();
         removed.forEach(pins::remove);
+        if (gather) {
+            Stream<ShardInfo> listed = view.shards().stream().filter(GatheredShards.in(view)::includes);
+            state.change(ViewChange.FactSet.of(new GatheredShards(Stream.concat(listed, made.stream())
+                    .map(ShardInfo::generation)
+                    .toList())));
+        }
         state.change(new ViewChange.ShardsSet(made, removed));
         chooseStandbys(null);
         return new Done();

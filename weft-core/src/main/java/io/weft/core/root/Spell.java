@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class Spell implements Leadership {
     static final Failure NOT_LEADER = new Failure(Failure.Code.UNAVAILABLE, "this node does not lead the root");
 
-    /** Each follower has one append in flight, so more entries would only make the leader sync more often. */
-    private static final int MAX_ENTRIES_IN_FLIGHT = 1;
-
     private static final int MAX_ENTRY_BYTES = 2 << 20;
     private static final int MAX_COMMANDS_IN_ENTRY = 32;
 
@@ -54,7 +51,10 @@ final class Spell implements Leadership {
 
     private final ArrayDeque<Queued> slices = new ArrayDeque<>();
     private final ArrayDeque<Queued> commands = new ArrayDeque<>();
+
+    /** One entry at most. Each follower has one append in flight, so more would only make the leader sync more often. */
     private final Long2ObjectMap<List<Queued>> inFlight = new Long2ObjectArrayMap<>();
+    private final ArrayDeque<Runnable> beforeEpoch = new ArrayDeque<>();
     private final List<Runnable> viewListeners = new ArrayList<>();
     private final List<Runnable> endListeners = new ArrayList<>();
     private long nextEntryId;
@@ -82,6 +82,20 @@ final class Spell implements Leadership {
         if (enqueue(slices, new Queued(null, bytes, outcome(Propose.Grant.class, reply::send, reply::fail)))) {
             proposals.writeBytes(proposal, start, bytes);
         }
+    }
+
+    void propose(Propose slice, Consumer<Propose.Grant> onGrant, Consumer<Failure> onFailure) {
+        int start = proposals.writerIndex();
+        slice.write(proposals);
+        int bytes = proposals.writerIndex() - start;
+        if (!enqueue(slices, new Queued(null, bytes, outcome(Propose.Grant.class, onGrant, onFailure)))) {
+            proposals.writerIndex(start);
+        }
+    }
+
+    void beforeEpoch(Runnable task) {
+        beforeEpoch.add(task);
+        flush.request();
     }
 
     @Override
@@ -117,7 +131,13 @@ final class Spell implements Leadership {
     }
 
     private void flush() {
-        while (inFlight.size() < MAX_ENTRIES_IN_FLIGHT && !(slices.isEmpty() && commands.isEmpty())) {
+        if (!inFlight.isEmpty()) {
+            return;
+        }
+        for (int left = beforeEpoch.size(); left > 0; left--) {
+            beforeEpoch.remove().run();
+        }
+        if (!slices.isEmpty() || !commands.isEmpty()) {
             List<Queued> waiting = new ArrayList<>();
             int sliceBytes = board(slices, MAX_QUEUED, waiting);
             int sliceCount = waiting.size();
@@ -180,6 +200,7 @@ final class Spell implements Leadership {
         commands.forEach(queued -> queued.onOutcome.accept(NOT_LEADER));
         slices.clear();
         commands.clear();
+        flush.request();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.weft.core.shard;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.root.AskWarm;
@@ -95,13 +96,13 @@ final class Placements {
         Member self = context.cluster().self();
         List<ShardInfo> owned = new ArrayList<>();
         List<Range> wanted = new ArrayList<>(askedFor.keySet());
+        GatheredShards gathered = GatheredShards.in(context.cluster().view());
         for (ShardInfo shard : context.cluster().view().shards()) {
-            if (!isOnThisLoop.test(shard.id())) {
-                continue;
-            }
             if (shard.node() == self.id() && shard.incarnation() == self.incarnation()) {
-                owned.add(shard);
-            } else if (shard.standby() == self.id()) {
+                if (gathered.includes(shard) ? context.root() != null : isOnThisLoop.test(shard.id())) {
+                    owned.add(shard);
+                }
+            } else if (shard.standby() == self.id() && isOnThisLoop.test(shard.id())) {
                 wanted.add(Range.of(shard));
             }
         }

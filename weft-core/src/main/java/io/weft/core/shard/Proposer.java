@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import java.util.function.Consumer;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.epoch.Propose;
@@ -88,7 +89,7 @@ final class Proposer {
     void add(SealedSlice slice) {
         Pending added = new Pending(slice);
         pending.add(added);
-        int savedBytes = context.settings().inlineBytes() - slice.bytes().readableBytes();
+        int savedBytes = inlineBytes() - slice.bytes().readableBytes();
         if (creditBytes + savedBytes >= 0 || (writer != null && writer.isFull())) {
             creditBytes = Math.max(0, Math.min(mostCreditBytes, creditBytes + savedBytes));
             context.metrics().inlineSlices().increment();
@@ -98,6 +99,12 @@ final class Proposer {
             context.metrics().storedSlices().increment();
             store(added);
         }
+    }
+
+    /** On the root's loop one slice carries what would otherwise be all those in flight. */
+    private int inlineBytes() {
+        int slices = context.root() != null && mostCreditBytes > 0 ? Propose.MAX_IN_FLIGHT : 1;
+        return slices * context.settings().inlineBytes();
     }
 
     /** A slice that waited for disk space would hold up those behind it, which close the segments that a trim deletes. */
@@ -162,15 +169,12 @@ final class Proposer {
             if (next.body == null) {
                 return;
             }
-            if (session == null || !session.isOpen()) {
-                session = Session.connect(cluster.loop(), leader, new Routes());
-            }
-            send(session, next, next.body);
+            send(leader, next, next.body);
             proposed++;
         }
     }
 
-    private void send(Session to, Pending next, SliceBody body) {
+    private void send(Endpoint to, Pending next, SliceBody body) {
         SealedSlice slice = next.slice;
         Propose proposal = new Propose(
                 shard.id(),
@@ -182,11 +186,16 @@ final class Proposer {
                 slice.segments(),
                 slice.segmentEnds());
         int sentInRound = round;
-        to.call(
-                proposal,
-                TIMEOUT_NS,
-                grant -> onGrant(next, grant),
-                cause -> onFailure(next, body, sentInRound, cause));
+        Consumer<Propose.Grant> granted = grant -> onGrant(next, grant);
+        Consumer<Failure> failed = cause -> onFailure(next, body, sentInRound, cause);
+        if (context.root() != null && to.address().equals(cluster.self().address())) {
+            context.root().propose(proposal, granted, failed);
+            return;
+        }
+        if (session == null || !session.isOpen()) {
+            session = Session.connect(cluster.loop(), to, new Routes());
+        }
+        session.call(proposal, TIMEOUT_NS, granted, failed);
     }
 
     private void onGrant(Pending granted, Propose.Grant grant) {

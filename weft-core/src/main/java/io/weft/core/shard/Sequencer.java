@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import io.weft.core.epoch.LocalRoot;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.SettingsInForce;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sequencer role. An instance is one loop of the {@code SHARD} service, and hands each descriptor and request to the
  * shard that owns its bucket. Shard n runs on loop n modulo the number of loops, which is where its connections arrive.
+ * {@link io.weft.core.cluster.GatheredShards} run on one more instance, which shares the root's loop.
  *
  * @param <S> the tenant's state
  */
@@ -45,14 +47,18 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
         this.loop = loop;
     }
 
-    /** Starts the role's loops and serves the {@code SHARD} service. Shards start once the node has joined. */
-    public static <S extends Tenant.State<S>> void start(Host host, Agent agent, EpochSource epochs, Tenant<S> tenant) {
+    /** Starts the role's loops and serves their services. Shards start once the node has joined. */
+    public static <S extends Tenant.State<S>> void start(
+            Host host, Agent agent, EpochSource epochs, Tenant<S> tenant, @Nullable LocalRoot root) {
         ShardSettings settings = ShardSettings.of(host.settings());
         ShardMetrics metrics = ShardMetrics.in(host.metrics());
+        int loops = settings.loops();
         List<Host.Lane> lanes = new ArrayList<>();
-        for (int i = 0; i < settings.loops(); i++) {
+        for (int i = 0; i < (root == null ? loops : loops + 1); i++) {
             int lane = i;
-            Sequencer<S> sequencer = new Sequencer<>(host.newLoop("shard-" + lane), settings);
+            LocalRoot shared = lane == loops ? root : null;
+            Sequencer<S> sequencer =
+                    new Sequencer<>(shared == null ? host.newLoop("shard-" + lane) : shared.loop(), settings);
             Routes routes = sequencer.routes();
             tenant.addRoutes(routes, sequencer);
             lanes.add(new Host.Lane(sequencer.loop, routes));
@@ -60,12 +66,15 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
                 SettingsInForce.follow(
                         cluster, host.settings(), inForce -> sequencer.settings = ShardSettings.of(inForce));
                 SequencerContext context = new SequencerContext(
-                        host, cluster, epochs, tenant, () -> sequencer.settings, metrics, sequencer.brokers);
-                sequencer.placements = new Placements(context, shard -> shard % settings.loops() == lane);
+                        host, cluster, epochs, tenant, () -> sequencer.settings, metrics, sequencer.brokers, shared);
+                sequencer.placements = new Placements(context, shard -> shard % loops == lane);
                 sequencer.placements.reconcile();
             });
         }
-        host.serve(Service.SHARD, lanes);
+        host.serve(Service.SHARD, lanes.subList(0, loops));
+        if (root != null) {
+            host.serve(Service.GATHERED_SHARDS, lanes.subList(loops, loops + 1));
+        }
     }
 
     @Override

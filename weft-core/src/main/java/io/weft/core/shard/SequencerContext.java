@@ -1,5 +1,7 @@
 package io.weft.core.shard;
 
+import org.jspecify.annotations.Nullable;
+import io.weft.core.epoch.LocalRoot;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.epoch.EpochSource;
@@ -8,7 +10,7 @@ import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
 import java.util.function.Supplier;
 
-/** What all the shards and followers of one sequencer loop work with. */
+/** What all the shards and followers of one sequencer loop work with. {@code root} is there if this is its loop. */
 record SequencerContext(
         Host host,
         Cluster cluster,
@@ -16,7 +18,8 @@ record SequencerContext(
         Tenant<?> tenant,
         Supplier<ShardSettings> settingsInForce,
         ShardMetrics metrics,
-        SessionNumbers brokers) {
+        SessionNumbers brokers,
+        @Nullable LocalRoot root) {
     /** The lowest identity of this history. A new history gives every shard a new generation. */
     long firstIdentity() {
         Lineage lineage = cluster.view().fact(Lineage.class);

@@ -2,6 +2,7 @@ package io.weft.core.shard;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.weft.core.epoch.LocalRoot;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
@@ -28,6 +29,7 @@ import java.util.function.Supplier;
  * <p>It keeps true that nothing which was put in a slice is said to anyone before that slice, and all before it, have
  * committed. Slices are clocked by load: the open one is sealed at the end of a turn if the pipeline has room, and
  * otherwise grows until a grant makes room or it is full. With {@link #MAX_SEALED} waiting, the shard takes no more work.
+ * A shard on the root's loop seals just before each epoch instead, so it has one slice in each.
  */
 final class Slices {
     static final int MAX_ANSWERS = 16_384;
@@ -68,7 +70,8 @@ final class Slices {
         this.answers = new AnswerFrames(context.brokers());
         this.segments = segments;
         this.proposer = new Proposer(context, shard, this::onGranted);
-        this.sealIfRoom = new OncePerTurn(loop, this::sealIfRoom);
+        LocalRoot root = context.root();
+        this.sealIfRoom = new OncePerTurn(root == null ? loop::afterTurn : root::beforeEpoch, this::sealIfRoom);
     }
 
     Grants grants() {
@@ -212,6 +215,8 @@ final class Slices {
         sentAnswers.push(slice.answers());
         slice.waiters().forEach(waiter -> waiter.onGranted().accept(grant));
         metrics.commit().record(loop.nowNs() - slice.sealedNs(), NANOSECONDS);
-        sealIfRoom.request();
+        if (wanted) {
+            sealIfRoom.request();
+        }
     }
 }

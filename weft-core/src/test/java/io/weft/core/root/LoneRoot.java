@@ -71,8 +71,8 @@ final class LoneRoot implements Requests {
     }
 
     Shards.Rearrange nextStep() {
-        return new ShardPlan(machine.view(), shards.wanted(), shards::pinOf, shard -> loads[shard])
-                .next(member -> true);
+        ShardPlan plan = new ShardPlan(machine.view(), shards.wanted(), shards::pinOf, shard -> loads[shard]);
+        return plan.required() != null ? plan.required() : plan.spread(member -> true);
     }
 
     /** Takes the planned steps until there are none. */

@@ -25,7 +25,9 @@ public enum Service {
     /** Carries whole epochs from node to node. */
     EPOCHS(false),
     /** Tells what the log holds of topics and partitions. */
-    SUMMARY(true);
+    SUMMARY(true),
+    /** As {@link #SHARD}, for the shards that run on the root's loop. */
+    GATHERED_SHARDS(false);
 
     private final boolean openToClients;
 

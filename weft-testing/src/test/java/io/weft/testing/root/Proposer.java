@@ -38,6 +38,7 @@ final class Proposer {
                 .onRequest(AskWarm.class, (ask, reply) -> reply.send(new AskWarm.Warm(true)))
                 .onRequest(ShardRequests.Close.class, (probe, reply) -> reply.send(new Done()));
         host.serve(Service.SHARD, List.of(new Host.Lane(cluster.loop(), routes)));
+        host.serve(Service.GATHERED_SHARDS, List.of(new Host.Lane(cluster.loop(), routes)));
         Routes store = new Routes().onRequest(StoreMessages.AskRoom.class, (ask, reply) -> reply.send(new Done()));
         host.serve(Service.STORE, List.of(new Host.Lane(cluster.loop(), store)));
         cluster.onChange(proposer::takeShards);

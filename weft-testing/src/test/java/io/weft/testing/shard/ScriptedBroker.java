@@ -2,6 +2,7 @@ package io.weft.testing.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.core.cluster.GatheredShards;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ShardInfo;
@@ -167,8 +168,8 @@ final class ScriptedBroker {
 
     private Session sessionTo(int bucket) {
         ShardInfo shard = cluster.view().shardOf(bucket);
-        String address = cluster.view().members().get(shard.node()).address();
-        return sessions.to(new Endpoint(address, Service.SHARD, shard.id()));
+        return sessions.to(GatheredShards.endpoint(
+                cluster.view().members().get(shard.node()), shard.id(), GatheredShards.in(cluster.view()).includes(shard)));
     }
 
     private void resendOrphans() {
