@@ -17,7 +17,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A lane's connection to one generation of one shard. Every stored descriptor of the shard's buckets has been sent on
+ * A lane's connection to one generation of one shard, or of all the gathered ones. Every stored descriptor of the shard's buckets has been sent on
  * the current connection, or is waiting for the retry timer: a new connection is sent all of them again.
  */
 final class ShardLink implements Receiver {

@@ -22,7 +22,8 @@ final class ShardLinks {
     private final List<ShardLink> all = new ArrayList<>();
     private Map<Owner, ShardLink> byOwner = Map.of();
 
-    private record Owner(long generation, int firstBucket, int endBucket, Endpoint endpoint) {}
+    /** The generations at one endpoint. Gathered shards share theirs, and so one frame and one write. */
+    private record Owner(List<Long> generations, Endpoint endpoint) {}
 
     ShardLinks(Loop loop, Ring ring, ShardLink.Listener listener) {
         this.loop = loop;
@@ -49,21 +50,25 @@ final class ShardLinks {
     }
 
     void onView(ClusterView view) {
-        Map<Owner, ShardLink> current = new LinkedHashMap<>();
+        Map<Endpoint, List<Long>> generations = new LinkedHashMap<>();
         for (ShardInfo shard : view.shards()) {
             Endpoint endpoint = GatheredShards.ownerOf(view, shard);
             if (endpoint != null) {
-                Owner owner = new Owner(shard.generation(), shard.firstBucket(), shard.endBucket(), endpoint);
-                ShardLink link = byOwner.get(owner);
-                current.put(owner, link != null ? link : new ShardLink(loop, ring, listener, endpoint));
+                generations.computeIfAbsent(endpoint, key -> new ArrayList<>()).add(shard.generation());
             }
         }
+        Map<Owner, ShardLink> current = new LinkedHashMap<>();
+        generations.forEach((endpoint, there) -> {
+            Owner owner = new Owner(there, endpoint);
+            ShardLink link = byOwner.get(owner);
+            current.put(owner, link != null ? link : new ShardLink(loop, ring, listener, endpoint));
+        });
         if (!current.equals(byOwner)) {
-            changeOwners(current);
+            changeOwners(view, current);
         }
     }
 
-    private void changeOwners(Map<Owner, ShardLink> current) {
+    private void changeOwners(ClusterView view, Map<Owner, ShardLink> current) {
         byOwner.forEach((owner, link) -> {
             if (!current.containsKey(owner)) {
                 link.close();
@@ -74,7 +79,9 @@ final class ShardLinks {
         all.add(ownerless);
         all.addAll(current.values());
         Arrays.fill(byBucket, ownerless);
-        current.forEach((owner, link) -> Arrays.fill(byBucket, owner.firstBucket, owner.endBucket, link));
+        current.forEach((owner, link) -> view.shards().stream()
+                .filter(shard -> owner.generations.contains(shard.generation()))
+                .forEach(shard -> Arrays.fill(byBucket, shard.firstBucket(), shard.endBucket(), link)));
         for (Slot slot : ring.inUse()) {
             ShardLink link = of(slot.publisher);
             if (link != slot.shard()) {
