@@ -31,15 +31,15 @@ class Sampler:
             time.sleep(max(0.1, began + 1 - time.time()))
 
     def between(self, first, last):
-        """Wake-ups a second, and cores for each kind of thread, from the samples that lie between two Unix times."""
+        """Wake-ups a second and cores, for each kind of thread, from the samples that lie between two Unix times."""
         inside = [each for each in self.samples if first <= each[0] <= last]
         if len(inside) < 2:
-            return None, Counter()
+            return Counter(), Counter()
         (began, before), (ended, after) = inside[0], inside[-1]
-        wakeups, cores = 0, Counter()
+        wakeups, cores = Counter(), Counter()
         for task, (kind, sleeps, cpu_ns) in after.items():
             _, earlier_sleeps, earlier_ns = before.get(task, (kind, 0, 0))
-            wakeups += (sleeps - earlier_sleeps) / (ended - began)
+            wakeups[kind] += (sleeps - earlier_sleeps) / (ended - began)
             cores[kind] += (cpu_ns - earlier_ns) / 1e9 / (ended - began)
         return wakeups, cores
 
