@@ -1,5 +1,6 @@
 package io.weft.core.consensus;
 
+import java.util.concurrent.Executor;
 import io.micrometer.core.instrument.Timer;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
@@ -17,8 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the {@link LogFile} up to date without making the root's loop wait. Changes become durable in order, all that
- * gathered during one sync going into the next. An image is written on a second thread while appends go on in the old
+ * Keeps the {@link LogFile} up to date. Changes become durable in order, all that gathered during one sync going into
+ * the next. They are written on a thread of their own, or on the root's loop if that {@link #mayWait} and the disk has been
+ * quick. An image is written on a second thread while appends go on in the old
  * file. What waits here is bounded by the log in memory. A write that finds no room waits for it, and any other disk
  * error stops the node. The second thread also keeps the spare long enough, and reads a log back once it is old.
  */
@@ -28,6 +30,10 @@ final class LogStore {
     private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
     private static final long RETRY_NS = 100_000_000;
     private static final long NO_ROOM = -1;
+    /** Against a longer sync two hand-offs are nothing, and the loop has beats to echo. */
+    private static final long QUICK_NS = 4_000_000;
+
+    private static final int QUICK_SYNCS = 16;
     private static final long SCRUB_NS = 10_000_000_000L;
 
     private final Host host;
@@ -58,6 +64,8 @@ final class LogStore {
 
     private long spareBytes;
     private boolean growingSpare;
+    private boolean mayWait;
+    private int quickSyncs;
     private volatile long nextWarningNs;
 
     LogStore(Host host, Loop loop, long fileBytes) {
@@ -133,11 +141,27 @@ final class LogStore {
         });
     }
 
-    /** Starts a write now, and not at the end of the turn, unless one is in flight. */
-    void flush() {
+    /** Whether the voters can do without this loop for as long as a sync may hang. */
+    void mayWait(boolean may) {
+        mayWait = may;
+    }
+
+    /** Has another thread start a write now, and not at the end of the turn, if the write is for another thread. */
+    void hurry() {
+        if (!writesHere()) {
+            flush();
+        }
+    }
+
+    private boolean writesHere() {
+        return mayWait && quickSyncs == QUICK_SYNCS && prepared == null;
+    }
+
+    private void flush() {
         if (writing != null || (unwritten.isEmpty() && prepared == null)) {
             return;
         }
+        Loop thread = writesHere() ? loop : appender;
         LogFile old = current;
         LogFile file = Objects.requireNonNull(prepared == null ? old : prepared);
         List<Change> changes = prepared == null ? unwritten : Objects.requireNonNull(sinceImage);
@@ -150,7 +174,7 @@ final class LogStore {
         writing = tasks;
         waiting = new ArrayList<>();
         unwritten = new ArrayList<>();
-        run(appender, () -> write(old, file, changes), tookNs -> {
+        run(thread, () -> write(old, file, changes), tookNs -> {
             if (tookNs == NO_ROOM) {
                 putBack(changes, tasks);
             } else {
@@ -161,6 +185,7 @@ final class LogStore {
 
     private void onWritten(List<Runnable> tasks, long tookNs) {
         syncs.record(tookNs, TimeUnit.NANOSECONDS);
+        quickSyncs = tookNs > QUICK_NS ? 0 : Math.min(QUICK_SYNCS, quickSyncs + 1);
         for (int i = 0; i < tasks.size(); i++) {
             tasks.get(i).run();
         }
@@ -237,10 +262,12 @@ final class LogStore {
     }
 
     private <T> void run(Loop thread, Work<T> work, Consumer<T> onDone) {
-        thread.execute(() -> {
+        Executor there = thread == loop ? Runnable::run : thread;
+        Executor back = thread == loop ? Runnable::run : loop;
+        there.execute(() -> {
             try {
                 T result = work.run();
-                loop.execute(() -> onDone.accept(result));
+                back.execute(() -> onDone.accept(result));
             } catch (LogFile.NoRoomException e) {
                 warn(e);
                 thread.schedule(RETRY_NS, () -> run(thread, work, onDone));

@@ -147,7 +147,7 @@ final class Plugs extends Clock implements RaftNodeExecutor, Transport, RaftStor
             entries.forEach(entry -> parts.store().append(Model.entry(entry)));
             library.onAppend(entries.get(entries.size() - 1).getIndex());
             // The disk can start while the library goes on to apply the entries before these.
-            parts.store().flush();
+            parts.store().hurry();
         });
     }
 

@@ -7,11 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The followers that get each entry at once while the log is busy: those that made up the last commit. The rest get many
- * entries at a time, with the leader's ticks, which spares them most of their syncs. An entry that is late, or that follows
- * a lull, goes to all, and the quickest form the next quorum. This only delays messages, so it does not bear on safety.
+ * entries at a time, with the leader's ticks, which spares them most of their syncs. An entry that is late goes to all, and
+ * so does one in every few ticks, and the quickest form the next quorum. This only delays messages, so it does not bear on safety.
  */
 final class Quorum {
+    private static final int RACE_TICKS = 4;
+
     private final Loop loop;
+    private final long raceNs;
     private final Library library;
     /** A follower this far behind does not wait for a tick, or a snapshot might leave it behind. */
     private final int mostLagEntries;
@@ -20,12 +23,14 @@ final class Quorum {
     private Loop.@Nullable Timer lateness;
     private boolean toAll = true;
     private long sentNs;
-    private long committedNs;
+    private long nextRaceNs;
     /** A moving average of the time that a commit takes. */
     private long usualNs;
 
     Quorum(Parts parts, Library library) {
         this.loop = parts.loop();
+        this.raceNs = RACE_TICKS * parts.tickNs();
+        this.nextRaceNs = loop.nowNs();
         this.mostLagEntries = Math.min(128, parts.snapshotEntries() / 16);
         this.library = library;
     }
@@ -41,7 +46,10 @@ final class Quorum {
     void onAppend() {
         if (lateness == null) {
             sentNs = loop.nowNs();
-            toAll |= sentNs - committedNs > 2 * usualNs;
+            if (sentNs - nextRaceNs >= 0) {
+                nextRaceNs = sentNs + raceNs;
+                toAll = true;
+            }
             lateness = loop.schedule(2 * usualNs, () -> {
                 toAll = true;
                 library.broadcast();
@@ -58,7 +66,6 @@ final class Quorum {
             usualNs = usualNs == 0 ? tookNs : usualNs + (Math.min(tookNs, 3 * usualNs) - usualNs) / 8;
         }
         toAll = false;
-        committedNs = loop.nowNs();
         followers.clear();
         for (Identity seat : library.members().seats()) {
             if (library.matchIndex(seat) >= index) {

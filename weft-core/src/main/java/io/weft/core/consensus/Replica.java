@@ -205,7 +205,20 @@ final class Replica implements Library.Listener {
             leader = new Leader(parts, library, owner::onSettled);
             leader.beat();
         }
+        parts.store().mayWait(isBeyondMajority());
         owner.onSettled();
+    }
+
+    /**
+     * The last f followers may sync on their loops, which makes them the quickest. The leader and the first f, who would
+     * stand first for election, are a majority that no disk can silence.
+     */
+    private boolean isBeyondMajority() {
+        Identity current = library.leader();
+        return current != null
+                && leader == null
+                && library.isVoter()
+                && rank(current) >= library.members().majority() - 1;
     }
 
     private void resign() {
