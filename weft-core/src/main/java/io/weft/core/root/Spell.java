@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import io.weft.protocol.net.Pacer;
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * This node's present spell as leader. It gathers proposals and commands into entries, and answers them when they have
  * been applied.
  *
- * <p>No timer cuts an epoch. An entry goes out at the end of any turn that finds room in the pipeline, so epochs are small
+ * <p>An entry goes out at the end of any turn that finds none in flight, unless the {@link Pacer} holds it, so epochs are small
  * and quick under light load and grow by themselves under heavy load. Slices always board first, and only a few commands
  * ride behind them, so a storm of control work waits and epochs do not.
  */
@@ -44,6 +45,7 @@ final class Spell implements Leadership {
     private final RootState state;
     private final Timer commits;
     private final OncePerTurn flush;
+    private final Pacer pacer;
     private final OncePerTurn viewChanged;
     private final Proposal checked = new Proposal();
     /** The bytes of the queued slices, as their shards sent them. */
@@ -69,6 +71,7 @@ final class Spell implements Leadership {
         this.loop = loop;
         this.consensus = consensus;
         this.flush = new OncePerTurn(loop, this::flush);
+        this.pacer = new Pacer(loop, flush::request);
         this.viewChanged =
                 new OncePerTurn(loop, () -> List.copyOf(viewListeners).forEach(Runnable::run));
         this.nextEntryId = loop.random().nextLong(1, Long.MAX_VALUE / 2);
@@ -95,7 +98,7 @@ final class Spell implements Leadership {
 
     void beforeEpoch(Runnable task) {
         beforeEpoch.add(task);
-        flush.request();
+        onWork();
     }
 
     @Override
@@ -122,7 +125,7 @@ final class Spell implements Leadership {
 
     private boolean enqueue(ArrayDeque<Queued> queue, Queued queued) {
         if (active && queue.size() < MAX_QUEUED) {
-            flush.request();
+            onWork();
             return queue.add(queued);
         }
         Failure failure = active ? new Failure(Failure.Code.UNAVAILABLE, "the root is busy: try again") : NOT_LEADER;
@@ -130,8 +133,14 @@ final class Spell implements Leadership {
         return false;
     }
 
+    private void onWork() {
+        pacer.onWork(!inFlight.isEmpty());
+        flush.request();
+    }
+
     private void flush() {
-        if (!inFlight.isEmpty()) {
+        boolean idle = beforeEpoch.isEmpty() && slices.isEmpty() && commands.isEmpty();
+        if (idle || !inFlight.isEmpty() || !pacer.tryStart()) {
             return;
         }
         for (int left = beforeEpoch.size(); left > 0; left--) {
