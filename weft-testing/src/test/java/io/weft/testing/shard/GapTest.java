@@ -106,7 +106,7 @@ class GapTest {
 
     @Test
     void aShardThatHasConfirmedAClosingSegmentReleasesNothingMoreFromIt() {
-        ShardRig rig = new ShardRig(9, "shard.hold.time=1h", "failure.timeout=10s");
+        ShardRig rig = new ShardRig(9, "shard.hold.time=1h", "failure.timeout=10s", ShardRig.SPREAD);
         SimMachine laggard = rig.ownerOf(rig.openAwayFromRootLeader());
         long publisher = LongStream.generate(rig::open)
                 .filter(id -> rig.ownerOf(id) != laggard)

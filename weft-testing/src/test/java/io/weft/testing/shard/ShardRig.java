@@ -36,6 +36,9 @@ import java.util.function.BooleanSupplier;
 
 /** A simulated cluster, and one more node that runs a {@link ScriptedBroker} and follows the epochs. */
 final class ShardRig {
+    /** For tests of the link between a shard and the leader. */
+    static final String SPREAD = "shard.gather.batches=0";
+
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     final SimWorld world;

@@ -57,7 +57,7 @@ class TakeoverTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void row4ReleasedBatchWhoseSliceNeverCommitsIsOrderedOnceWhenResent(int faults) {
-        ShardRig rig = new ShardRig(2, faults);
+        ShardRig rig = new ShardRig(2, faults, ShardRig.SPREAD);
         long publisher = rig.openAwayFromRootLeader();
         SimMachine owner = rig.ownerOf(publisher);
         rig.dropProposalsFrom(owner);
@@ -75,7 +75,7 @@ class TakeoverTest {
 
     @Test
     void aShardThatCannotCommitGivesNoFinalAnswerEvenToARepeat() {
-        ShardRig rig = new ShardRig(3, "failure.timeout=10s");
+        ShardRig rig = new ShardRig(3, "failure.timeout=10s", ShardRig.SPREAD);
         long publisher = rig.openAwayFromRootLeader();
         rig.answer(order(publisher, 0, 1));
         SimMachine owner = rig.ownerOf(publisher);
