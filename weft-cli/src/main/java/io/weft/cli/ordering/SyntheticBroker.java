@@ -1,8 +1,8 @@
 package io.weft.cli.ordering;
 
-import io.weft.core.cluster.GatheredShards;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.host.Host;
 import io.weft.core.segment.SegmentInfo;
@@ -15,7 +15,6 @@ import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Routes;
-import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.Outcomes;
@@ -129,7 +128,8 @@ final class SyntheticBroker {
         generation = shard.generation();
         sessions.forEach(Session::close);
         sessions.clear();
-        Endpoint owner = Objects.requireNonNull(GatheredShards.ownerOf(cluster.view(), shard), "the shard has no owner");
+        Endpoint owner =
+                Objects.requireNonNull(GatheredShards.ownerOf(cluster.view(), shard), "the shard has no owner");
         Routes routes = new Routes().onFrame(FrameType.ANSWERS, this::onAnswers);
         for (int i = 0; i < CONNECTIONS; i++) {
             sessions.add(Session.connect(loop, owner, routes));

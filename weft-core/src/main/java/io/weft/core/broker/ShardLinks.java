@@ -1,7 +1,7 @@
 package io.weft.core.broker;
 
-import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Endpoint;

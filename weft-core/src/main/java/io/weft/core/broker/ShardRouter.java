@@ -1,16 +1,13 @@
 package io.weft.core.broker;
 
-import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.Lineage;
-import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.segment.Shortage;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Routes;
-import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;

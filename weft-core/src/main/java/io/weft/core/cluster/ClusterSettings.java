@@ -26,7 +26,8 @@ public final class ClusterSettings {
     public static final Setting<Integer> KAFKA_PORT =
             Setting.number("kafka.port", 0, 0, 65_535, "The port of the Kafka listener, or 0 for none");
 
-    public static final List<Setting<?>> ALL = List.of(SHARDS, GATHER_BATCHES, FAILURE_TIMEOUT, VOTER_REPLACE_AFTER, KAFKA_PORT);
+    public static final List<Setting<?>> ALL =
+            List.of(SHARDS, GATHER_BATCHES, FAILURE_TIMEOUT, VOTER_REPLACE_AFTER, KAFKA_PORT);
 
     private ClusterSettings() {}
 }

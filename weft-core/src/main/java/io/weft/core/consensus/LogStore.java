@@ -1,6 +1,5 @@
 package io.weft.core.consensus;
 
-import java.util.concurrent.Executor;
 import io.micrometer.core.instrument.Timer;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

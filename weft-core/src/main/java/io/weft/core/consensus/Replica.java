@@ -196,7 +196,9 @@ final class Replica implements Library.Listener {
             int ticks = Math.min(MAX_ELECTION_TICKS, 4 << Math.min(leaderlessTerms++, 8));
             ticksLeft = library.isVoter() ? ticks + parts.loop().random().nextInt(ticks) : LEARNER_PATIENCE_TICKS;
         }
-        if (library.leader() != null) {
+        Identity elected = library.leader();
+        if (elected != null && leaderlessTerms > 0) {
+            silence.onElected(elected);
             leaderlessTerms = 0;
         }
         if (!library.leads()) {
@@ -210,15 +212,15 @@ final class Replica implements Library.Listener {
     }
 
     /**
-     * The last f followers may sync on their loops, which makes them the quickest. The leader and the first f, who would
-     * stand first for election, are a majority that no disk can silence.
+     * The first f followers may sync on their loops. That makes them the quickest, so those who stand first for election
+     * have the longest logs. The leader and the other f are a majority that no disk can silence.
      */
     private boolean isBeyondMajority() {
         Identity current = library.leader();
         return current != null
                 && leader == null
                 && library.isVoter()
-                && rank(current) >= library.members().majority() - 1;
+                && rank(current) < library.members().majority() - 1;
     }
 
     private void resign() {

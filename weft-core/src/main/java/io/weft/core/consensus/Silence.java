@@ -35,6 +35,13 @@ final class Silence {
         }
     }
 
+    /** A leader that is elected again was not late while it did not lead. */
+    void onElected(Identity leader) {
+        if (leader.equals(present.leader)) {
+            present.heardAtTick = ticks;
+        }
+    }
+
     /** Notes a beat or an append, of the current term or an earlier one. */
     void onHeard(Identity from, boolean leads) {
         if (leads && !from.equals(present.leader)) {

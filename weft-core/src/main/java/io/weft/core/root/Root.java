@@ -1,6 +1,5 @@
 package io.weft.core.root;
 
-import io.weft.core.epoch.LocalRoot;
 import io.micrometer.core.instrument.Gauge;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -21,6 +20,7 @@ import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.Consensus.Voter;
+import io.weft.core.epoch.LocalRoot;
 import io.weft.core.epoch.Propose;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
@@ -347,7 +347,9 @@ public final class Root implements Requests, LocalRoot {
         coroner = detector;
         detector.start();
         GatherPolicy policy = new GatherPolicy(
-                settings.get(ClusterSettings.GATHER_BATCHES), host.memory(), shards.loads().totalBytes());
+                settings.get(ClusterSettings.GATHER_BATCHES),
+                host.memory(),
+                shards.loads().totalBytes());
         new ShardPlanner(leading, machine, shards, consensus, settings.get(ClusterSettings.SHARDS), policy).start();
         VoterKeeper keeper = new VoterKeeper(
                 leading, machine, members, consensus, settings.get(ClusterSettings.VOTER_REPLACE_AFTER));

@@ -1,8 +1,7 @@
 package io.weft.core.root;
 
-import java.util.stream.IntStream;
-import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.host.NodeSettings.Role;
@@ -19,6 +18,7 @@ import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the next step from the shards as they are towards the shards as they should be. */
@@ -74,9 +74,8 @@ final class ShardPlan {
     /** The next step towards even loads, or null. Shards are balanced only onto nodes that are steady. */
     @Nullable
     Rearrange spread(Predicate<Member> isSteady) {
-        Rearrange step = reassign(view.shards().stream()
-                .filter(GatheredShards.in(view)::includes)
-                .toList());
+        Rearrange step = reassign(
+                view.shards().stream().filter(GatheredShards.in(view)::includes).toList());
         step = step != null ? step : balance(isSteady);
         return step != null ? step : swap(isSteady);
     }

@@ -1,23 +1,21 @@
 package io.weft.core.root;
 
-import org.jspecify.annotations.Nullable;
-import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.root.Shards.Rearrange;
 import io.weft.core.root.Shards.Slot;
-import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
-import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Sessions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +57,13 @@ final class ShardPlanner {
     private long calmUntilNs;
     private boolean busy;
 
-    ShardPlanner(Leadership leadership, RootState state, Shards shards, Consensus consensus, int firstShards, GatherPolicy policy) {
+    ShardPlanner(
+            Leadership leadership,
+            RootState state,
+            Shards shards,
+            Consensus consensus,
+            int firstShards,
+            GatherPolicy policy) {
         this.leadership = leadership;
         this.loop = leadership.loop();
         this.state = state;
@@ -75,7 +79,8 @@ final class ShardPlanner {
     void start() {
         shards.loads().forget();
         leadership.every(ShardLoads.PERIOD_NS, shards.loads()::endPeriod);
-        leadership.every(GatherPolicy.PERIOD_NS, () -> policy.endPeriod(shards.loads().totalBytes()));
+        leadership.every(
+                GatherPolicy.PERIOD_NS, () -> policy.endPeriod(shards.loads().totalBytes()));
         leadership.every(TICK_NS, this::plan);
         leadership.onViewChange(() -> {
             if (state.view().members() != members) {

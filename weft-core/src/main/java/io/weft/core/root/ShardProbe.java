@@ -6,9 +6,7 @@ import io.weft.core.cluster.OneCall;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.shard.ShardRequests;
 import io.weft.protocol.front.Buckets;
-import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.Service;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
@@ -114,7 +112,8 @@ final class ShardProbe {
             isOpen = true;
             OneCall.send(
                     loop,
-                    GatheredShards.endpoint(owner, shard.id(), GatheredShards.in(state.view()).includes(shard)),
+                    GatheredShards.endpoint(
+                            owner, shard.id(), GatheredShards.in(state.view()).includes(shard)),
                     new ShardRequests.Close(0, new ClosePublisher(Buckets.publisher(shard.firstBucket(), 0), 0)),
                     CALL_NS,
                     done -> {

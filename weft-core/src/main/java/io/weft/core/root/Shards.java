@@ -1,13 +1,12 @@
 package io.weft.core.root;
 
-import java.util.stream.Stream;
-import io.weft.core.cluster.Upgrade;
-import io.weft.core.cluster.GatheredShards;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
+import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.weft.core.root;
 
-import io.weft.protocol.net.Pacer;
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -10,6 +9,7 @@ import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
+import io.weft.protocol.net.Pacer;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -56,6 +56,7 @@ final class Spell implements Leadership {
 
     /** One entry at most. Each follower has one append in flight, so more would only make the leader sync more often. */
     private final Long2ObjectMap<List<Queued>> inFlight = new Long2ObjectArrayMap<>();
+
     private final ArrayDeque<Runnable> beforeEpoch = new ArrayDeque<>();
     private final List<Runnable> viewListeners = new ArrayList<>();
     private final List<Runnable> endListeners = new ArrayList<>();

@@ -1,6 +1,5 @@
 package io.weft.core.shard;
 
-import java.util.function.Consumer;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.epoch.Propose;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package io.weft.core.shard;
 
-import io.weft.core.epoch.LocalRoot;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.epoch.EpochSource;
+import io.weft.core.epoch.LocalRoot;
 import io.weft.core.host.Host;
 import io.weft.core.root.AskWarm;
 import io.weft.core.segment.Shortage;

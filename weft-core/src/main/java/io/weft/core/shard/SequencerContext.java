@@ -1,14 +1,14 @@
 package io.weft.core.shard;
 
-import org.jspecify.annotations.Nullable;
-import io.weft.core.epoch.LocalRoot;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.epoch.EpochSource;
+import io.weft.core.epoch.LocalRoot;
 import io.weft.core.host.Host;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What all the shards and followers of one sequencer loop work with. {@code root} is there if this is its loop. */
 record SequencerContext(

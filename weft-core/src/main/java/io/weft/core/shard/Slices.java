@@ -2,11 +2,11 @@ package io.weft.core.shard;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.weft.core.epoch.LocalRoot;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ShardInfo;
+import io.weft.core.epoch.LocalRoot;
 import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.Slice;
 import io.weft.core.segment.Shortage;

@@ -1,6 +1,7 @@
 package io.weft.protocol.net;
 
 import java.util.function.Consumer;
+
 /** Runs a task once at the end of the loop's turn, however often it was requested. This is how work is batched. */
 public final class OncePerTurn {
     private final Consumer<Runnable> defer;

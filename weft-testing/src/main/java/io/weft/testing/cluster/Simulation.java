@@ -1,9 +1,9 @@
 package io.weft.testing.cluster;
 
-import java.util.List;
 import io.netty.util.ResourceLeakDetector;
 import io.weft.cli.check.Verdict;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
@@ -68,7 +68,9 @@ public final class Simulation {
             cluster.addNode(extraRoles[random.nextInt(extraRoles.length)]);
         }
         return cluster.set("shards", oneOf(random, "1", "2", "4"))
-                .set("shard.gather.batches", List.of("600000", "600000", "600000", "100", "0").get(Math.floorMod(seed, 5)))
+                .set(
+                        "shard.gather.batches",
+                        List.of("600000", "600000", "600000", "100", "0").get(Math.floorMod(seed, 5)))
                 .set("lanes", oneOf(random, "1", "1", "2"))
                 .set("ring.slots", oneOf(random, "4", "16", "4096"))
                 .set("segment.bytes", oneOf(random, "16KiB", "64KiB", "1MiB"))

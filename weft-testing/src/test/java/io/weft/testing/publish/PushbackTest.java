@@ -158,8 +158,11 @@ class PushbackTest {
 
     @Test
     void aShardThatAnswersNothingLeavesRoomForTheOthers() {
-        SimCluster cluster =
-                new SimCluster(4, 1).set("ring.slots", "128").set("shards", "3").set("shard.gather.batches", "0").start();
+        SimCluster cluster = new SimCluster(4, 1)
+                .set("ring.slots", "128")
+                .set("shards", "3")
+                .set("shard.gather.batches", "0")
+                .start();
         List<Sender> senders = Sender.open(cluster, cluster.client("app").publisher(), 60);
         SimMachine mute = cluster.machine(cluster.status().shards().get(0).node());
         cluster.world()

@@ -37,7 +37,8 @@ final class UnevenCluster {
                 .set("segment.bytes", "4MiB")
                 .set("retention.bytes", "64MiB")
                 .set("index.cache.bytes", "1MiB")
-                .set("shard.gather.batches", "0").set("ring.bytes", "1MiB");
+                .set("shard.gather.batches", "0")
+                .set("ring.bytes", "1MiB");
         cluster.ids().forEach(voter -> cluster.set(voter, "roles", "root,sequencer"));
         for (int i = 0; i < BROKERS; i++) {
             int node = cluster.addNode("broker");

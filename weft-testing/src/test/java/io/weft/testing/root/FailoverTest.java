@@ -99,7 +99,9 @@ class FailoverTest {
     /** Every voter owns a shard, and the last node is only a broker. */
     private void start(int seed) {
         int faults = 2 - seed % 2;
-        cluster = new SimCluster(seed, faults).set("shards", String.valueOf(2 * faults + 1)).set("shard.gather.batches", "0");
+        cluster = new SimCluster(seed, faults)
+                .set("shards", String.valueOf(2 * faults + 1))
+                .set("shard.gather.batches", "0");
         cluster.addNode("broker");
         world = cluster.start().world();
         load = new SimLoad(cluster, 48, 400, ofSeconds(30));

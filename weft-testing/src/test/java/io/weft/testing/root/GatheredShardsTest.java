@@ -97,11 +97,12 @@ class GatheredShardsTest {
     @Test
     void theyAreSpreadBeforeTheyOutgrowTheLeadersMemory() {
         cluster = new SimCluster(6, 2);
+        IntStream.range(0, 7).forEach(i -> cluster.addNode("sequencer"));
         cluster.machines().forEach(machine -> machine.limitMemory(MemoryUse.GROUPS, 1 << 20));
         Weft weft = cluster.start().client("admin");
         awaitGathered();
 
-        IntStream.range(0, 1_000)
+        IntStream.range(0, 1_900)
                 .mapToObj(i -> weft.groups().resetAsync("g" + i, 0))
                 .toList()
                 .forEach(cluster::await);

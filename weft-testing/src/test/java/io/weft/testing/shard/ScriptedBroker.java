@@ -2,9 +2,9 @@ package io.weft.testing.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.core.cluster.GatheredShards;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.host.Host;
 import io.weft.core.segment.SegmentInfo;
@@ -12,11 +12,9 @@ import io.weft.core.segment.SegmentWriter;
 import io.weft.core.shard.Answers;
 import io.weft.core.shard.Descriptors;
 import io.weft.protocol.front.Buckets;
-import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
-import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.net.Sessions;
 import io.weft.protocol.publish.Outcomes;
@@ -169,7 +167,9 @@ final class ScriptedBroker {
     private Session sessionTo(int bucket) {
         ShardInfo shard = cluster.view().shardOf(bucket);
         return sessions.to(GatheredShards.endpoint(
-                cluster.view().members().get(shard.node()), shard.id(), GatheredShards.in(cluster.view()).includes(shard)));
+                cluster.view().members().get(shard.node()),
+                shard.id(),
+                GatheredShards.in(cluster.view()).includes(shard)));
     }
 
     private void resendOrphans() {
