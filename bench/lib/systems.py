@@ -16,6 +16,8 @@ from . import cluster, peers
 from .servers import LARGE_HEAP, Servers, System
 
 KAFKA_JARS = cluster.HOME / "bench/kafka/target/dependency"
+# A broker listens early, but answers only once it has joined. The request is ApiVersions, version 0.
+KAFKA_HELLO = bytes.fromhex("0000000a 0012 0000 00000001 0000")
 
 CASES = ["weft", "weft-kafka", "kafka-1-synced", "kafka-48-synced", "kafka-1", "kafka-48", "aeron-5", "aeron-3",
          "bookkeeper", "memory"]
@@ -79,17 +81,18 @@ class Weft(System):
 
     def bench_command(self, tuning):
         weft = self.cluster
-        return [*self.generator(), "bench", "--server", weft.server, "--dir", weft.home, *weft.credentials()]
+        launcher = generator(self.options.client or self.options.weft, weft.folder)
+        return [*launcher, "bench", "--server", weft.server, "--dir", weft.home, *weft.credentials()]
 
-    def generator(self):
-        """The launcher of this checkout's load generator and checker, over the client of the chosen checkout."""
-        ours, theirs = cluster.library(cluster.WEFT), cluster.library(self.options.client or self.options.weft)
-        if ours == theirs:
-            return [cluster.WEFT]
-        classes = self.cluster.folder / "generator"
-        with zipfile.ZipFile(next(ours.glob("weft-cli-*.jar"))) as jar:
-            jar.extractall(classes, [name for name in jar.namelist() if re.match("io/weft/cli/(bench|check)/", name)])
-        return cluster.bench_launcher(classes, theirs / "*")
+
+def generator(weft, folder):
+    """The launcher of this checkout's load generator and checker, over the client of another. It may use the folder."""
+    ours, theirs = cluster.library(cluster.WEFT), cluster.library(weft)
+    if ours == theirs:
+        return [cluster.WEFT]
+    with zipfile.ZipFile(next(ours.glob("weft-cli-*.jar"))) as jar:
+        jar.extractall(folder / "generator", [name for name in jar.namelist() if re.match("io/weft/cli/(bench|check)/", name)])
+    return cluster.bench_launcher(folder / "generator", theirs / "*")
 
 
 class KafkaClients(System):
@@ -126,56 +129,64 @@ class Kafka(KafkaClients, Servers):
 
     def settings(self, node):
         port = self.ports[node]
-        kept = retention_bytes(self.options) // self.partitions
-        settings = {
+        return {
             "process.roles": "broker,controller",
             "node.id": node,
             "controller.quorum.voters": ",".join(f"{i}@127.0.0.1:{p + 3}" for i, p in enumerate(self.ports)),
             "listeners": f"PLAINTEXT://127.0.0.1:{port},CONTROLLER://127.0.0.1:{port + 3}",
-            "controller.listener.names": "CONTROLLER",
             "log.dirs": self.folder / f"data-{node}",
-            "auto.create.topics.enable": "false",
-            "min.insync.replicas": 2,
-            "num.network.threads": 8,
-            "num.io.threads": 16,
-            "num.replica.fetchers": 4,
-            "message.max.bytes": 8 << 20,
-            "replica.fetch.max.bytes": 16 << 20,
-            "replica.fetch.response.max.bytes": 64 << 20,
-            # The kernel's own tuning of socket buffers beats Kafka's small defaults.
-            "socket.send.buffer.bytes": -1,
-            "socket.receive.buffer.bytes": -1,
-            "replica.socket.receive.buffer.bytes": -1,
-            # Prompt deletion lets the page cache be reused, as Weft's retention does.
-            "log.retention.bytes": kept,
-            "log.segment.bytes": max(16 << 20, min(256 << 20, kept // 2)),
-            "log.retention.check.interval.ms": 500,
-            "log.initial.task.delay.ms": 0,
-            "log.segment.delete.delay.ms": 1000,
+            **kafka_settings(self.case.endswith("synced"), retention_bytes(self.options) // self.partitions),
+            **dict(setting.split("=", 1) for setting in self.options.kafka_set),
         }
-        if self.case.endswith("synced"):
-            settings["log.flush.interval.messages"] = 1
-        settings.update(setting.split("=", 1) for setting in self.options.kafka_set)
-        return settings
 
     def start(self):
-        if not list(KAFKA_JARS.glob("kafka_*.jar")):
-            print("fetching Apache Kafka from Maven Central", file=sys.stderr)
-            subprocess.run(["mvn", "-B", "-q", "-f", cluster.HOME / "bench/kafka/pom.xml", "dependency:copy-dependencies"],
-                           check=True, stdout=sys.stderr)
-        java = [cluster.java(), "-cp", KAFKA_JARS / "*", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"]
-        heap = self.options.kafka_heap
-        # The collector's settings are those of Kafka's own start script.
-        tuned = [f"-Xms{heap}", f"-Xmx{heap}", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20",
-                 "-XX:InitiatingHeapOccupancyPercent=35", "-XX:+ExplicitGCInvokesConcurrent"]
-        name = base64.urlsafe_b64encode(uuid.uuid4().bytes).decode().rstrip("=")
+        name = uuid.uuid4()
         for node in range(3):
-            file = self.write(f"kafka-{node}.properties", self.settings(node))
-            self.finish([*java, "kafka.tools.StorageTool", "format", f"--cluster-id={name}", "-c", file])
-            self.spawn([*java, *tuned, "kafka.Kafka", file])
-        # A broker listens early, but answers only once it has joined. The request is ApiVersions, version 0.
+            start_kafka(self, self.write(f"kafka-{node}.properties", self.settings(node)), name)
         for process, port in zip(self.processes, self.ports):
-            self.await_answer(process, port, bytes.fromhex("0000000a 0012 0000 00000001 0000"))
+            self.await_answer(process, port, KAFKA_HELLO)
+
+
+def kafka_settings(synced, kept):
+    """What suits Kafka wherever it runs. It keeps that many bytes of each partition."""
+    return {
+        "controller.listener.names": "CONTROLLER",
+        "auto.create.topics.enable": "false",
+        "min.insync.replicas": 2,
+        "num.network.threads": 8,
+        "num.io.threads": 16,
+        "num.replica.fetchers": 4,
+        "message.max.bytes": 8 << 20,
+        "replica.fetch.max.bytes": 16 << 20,
+        "replica.fetch.response.max.bytes": 64 << 20,
+        # The kernel's own tuning of socket buffers beats Kafka's small defaults.
+        "socket.send.buffer.bytes": -1,
+        "socket.receive.buffer.bytes": -1,
+        "replica.socket.receive.buffer.bytes": -1,
+        # Prompt deletion lets the page cache be reused, as Weft's retention does.
+        "log.retention.bytes": kept,
+        "log.segment.bytes": max(16 << 20, min(256 << 20, kept // 2)),
+        "log.retention.check.interval.ms": 500,
+        "log.initial.task.delay.ms": 0,
+        "log.segment.delete.delay.ms": 1000,
+        **({"log.flush.interval.messages": 1} if synced else {}),
+    }
+
+
+def start_kafka(servers, file, cluster_id):
+    """Formats and starts the Kafka server that a file describes, as one of these servers' processes."""
+    if not list(KAFKA_JARS.glob("kafka_*.jar")):
+        print("fetching Apache Kafka from Maven Central", file=sys.stderr)
+        subprocess.run(["mvn", "-B", "-q", "-f", cluster.HOME / "bench/kafka/pom.xml", "dependency:copy-dependencies"],
+                       check=True, stdout=sys.stderr)
+    java = [cluster.java(), "-cp", KAFKA_JARS / "*", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"]
+    heap = servers.options.kafka_heap
+    # The collector's settings are those of Kafka's own start script.
+    tuned = [f"-Xms{heap}", f"-Xmx{heap}", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20",
+             "-XX:InitiatingHeapOccupancyPercent=35", "-XX:+ExplicitGCInvokesConcurrent"]
+    name = base64.urlsafe_b64encode(cluster_id.bytes).decode().rstrip("=")
+    servers.finish([*java, "kafka.tools.StorageTool", "format", f"--cluster-id={name}", "-c", file])
+    return servers.spawn([*java, *tuned, "kafka.Kafka", file])
 
 
 def synced_write_rates(options):

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Bench {
     private final Function<Workload, Driver> drivers;
     private @Nullable Path historyFile;
-    private @Nullable Instant startAt;
+    private Supplier<@Nullable Instant> startAt = () -> null;
     private List<Long> serverPids = List.of();
     private Consumer<Result.Second> progress = second -> {};
 
@@ -49,6 +50,11 @@ public final class Bench {
 
     /** Starts the load at this time, so that several processes measure the same seconds. */
     public Bench startAt(@Nullable Instant time) {
+        return startWhen(() -> time);
+    }
+
+    /** The same, with a time that is asked for in each run, once its publishers and readers are open. */
+    Bench startWhen(Supplier<@Nullable Instant> time) {
         startAt = time;
         return this;
     }

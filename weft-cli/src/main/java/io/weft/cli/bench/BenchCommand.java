@@ -10,6 +10,7 @@ import io.weft.client.Weft;
 import io.weft.core.host.Setting;
 import io.weft.node.SettingsFile;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -51,7 +53,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--quiet", description = "Print no line for each second to standard error.")
     private boolean quiet;
 
-    @Option(names = "--history", paramLabel = "FILE", description = "Keep the history, for weft check.")
+    @Option(names = "--history", paramLabel = "FILE", description = "Keep the history, for weft check. Several --rates get FILE.0, FILE.1 and so on.")
     private @Nullable Path history;
 
     @Option(
@@ -75,6 +77,11 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--start-at", paramLabel = "UNIX_SECONDS", description = "When to start, in step with others.")
     private @Nullable Long startAt;
+
+    @Option(
+            names = "--in-step",
+            description = "Before each run, print `ready` and read when to start, in Unix milliseconds.")
+    private boolean inStep;
 
     @Option(names = "--dir", paramLabel = "DIR", description = "The local cluster, for its CPU time. Default: .weft.")
     private @Nullable Path folder;
@@ -117,7 +124,7 @@ public final class BenchCommand implements Callable<Integer> {
         Workload workload = workload();
         UsageException.require(
                 !search && rates.size() < 2 || startAt == null,
-                "--search and --rates run alone, so they take no --start-at");
+                "--search and --rates take no --start-at: use --in-step");
         UsageException.require(searchRuns > 0 && p99BoundMs > 0, "--search-runs and --p99 must be above zero");
         if (!kafka.servers.isEmpty()) {
             UsageException.require(kafka.producers > 0, "--kafka-producers must be above zero");
@@ -183,15 +190,23 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private int run(Bench bench, Workload workload) throws IOException {
-        bench.history(history)
-                .serverPids(serverPids())
-                .startAt(startAt == null ? null : Instant.ofEpochSecond(startAt));
+        bench.serverPids(serverPids()).startAt(startAt == null ? null : Instant.ofEpochSecond(startAt));
+        if (inStep) {
+            Scanner times = new Scanner(System.in, StandardCharsets.UTF_8);
+            bench.startWhen(() -> {
+                System.out.println("ready");
+                UsageException.require(times.hasNextLong(), "--in-step needs a time on standard input for each run");
+                return Instant.ofEpochMilli(times.nextLong());
+            });
+        }
         int status = 0;
         bench.progress(this::showProgress);
-        for (Workload step : steps(workload)) {
-            status |= status(print(bench.run(step)));
+        List<Workload> steps = steps(workload);
+        for (int i = 0; i < steps.size(); i++) {
+            bench.history(history == null || steps.size() == 1 ? history : Path.of(history + "." + i));
+            status |= status(print(bench.run(steps.get(i))));
         }
-        return search ? status | search(bench.progress(second -> {}), workload) : status;
+        return search ? status | search(bench.history(history).progress(second -> {}), workload) : status;
     }
 
     /** The runs that are no part of a search. */

@@ -51,7 +51,7 @@ final class Conductor {
         this.progress = progress;
     }
 
-    void conduct(@Nullable Instant startAt) {
+    void conduct(Supplier<@Nullable Instant> startAt) {
         try {
             long beganNs = System.nanoTime();
             List<Generator> generators = generators();
@@ -67,7 +67,7 @@ final class Conductor {
                     .toList();
             var publishing = generators.stream().map(each -> start(each::drive)).toList();
             CompletableFuture<Tally> probing = start(this::probeEnd);
-            measure(window(startAt), openSeconds);
+            measure(window(startAt.get()), openSeconds);
             joinAll(publishing).forEach(tally::add);
             run.publishersFinished();
             joinAll(reading).forEach(tally::add);

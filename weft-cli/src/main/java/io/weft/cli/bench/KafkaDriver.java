@@ -25,16 +25,16 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives anything that speaks Kafka's protocol, through Kafka's own client, on the topic {@code bench-0}.
+ * Drives anything that speaks Kafka's protocol, through Kafka's own client, on the workload's first topic.
  *
  * <p>It gives Kafka its best case. Publishers share a pool of producers, so their batches merge. Each batch goes whole
  * to the next partition in turn, whatever its keys, so the load is even. A position is a partition and an offset.
  */
 final class KafkaDriver implements Driver {
     static final int OFFSET_BITS = 40;
-    static final String TOPIC = Mix.TOPIC_PREFIX + 0;
 
     private final KafkaOptions options;
+    private final String topic;
     private final int partitions;
     private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
     private final AtomicInteger opened = new AtomicInteger();
@@ -43,10 +43,10 @@ final class KafkaDriver implements Driver {
     KafkaDriver(KafkaOptions options, Workload workload) {
         this.options = options;
         replay = workload.get(Workload.REPLAY);
-        if (workload.get(Workload.FIRST_TOPIC) + workload.get(Workload.TOPICS) > 1
-                || workload.get(Workload.READ_TOPICS) > 0) {
+        if (workload.get(Workload.TOPICS) > 1 || workload.get(Workload.READ_TOPICS) > 0) {
             throw new IllegalArgumentException("the Kafka driver has one topic; leave out topics and read-topics");
         }
+        topic = Mix.topics(workload).get(0);
         partitions = createTopic();
         Map<String, Object> settings = new HashMap<>(options.common());
         settings.put("acks", "all");
@@ -63,13 +63,13 @@ final class KafkaDriver implements Driver {
         while (producers.size() < count) {
             producers.add(new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer()));
         }
-        producers.parallelStream().forEach(producer -> producer.partitionsFor(TOPIC));
+        producers.parallelStream().forEach(producer -> producer.partitionsFor(topic));
     }
 
     private int createTopic() {
         try (Admin admin = Admin.create(options.common())) {
-            NewTopic topic = new NewTopic(TOPIC, options.partitions, options.copies).configs(options.topicSettings);
-            Throwable failure = admin.createTopics(List.of(topic))
+            NewTopic wanted = new NewTopic(topic, options.partitions, options.copies).configs(options.topicSettings);
+            Throwable failure = admin.createTopics(List.of(wanted))
                     .all()
                     .toCompletionStage()
                     .handle((done, thrown) -> thrown)
@@ -82,7 +82,7 @@ final class KafkaDriver implements Driver {
                 throw new IllegalStateException("cannot create a topic at " + options.servers + ": "
                         + failure.getMessage() + " Check --kafka and --kafka-copies");
             }
-            int existing = admin.describeTopics(List.of(TOPIC))
+            int existing = admin.describeTopics(List.of(topic))
                     .allTopicNames()
                     .toCompletionStage()
                     .thenApply(topics ->
@@ -91,7 +91,7 @@ final class KafkaDriver implements Driver {
                     .join();
             if (existing != options.partitions) {
                 throw new IllegalStateException(
-                        TOPIC + " has " + existing + " partitions already; delete it or change --kafka-partitions");
+                        topic + " has " + existing + " partitions already; delete it or change --kafka-partitions");
             }
             return existing;
         }
@@ -126,7 +126,7 @@ final class KafkaDriver implements Driver {
         }
         List<TopicPartition> assigned = IntStream.range(0, partitions)
                 .filter(partition -> partition % subscription.members() == member)
-                .mapToObj(partition -> new TopicPartition(TOPIC, partition))
+                .mapToObj(partition -> new TopicPartition(topic, partition))
                 .toList();
         return new KafkaSource(options, assigned, partitions == 1, replay);
     }
@@ -159,7 +159,7 @@ final class KafkaDriver implements Driver {
         @Override
         public void add(int tag, byte @Nullable [] key, byte[] value, int length) {
             records.add(new ProducerRecord<>(
-                    TOPIC, partition, key == null ? null : key.clone(), Arrays.copyOf(value, length)));
+                    topic, partition, key == null ? null : key.clone(), Arrays.copyOf(value, length)));
         }
 
         @Override
