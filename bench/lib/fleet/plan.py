@@ -46,8 +46,8 @@ def parse(description):
     add("--groups", type=int, default=300, help="in all (300)")
     add("--each-reads", choices=["topic", "all"], default="topic", help="a topic for each group, or the whole log")
     add("--rates", required=True, metavar="RATE[:SECONDS],...",
-        help="messages a second in all, and 0 for the peak. The first also warms up. The run ends early at a later one"
-             " of which under 90%% gets through")
+        help="messages a second in all, and 0 for the peak. The first also warms up. A run without faults ends early at"
+             " a later one of which under 90%% gets through")
     add("--seconds", type=int, default=12, help="of a rate that names none (12)")
     add("--warmup", type=int, default=3, help="seconds before each (3)")
     add("--fault", type=fault, action="append", default=[], metavar="SECOND:kill|pause:leader|owner|PLACES",

@@ -109,7 +109,7 @@ class Reporter:
         struck = [self.board.values(f"fault-{turn}", [], 0) for turn in range(len(faults))]
         self.complain("faults that struck nobody, by second", [fault.second for fault, hit in zip(faults, struck) if not hit])
         self.say(*summary.step(plan, step, result, usage), *summary.stalls(step, result, faults, struck))
-        return number == 0 or summary.rate(plan, result) >= LEAST_SHARE * step.rate
+        return number == 0 or plan.fault or summary.rate(plan, result) >= LEAST_SHARE * step.rate
 
     def victim(self, kind):
         status = self.weft("status", "--json", "--server", self.plan.seeds)
