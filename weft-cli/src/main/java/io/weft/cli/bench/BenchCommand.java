@@ -53,7 +53,10 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--quiet", description = "Print no line for each second to standard error.")
     private boolean quiet;
 
-    @Option(names = "--history", paramLabel = "FILE", description = "Keep the history, for weft check. Several --rates get FILE.0, FILE.1 and so on.")
+    @Option(
+            names = "--history",
+            paramLabel = "FILE",
+            description = "Keep the history, for weft check. Several --rates get FILE.0, FILE.1 and so on.")
     private @Nullable Path history;
 
     @Option(

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.weft.cli.bench.MemoryDriver.Flaw;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -53,6 +55,20 @@ class BenchTest {
         assertThat(twice.ackedPerS()).isEqualTo(2 * result.ackedPerS());
         assertThat(twice.ackMs().max()).isEqualTo(result.ackMs().max());
         assertThat(twice.histogram("ack_us").getTotalCount()).isEqualTo(8000);
+    }
+
+    @Test
+    void aRunInStepAsksForItsTimeOnceItsPublishersAreOpen() {
+        MemoryDriver driver = new MemoryDriver(Flaw.NONE);
+        AtomicLong givenMs = new AtomicLong();
+        Result result = new Bench(unused -> driver)
+                .startWhen(() -> {
+                    assertThat(driver.opened).isEqualTo(SMALL.get(Workload.PUBLISHERS));
+                    givenMs.set(System.currentTimeMillis() + 1000);
+                    return Instant.ofEpochMilli(givenMs.get());
+                })
+                .run(SMALL);
+        assertThat(result.measuredFromMs()).isBetween(givenMs.get() - 500, givenMs.get() + 500);
     }
 
     @Test
