@@ -4,6 +4,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.internal.PlatformDependent;
+import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
@@ -36,6 +37,7 @@ public final class ProcessHost implements Host, AutoCloseable {
     private final Configuration configuration;
     private final PrometheusMeterRegistry metrics = Metrics.newRegistry();
     private final List<DataFolder> folders = new ArrayList<>();
+    private final BackgroundBudget background = new BackgroundBudget();
     private final MemoryBudget memory;
     private final ConnectionLimit clients;
     private final Disk disk;
@@ -87,6 +89,11 @@ public final class ProcessHost implements Host, AutoCloseable {
     @Override
     public Settings settings() {
         return configuration.settings();
+    }
+
+    @Override
+    public BackgroundBudget background() {
+        return background;
     }
 
     @Override

@@ -31,11 +31,15 @@ import org.slf4j.LoggerFactory;
  * The leader's work of getting every closed segment back to f+1 copies on brokers that are staying.
  *
  * <p>It only gives orders: the broker that makes a copy reports it to the catalog itself. A broker has one order at a
- * time and paces itself, and segments with the fewest copies go first. Planning looks at groups, never at segments.
+ * time and paces itself. So has a group of holders, whose new copies go to a few brokers anywhere on the ring. Segments with
+ * the fewest copies go first. Planning looks at groups, never at segments.
  */
 final class Repairs {
     private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
     private static final long PLAN_NS = 200_000_000;
+    /** A group's copies go to this many brokers. More would spread the load further, and make more groups. */
+    private static final int TARGETS_FOR_A_GROUP = 8;
+
     private static final long REST_NS = 1_000_000_000;
     private static final long ORDER_SLACK_NS = 20_000_000_000L;
     /** Repair yields to appends, so on a busy broker it may copy only this many bytes a second. */
@@ -51,7 +55,9 @@ final class Repairs {
     /** Since when members have been down or draining. One that is only restarting is both, for a moment. */
     private final Map<Integer, Long> leavingSinceNs = new HashMap<>();
 
-    private final Set<Member> busy = new HashSet<>();
+    /** The brokers that have an order, and the group that each copies from. */
+    private final Map<Member, Holders> busy = new HashMap<>();
+
     /** Brokers whose last order failed, and which are passed over for a while. */
     private final Set<Member> resting = new HashSet<>();
 
@@ -140,10 +146,20 @@ final class Repairs {
             }
         }
         needs.sort(Comparator.comparingInt(need -> need.staying.size()));
+        Set<Holders> copying = new HashSet<>();
+        busy.forEach((target, group) -> {
+            if (target.equals(members.get(target.id()))) {
+                copying.add(group);
+            }
+        });
         for (Need need : needs) {
-            int from = need.group.nodes.isEmpty() ? 0 : need.group.nodes.getInt(0);
+            if (copying.contains(need.group)) {
+                continue;
+            }
+            int from = Placement.anywhere(need.group.nodes.hashCode() * TARGETS_FOR_A_GROUP
+                            + leadership.loop().random().nextInt(TARGETS_FOR_A_GROUP));
             List<Member> chosen = placement.extend(need.staying, from, member -> !resting.contains(member));
-            if (chosen.size() > need.staying.size() && busy.add(chosen.get(need.staying.size()))) {
+            if (chosen.size() > need.staying.size() && busy.putIfAbsent(chosen.get(need.staying.size()), need.group) == null) {
                 // At random, so that a segment that cannot be copied now does not hold up the others.
                 int index = leadership.loop().random().nextInt(need.group.size());
                 order(chosen.get(need.staying.size()), closed.get(need.group.segment(index)));

@@ -15,6 +15,9 @@ public interface Host {
     /** Whatever a role keeps in memory, beyond a small fixed amount, it draws from this. */
     MemoryBudget memory();
 
+    /** Work that can wait draws from this, so that it yields to appends. */
+    BackgroundBudget background();
+
     MeterRegistry metrics();
 
     /** Starts a thread. A loop that serves no connections may block on the disk. */

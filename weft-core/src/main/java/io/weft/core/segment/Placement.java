@@ -2,6 +2,7 @@ package io.weft.core.segment;
 
 import io.weft.core.cluster.Member;
 import io.weft.core.host.NodeSettings.Role;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses replicas. The brokers stand in a ring that alternates racks and machines, and a writer takes itself and its
- * successors. So the groups are few and fixed, each broker has 2f peers, and all carry the same load.
+ * successors. So the groups are few and fixed, each broker has 2f peers, and all carry the same load. A stand-in for one of
+ * those comes from a far part of the ring, another for each start, so that load can leave a neighbourhood.
  *
  * <p>Brokers that are down keep their place. Their machines still count, as do those of brokers that are stopping: copies
  * share a machine only in a cluster that has too few, never because some have failed or are being restarted.
@@ -45,6 +47,11 @@ public final class Placement {
         return chosen.size() >= copies && isSpread(chosen) ? chosen : null;
     }
 
+    /** A start for a search that is no node's id, so that the number alone picks the place. */
+    public static int anywhere(int number) {
+        return number | Integer.MIN_VALUE;
+    }
+
     /** Whether replicas lie on enough machines. That can end when a machine joins the cluster. */
     boolean isSpread(List<Member> replicas) {
         return machines(replicas) >= machinesNeeded;
@@ -54,8 +61,10 @@ public final class Placement {
     public List<Member> extend(List<Member> given, int from, Predicate<Member> usable) {
         List<Member> candidates = new ArrayList<>();
         int first = indexOf(from);
+        int far = Math.max(1, ring.size() - copies);
+        int leap = Math.floorMod(HashCommon.murmurHash3(from), far);
         for (int i = 0; i < ring.size(); i++) {
-            Member member = ring.get((first + i) % ring.size());
+            Member member = ring.get((first + (i < copies ? i : copies + (i + leap) % far)) % ring.size());
             if (member.up() && usable.test(member)) {
                 candidates.add(member);
             }
@@ -80,7 +89,7 @@ public final class Placement {
                 return i;
             }
         }
-        return ring.isEmpty() ? 0 : Math.floorMod(node, ring.size());
+        return ring.isEmpty() ? 0 : Math.floorMod(HashCommon.mix(node), ring.size());
     }
 
     private static void add(List<Member> chosen, List<Member> candidates, int limit, Predicate<Member> fits) {

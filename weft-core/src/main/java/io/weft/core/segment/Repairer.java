@@ -5,6 +5,8 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CatalogMessages.CopyMade;
 import io.weft.core.cluster.Cluster;
+import io.weft.core.host.BackgroundBudget;
+import io.weft.core.host.BackgroundBudget.Work;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.segment.FreeFiles.Use;
@@ -19,8 +21,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries out repair orders on a broker, one at a time and at a paced rate. While appends arrive too, a step is
- * short and is followed by a rest, so that repair fills no link or disk however slow that is.
+ * Carries out repair orders on a broker, one at a time and in steps that the node's {@link BackgroundBudget} sizes and
+ * paces.
  *
  * <p>A copy that is already here is checked and used if it is good. Otherwise the records are fetched, each run from any
  * replica on which it passes its check, into a new file. The catalog is told only when the file and its name are synced.
@@ -28,11 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class Repairer {
     private static final int LEAST_STEP_BYTES = 64 << 10;
     private static final int MOST_STEP_BYTES = 2 << 20;
-    private static final long STEP_NS = 20_000_000L;
-    /** Beside appends, a rest is this many times as long as its step. */
-    private static final int REST_STEPS = 3;
-
-    private static final long MOST_REST_NS = 500_000_000L;
     private static final long FETCH_TIMEOUT_NS = 5_000_000_000L;
 
     private final Cluster cluster;
@@ -43,13 +40,9 @@ final class Repairer {
     private final DiskLoops keeperDisk;
     private final DiskLoops bulkDisk;
     private final Fetcher fetcher;
+    private final BackgroundBudget budget;
     private final long bytesPerSecond;
     private final Counter repairedBytes;
-    private int stepBytes = LEAST_STEP_BYTES;
-    /** What a step takes however short it is, as for its sync. Shortening steps for that would only hold repair up. */
-    private long fixedNs;
-
-    private long writtenBytes;
     private boolean busy;
 
     Repairer(
@@ -68,6 +61,7 @@ final class Repairer {
         this.keeperDisk = keeperDisk;
         this.bulkDisk = bulkDisk;
         this.fetcher = new Fetcher(loop, cluster::askRoot);
+        this.budget = host.background();
         this.bytesPerSecond = host.settings().get(StoreSettings.REPAIR_RATE);
         this.repairedBytes = host.metrics().counter("weft.store.repaired.bytes");
     }
@@ -81,17 +75,6 @@ final class Repairer {
         new Task(new Closed(order.segment(), order.kind(), order.length(), order.mark()), reply).start();
     }
 
-    /** Sizes the next step by how long the last one took, and returns how long to rest before it. */
-    private long restNs(long stepNs) {
-        boolean besideAppends = shelf.writtenBytes() != writtenBytes;
-        writtenBytes = shelf.writtenBytes();
-        fixedNs = stepBytes == LEAST_STEP_BYTES ? stepNs : Math.min(fixedNs, stepNs);
-        stepBytes = besideAppends && stepNs > 2 * fixedNs + STEP_NS
-                ? Math.max(LEAST_STEP_BYTES, stepBytes / 2)
-                : Math.min(MOST_STEP_BYTES, stepBytes + stepBytes / 4);
-        return besideAppends ? Math.min(REST_STEPS * stepNs, MOST_REST_NS) : 0;
-    }
-
     /** One order. */
     private final class Task {
         private final Closed segment;
@@ -101,7 +84,6 @@ final class Repairer {
         /** The new file, until the shelf has it. */
         private @Nullable Copy making;
 
-        private long stepSinceNs;
         private boolean whole;
 
         Task(Closed segment, Reply<Done> reply) {
@@ -133,7 +115,11 @@ final class Repairer {
                 onDisk(keeperDisk, () -> install(copy), installed -> report());
                 return;
             }
-            stepSinceNs = loop.nowNs();
+            long waitNs = budget.waitNs(Work.REPAIR, loop.nowNs());
+            if (waitNs > 0) {
+                loop.schedule(waitNs, () -> fetch(copy, offset));
+                return;
+            }
             Fetcher.Fetch[] fetch = new Fetcher.Fetch[1];
             Loop.Timer timeout = loop.schedule(FETCH_TIMEOUT_NS, () -> {
                 fetch[0].cancel();
@@ -142,7 +128,7 @@ final class Repairer {
             fetch[0] = fetcher.fetchSome(
                     segment.id(),
                     offset,
-                    stepBytes,
+                    (int) Math.max(LEAST_STEP_BYTES, Math.min(budget.stepBytes(Work.REPAIR), MOST_STEP_BYTES)),
                     segment.length(),
                     records -> {
                         timeout.cancel();
@@ -157,6 +143,7 @@ final class Repairer {
         /** Each step is synced, so that no large flush gets in the way of appends. */
         private void write(Copy copy, int offset, ByteBuf records) {
             int end = offset + records.readableBytes();
+            budget.spend(Work.REPAIR, records.readableBytes(), loop.nowNs());
             repairedBytes.increment(records.readableBytes());
             onDisk(
                     bulkDisk,
@@ -172,8 +159,7 @@ final class Repairer {
                     },
                     done -> {
                         long dueNs = startedNs + end * 1_000_000_000L / bytesPerSecond;
-                        long nowNs = loop.nowNs();
-                        loop.schedule(Math.max(restNs(nowNs - stepSinceNs), dueNs - nowNs), () -> fetch(copy, end));
+                        loop.schedule(Math.max(0, dueNs - loop.nowNs()), () -> fetch(copy, end));
                     });
         }
 

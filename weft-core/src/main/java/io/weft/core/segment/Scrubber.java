@@ -2,6 +2,8 @@ package io.weft.core.segment;
 
 import io.micrometer.core.instrument.Counter;
 import io.weft.core.catalog.CatalogMessages.Closed;
+import io.weft.core.host.BackgroundBudget;
+import io.weft.core.host.BackgroundBudget.Work;
 import io.weft.core.host.Host;
 import io.weft.protocol.net.Loop;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -11,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads a broker's copies back from the medium at a paced rate, and tells the keeper of damage.
+ * Reads a broker's copies back from the medium within the node's {@link BackgroundBudget}, and tells the keeper of damage.
  *
  * <p>Copies that a reader has complained about go first, at the rate of repair. A complaint alone changes nothing. Next
  * come the copies that have stayed open since the last pass over open ones, for half of the time at most. The rest goes to
@@ -33,6 +35,7 @@ final class Scrubber {
     private final Keeper keeper;
     private final CopyChecker checker;
     private final DiskLoops disk;
+    private final BackgroundBudget budget;
     private final long scrubRate;
     private final long suspectRate;
     private final Counter damaged;
@@ -77,6 +80,7 @@ final class Scrubber {
         this.keeper = keeper;
         this.checker = checker;
         this.disk = disk;
+        this.budget = host.background();
         this.scrubRate = host.settings().get(StoreSettings.SCRUB_RATE);
         this.suspectRate = Math.max(scrubRate, host.settings().get(StoreSettings.REPAIR_RATE));
         this.damaged = host.metrics().counter("weft.store.damaged");
@@ -97,8 +101,9 @@ final class Scrubber {
         ofPass = ofPass == null ? nextOfPass() : ofPass;
         ofRound = ofRound == null ? nextOfRound() : ofRound;
         Check check = ofSuspect != null ? ofSuspect : ofPass != null ? ofPass : ofRound;
-        if (check == null) {
-            loop.schedule(IDLE_NS, this::step);
+        long waitNs = check == null ? IDLE_NS : budget.waitNs(Work.SCRUB, loop.nowNs());
+        if (check == null || waitNs > 0) {
+            loop.schedule(waitNs, this::step);
         } else {
             int from = check.offset;
             disk.submit(
@@ -172,6 +177,7 @@ final class Scrubber {
 
     private void onChecked(Check check, int reached) {
         long pauseNs = (reached - check.offset) * 1_000_000_000L / (check == ofSuspect ? suspectRate : scrubRate);
+        budget.spend(Work.SCRUB, Math.max(0, reached - check.offset), loop.nowNs());
         check.offset = reached;
         // An open copy may have been sealed and cut short meanwhile, and any copy may have been deleted.
         boolean current = check.open

@@ -2,6 +2,7 @@ package io.weft.testing.sim;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.Settings;
@@ -29,6 +30,7 @@ public final class SimHost implements Host {
     private final Map<Service, List<Lane>> services = new EnumMap<>(Service.class);
     private final Set<SimConnection> connections = new LinkedHashSet<>();
     private final HistoryGate historyGate = new HistoryGate();
+    private final BackgroundBudget background = new BackgroundBudget();
     private final MemoryBudget memory = MemoryBudget.unlimited();
     private boolean alive = true;
     private boolean paused;
@@ -45,6 +47,11 @@ public final class SimHost implements Host {
     @Override
     public Settings settings() {
         return settings;
+    }
+
+    @Override
+    public BackgroundBudget background() {
+        return background;
     }
 
     @Override
