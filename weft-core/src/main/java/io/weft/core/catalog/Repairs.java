@@ -157,9 +157,10 @@ final class Repairs {
                 continue;
             }
             int from = Placement.anywhere(need.group.nodes.hashCode() * TARGETS_FOR_A_GROUP
-                            + leadership.loop().random().nextInt(TARGETS_FOR_A_GROUP));
+                    + leadership.loop().random().nextInt(TARGETS_FOR_A_GROUP));
             List<Member> chosen = placement.extend(need.staying, from, member -> !resting.contains(member));
-            if (chosen.size() > need.staying.size() && busy.putIfAbsent(chosen.get(need.staying.size()), need.group) == null) {
+            if (chosen.size() > need.staying.size()
+                    && busy.putIfAbsent(chosen.get(need.staying.size()), need.group) == null) {
                 // At random, so that a segment that cannot be copied now does not hold up the others.
                 int index = leadership.loop().random().nextInt(need.group.size());
                 order(chosen.get(need.staying.size()), closed.get(need.group.segment(index)));

@@ -1,57 +1,53 @@
 package io.weft.core.segment;
 
+import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Finds out whether a replica's loop answers on some connection, with one question at a time. */
+/**
+ * Asks a replica one question at a time, on a connection of its own, so that it is answered however full the link or slow
+ * the disk is. That tells a frozen replica from a queue sooner than the appends can.
+ */
 final class Probe {
     private static final long TIMEOUT_NS = 2_000_000_000L;
 
     private final Loop loop;
+    private final Endpoint endpoint;
+    private @Nullable Session session;
     private boolean asking;
-    private int questions;
     private long askedNs;
-    private long peakNs;
 
-    Probe(Loop loop) {
+    Probe(Loop loop, Endpoint endpoint) {
         this.loop = loop;
+        this.endpoint = endpoint;
     }
 
-    void ask(Supplier<Session> session) {
+    /** Asks unless a question is open, and returns for how long that has been. The time of the answer is a usual one. */
+    long ask(Patience answers) {
         if (!asking) {
             asking = true;
             askedNs = loop.nowNs();
-            int question = ++questions;
-            session.get()
-                    .call(new StoreMessages.AskRoom(), TIMEOUT_NS, done -> onEnd(question), failure -> onEnd(question));
+            Session on = session != null && session.isOpen() ? session : Session.connect(loop, endpoint, new Routes());
+            session = on;
+            on.call(
+                    new StoreMessages.AskRoom(),
+                    TIMEOUT_NS,
+                    done -> {
+                        answers.onUsual(loop.nowNs() - askedNs);
+                        asking = false;
+                    },
+                    failure -> asking &= session != on);
         }
+        return loop.nowNs() - askedNs;
     }
 
-    /** For how long the open question has gone unanswered, or 0. */
-    long waitNs(long nowNs) {
-        return asking ? nowNs - askedNs : 0;
-    }
-
-    /** The longest that an answer has taken of late. */
-    long peakNs() {
-        return peakNs;
-    }
-
-    void fade() {
-        peakNs -= peakNs / 16;
-    }
-
-    void reset() {
-        questions++;
+    void close() {
+        if (session != null) {
+            session.close();
+            session = null;
+        }
         asking = false;
-        peakNs = 0;
-    }
-
-    private void onEnd(int question) {
-        if (question == questions) {
-            asking = false;
-            peakNs = Math.max(peakNs, loop.nowNs() - askedNs);
-        }
     }
 }

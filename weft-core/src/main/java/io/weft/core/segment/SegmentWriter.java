@@ -6,23 +6,25 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.HedgeBudget;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
+import io.weft.protocol.net.Pacer;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.segment.Records;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,8 +34,13 @@ import org.slf4j.LoggerFactory;
  * Stores records on f+1 replicas. It lives on one loop, on any node.
  *
  * <p>A record is reported once, in the order of appending, and only after every replica of its segment has synced it.
- * Until then the writer keeps it, and writes it again to another segment if a replica is slow, full or gone. It never
- * gives up, so its owner must bound {@link #backlogBytes}.
+ * Until then the writer keeps it, and writes it again to another segment if a replica is full or gone. It never gives up,
+ * so its owner must bound {@link #backlogBytes}.
+ *
+ * <p>A record that a late replica holds up is hedged: it is written to a second segment too, and reported in whichever is
+ * whole first. That is safe because only the report can make a reference. The other copy is bytes that nothing refers to,
+ * like those of a batch that was never ordered, and a segment's length is its highest reference. {@code spec/hedging.pml}
+ * models it.
  *
  * <p>While the replicas sync, new records gather here, and go out together when that is done or when they are many. They
  * would have waited for the next sync anyway, and this way the replicas stay in step and their disks see fewer, larger
@@ -44,7 +51,9 @@ public final class SegmentWriter {
     private static final int MAX_CHUNK_BYTES = 512 << 10;
     private static final int MOST_GATHERED_BYTES = 128 << 10;
     private static final int MAX_IDLE_CHUNKS = 256;
-    private static final int MAX_LINGERS = 25;
+    /** A hedge that lost is paid for this many times more. Hedges lose where everything queues, and there they do harm. */
+    private static final int LOST_HEDGE_FINE = 15;
+
     private static final long MAX_SYSTEM_SEGMENT_BYTES = 32 << 20;
     private static final long REVIEW_NS = 200_000_000;
     private static final long IDLE_NS = 10_000_000_000L;
@@ -54,36 +63,36 @@ public final class SegmentWriter {
     private final Loop loop;
     private final Listener listener;
     private final Peers peers;
-    private final Spares spares;
+    private final WriterSegments segments;
+    private final Lateness lateness;
+    private final HedgeBudget hedgeBudget;
+    private final Runnable check;
     private final OncePerTurn flush;
+    private final Pacer pacer;
     private final Loop.Timer reviews;
     private final Counter moves;
+    private final Counter hedgedBytes;
+    private final Counter wonBytes;
+    private final BackgroundBudget.Signal delays;
     private final Records records = new Records();
     private final SettingsInForce.Follower retention;
     private int segmentBytes;
     private int chunkBytes;
     private long maxAgeNs;
-    /** How long a finished segment stays open, for the references to it that are still on their way to the root. */
-    private final long lingerNs;
 
     /** Every chunk that has not been reported, oldest first. */
     private final ArrayDeque<Chunk> backlog = new ArrayDeque<>();
 
     private final ArrayDeque<Chunk> unsent = new ArrayDeque<>();
     private final ArrayDeque<Chunk> idleChunks = new ArrayDeque<>();
-    /** The current segment, and earlier ones that still have chunks in the backlog. */
-    private final List<OpenSegment> active = new ArrayList<>();
 
     private @Nullable Chunk filling;
-    private @Nullable OpenSegment current;
     private long backlogBytes;
     private long gatheredBytes;
     private int usualBytes;
     private long viewVersion = -1;
     private boolean started;
-    private boolean sparesChanged;
     private boolean checking;
-    private boolean full;
     private boolean closed;
 
     /** Hears of records that are synced on f+1 replicas. It may call the writer. */
@@ -114,20 +123,27 @@ public final class SegmentWriter {
             maxAgeNs = Math.min(MAX_AGE_NS, inForce.get(StoreSettings.RETENTION_TIME) / 4);
         });
         retention.onView(cluster.view());
-        this.lingerNs = batches ? 200_000_000 : 1_000_000_000;
-        this.moves =
-                host.metrics().counter("weft.store.moves", "kind", kind.name().toLowerCase(Locale.ROOT));
+        String label = kind.name().toLowerCase(Locale.ROOT);
+        this.moves = host.metrics().counter("weft.store.moves", "kind", label);
+        this.hedgedBytes = host.metrics().counter("weft.store.hedged.bytes", "kind", label);
+        this.wonBytes = host.metrics().counter("weft.store.hedges.won.bytes", "kind", label);
+        this.hedgeBudget = new HedgeBudget(loop.nowNs());
+        this.delays = host.background().signal();
         this.flush = new OncePerTurn(loop, this::flush);
+        this.pacer = new Pacer(loop, flush::request);
         Routes routes = new Routes()
                 .onFrame(FrameType.SYNCED, this::onSynced)
                 .onNotice(StoreMessages.AppendRefused.class, this::onRefused)
                 .onClose(this::onDisconnected);
         int copies = settings.get(NodeSettings.FAULTS) + 1;
-        this.peers = new Peers(cluster, routes, batches ? segmentLane : StoreMessages.SYSTEM_LANE, copies);
-        this.spares = new Spares(cluster, peers, kind, segmentLane, () -> {
-            sparesChanged = true;
+        this.peers =
+                new Peers(cluster, host.metrics(), routes, batches ? segmentLane : StoreMessages.SYSTEM_LANE, copies);
+        this.segments = new WriterSegments(cluster, peers, kind, segmentLane, listener::awaitsOrder, flush::request);
+        this.lateness = new Lateness(segments.all, peers);
+        this.check = () -> {
+            checking = false;
             flush.request();
-        });
+        };
         this.reviews = loop.every(REVIEW_NS, this::review);
         this.started = batches;
         flush.request();
@@ -148,6 +164,7 @@ public final class SegmentWriter {
         if (chunk == null || chunk.bytes.writableBytes() < recordBytes) {
             chunk = startChunk(recordBytes);
         }
+        pacer.onWork(backlog.getFirst().segment != null);
         chunk.add(payload, index, length, payloadCrc, token);
         backlogBytes += recordBytes;
         gatheredBytes += recordBytes;
@@ -172,7 +189,7 @@ public final class SegmentWriter {
 
     /** Whether nothing can be stored because too many disks are full. The backlog waits until there is room. */
     public boolean isFull() {
-        return full;
+        return segments.isFull();
     }
 
     /** Stops using a segment that the caller has learnt is closed, perhaps before the view shows it. */
@@ -189,7 +206,7 @@ public final class SegmentWriter {
             backlog.clear();
             unsent.clear();
             abandon(open -> true);
-            spares.close();
+            segments.close();
             peers.close();
         }
     }
@@ -208,40 +225,74 @@ public final class SegmentWriter {
         if (closed || !started) {
             return;
         }
+        long nowNs = loop.nowNs();
         followView();
+        leaveFailing(nowNs);
         if (peers.refresh()) {
-            sparesChanged = true;
-            if (current != null && !peers.isSpread(current.info)) {
-                finishCurrent();
-            }
+            segments.onPeersChange();
         }
-        boolean syncing = !backlog.isEmpty() && backlog.getFirst().segment != null;
-        if (!unsent.isEmpty() && (!syncing || gatheredBytes >= MOST_GATHERED_BYTES)) {
-            send();
+        Chunk oldest = backlog.peekFirst();
+        OpenSegment awaited = oldest == null ? null : oldest.segment;
+        boolean late = oldest != null && awaited != null && awaited.hasLateReplica();
+        if (late) {
+            hedge(backlog.getFirst(), nowNs);
         }
-        if (sparesChanged) {
-            sparesChanged = false;
-            spares.replenish(current == null ? null : current.info.replicas());
-            full = !spares.hasPlace() && peers.isAnyFull();
+        if (!unsent.isEmpty()
+                && (late || gatheredBytes >= MOST_GATHERED_BYTES || (awaited == null && pacer.tryStart()))) {
+            send(nowNs);
         }
-        keepChecking();
+        retireFinished();
+        segments.replenish();
+        keepChecking(nowNs);
     }
 
-    private void send() {
+    private void send(long nowNs) {
         usualBytes += ((int) Math.min(gatheredBytes, chunkBytes) - usualBytes) / 4;
         gatheredBytes = 0;
-        long nowNs = loop.nowNs();
         while (!unsent.isEmpty()) {
-            OpenSegment segment = segmentFor(unsent.getFirst(), nowNs);
+            OpenSegment segment = segments.placeFor(unsent.getFirst(), segmentBytes);
             if (segment == null) {
                 break;
             }
             Chunk chunk = unsent.removeFirst();
-            segment.append(chunk, nowNs);
-            listener.onSent(segment.id(), chunk.offset, chunk.bytes);
+            hedgeBudget.onFirstSend(chunk.length(), nowNs);
+            send(chunk, segment, nowNs);
         }
         if (filling != null && filling.segment != null) {
             filling = null;
+        }
+    }
+
+    private void send(Chunk chunk, OpenSegment segment, long nowNs) {
+        segment.append(chunk, nowNs);
+        listener.onSent(segment.id(), chunk.offset, chunk.bytes);
+    }
+
+    /** Writes all that late replicas hold up to other segments as well. Part of it would not help, as reports keep order. */
+    private void hedge(Chunk oldest, long nowNs) {
+        boolean overdue = lateness.isOverdue(oldest, nowNs);
+        if (oldest.hedges > 0 && !overdue) {
+            return;
+        }
+        if (segments.detourFor(oldest, segmentBytes) == null) {
+            if (overdue) {
+                segments.needDetour();
+            }
+            return;
+        }
+        List<Chunk> held = backlog.stream()
+                .filter(chunk -> chunk.segment != null && chunk.segment.hasLateReplica() && chunk.storedIn() == null)
+                .toList();
+        if (!hedgeBudget.trySpend(held.stream().mapToInt(Chunk::length).sum(), nowNs) && !overdue) {
+            return;
+        }
+        for (Chunk chunk : held) {
+            OpenSegment detour = segments.detourFor(chunk, segmentBytes);
+            if (detour != null) {
+                chunk.hedge(Objects.requireNonNull(chunk.segment), loop.allocator());
+                hedgedBytes.increment(chunk.length());
+                send(chunk, detour, nowNs);
+            }
         }
     }
 
@@ -249,79 +300,75 @@ public final class SegmentWriter {
         ClusterView view = cluster.view();
         if (view.version() != viewVersion) {
             viewVersion = view.version();
-            sparesChanged |= spares.dropClosed(view);
+            segments.onViewChange();
             abandon(segment -> Spares.isOver(view, segment.id()));
         }
     }
 
-    private @Nullable OpenSegment segmentFor(Chunk chunk, long nowNs) {
-        if (current != null && chunk.length() > segmentBytes - current.length) {
-            finishCurrent();
+    private void leaveFailing(long nowNs) {
+        for (Peer peer = lateness.judge(nowNs); peer != null; peer = lateness.judge(nowNs)) {
+            leave(peer, nowNs);
         }
-        if (current == null) {
-            SegmentInfo spare = spares.take();
-            if (spare != null) {
-                current = peers.open(spare, nowNs);
-                active.add(current);
-                sparesChanged = true;
-            }
-        }
-        return current;
     }
 
-    private void finishCurrent() {
-        current = null;
-        retireFinished();
+    /** One that is only slow may finish what it was sent, since writing that again would add to the load. */
+    private void leave(Peer peer, long nowNs) {
+        if (peer.health.isUsable()) {
+            moveFrom(peer, new Failure(Failure.Code.UNREACHABLE, "its connection hangs"));
+            return;
+        }
+        if (segments.finish(segment -> segment.has(peer))) {
+            noteMove(peer, "it is slow or silent");
+        }
+        if (lateness.isOverdue(peer, nowNs)) {
+            peer.disconnect();
+            abandon(segment -> segment.has(peer));
+        }
     }
 
     private void retireFinished() {
-        for (int i = active.size() - 1; i >= 0; i--) {
-            OpenSegment segment = active.get(i);
-            if (segment != current
+        for (int i = segments.all.size() - 1; i >= 0; i--) {
+            OpenSegment segment = segments.all.get(i);
+            if (!segment.writable
                     && segment.confirmed() == segment.length
-                    && backlog.stream().noneMatch(chunk -> chunk.segment == segment)) {
-                retire(segment);
+                    && backlog.stream().noneMatch(chunk -> chunk.isIn(segment))) {
+                segments.retire(segment);
             }
         }
-    }
-
-    private void retire(OpenSegment segment) {
-        active.remove(segment);
-        linger(segment.id(), MAX_LINGERS);
-    }
-
-    private void linger(long segment, int times) {
-        loop.schedule(lingerNs, () -> {
-            if (times > 1 && listener.awaitsOrder(segment)) {
-                linger(segment, times - 1);
-            } else {
-                spares.retire(segment);
-            }
-        });
     }
 
     private void onSynced(Session session, ByteBuf body) {
         MalformedException.require(body.readableBytes() == StoreMessages.SYNCED_BYTES, "wrong size of SYNCED frame");
-        OpenSegment segment = find(body.readLong());
+        OpenSegment segment = segments.find(body.readLong());
         int replica = segment == null ? -1 : segment.indexOf(session);
         if (segment != null && replica >= 0) {
-            segment.onSynced(replica, body.readInt(), loop.nowNs());
-            report();
+            long nowNs = loop.nowNs();
+            lateness.onSynced(
+                    segment, replica, body.readInt(), segment.writable && !segments.isCurrent(segment), nowNs);
+            report(nowNs);
+            flush.request();
         }
     }
 
-    private void report() {
+    private void report(long nowNs) {
         while (!backlog.isEmpty()) {
             Chunk chunk = backlog.getFirst();
-            OpenSegment segment = chunk.segment;
-            if (segment == null || segment.confirmed() < chunk.offset + chunk.length()) {
+            OpenSegment segment = chunk.storedIn();
+            if (segment == null) {
                 break;
             }
             backlog.removeFirst();
             backlogBytes -= chunk.length();
+            delays.onDelay(nowNs - chunk.sentNs, chunk.length(), nowNs);
+            if (chunk.hedges > 0 && segment == chunk.segment) {
+                wonBytes.increment(chunk.length());
+            } else if (chunk.hedges > 0) {
+                hedgeBudget.trySpend(LOST_HEDGE_FINE * chunk.length(), nowNs);
+            }
+            int offset = chunk.offsetIn(segment);
             for (int i = 0, index = 0; i < chunk.count && !closed; i++) {
                 int length = Records.claimedLength(chunk.bytes, index);
-                listener.onStored(chunk.tokens[i], segment.id(), chunk.offset + index, length);
+                listener.onStored(chunk.tokens[i], segment.id(), offset + index, length);
                 index += length;
             }
             chunk.clear();
@@ -329,36 +376,35 @@ public final class SegmentWriter {
                 idleChunks.add(chunk);
             }
         }
-        retireFinished();
-        if (!unsent.isEmpty()) {
-            flush.request();
-        }
     }
 
     private void onRefused(Session session, StoreMessages.AppendRefused refused) {
-        OpenSegment segment = find(refused.segment());
+        OpenSegment segment = segments.find(refused.segment());
         int replica = segment == null ? -1 : segment.indexOf(session);
         if (segment == null || replica < 0) {
             return;
         }
-        Failure failure = refused.failure();
-        if (failure.code() == Failure.Code.NOT_FOUND) {
+        if (refused.failure().code() == Failure.Code.NOT_FOUND) {
             leave(segment.id());
         } else {
-            peers.bar(segment.peers[replica], failure.code() == Failure.Code.FULL, loop.nowNs());
-            moveFrom(segment.peers[replica], failure.message());
+            moveFrom(segment.peers[replica], refused.failure());
         }
     }
 
     private void onDisconnected(Session session, Failure cause) {
-        for (OpenSegment segment : active) {
+        for (OpenSegment segment : segments.all) {
             int replica = segment.indexOf(session);
             if (replica >= 0) {
-                peers.bar(segment.peers[replica], false, loop.nowNs());
-                moveFrom(segment.peers[replica], cause.message());
+                moveFrom(segment.peers[replica], cause);
                 return;
             }
         }
+    }
+
+    private void moveFrom(Peer peer, Failure cause) {
+        peers.onRefusal(peer, cause);
+        noteMove(peer, cause.message());
+        abandon(segment -> segment.has(peer));
     }
 
     private void noteMove(Peer peer, String reason) {
@@ -366,27 +412,17 @@ public final class SegmentWriter {
         moves.increment();
     }
 
-    private void moveFrom(Peer peer, String reason) {
-        noteMove(peer, reason);
-        abandon(segment -> Arrays.asList(segment.peers).contains(peer));
-    }
-
     /** Gives up some segments, and queues their unreported records to be written again. */
     private void abandon(Predicate<OpenSegment> doomed) {
-        for (int i = active.size() - 1; i >= 0; i--) {
-            OpenSegment segment = active.get(i);
+        for (int i = segments.all.size() - 1; i >= 0; i--) {
+            OpenSegment segment = segments.all.get(i);
             if (!doomed.test(segment)) {
                 continue;
             }
-            retire(segment);
-            if (segment == current) {
-                current = null;
-            }
+            segments.retire(segment);
             unsent.clear();
             for (Chunk chunk : backlog) {
-                if (chunk.segment == segment) {
-                    chunk.unplace(segment, loop.allocator());
-                }
+                chunk.leave(segment, loop.allocator());
                 if (chunk.segment == null) {
                     unsent.add(chunk);
                 }
@@ -395,43 +431,20 @@ public final class SegmentWriter {
         }
     }
 
-    private @Nullable OpenSegment find(long id) {
-        for (int i = 0; i < active.size(); i++) {
-            if (active.get(i).id() == id) {
-                return active.get(i);
-            }
-        }
-        return null;
-    }
-
-    private void keepChecking() {
-        if (!checking && !backlog.isEmpty()) {
+    /** The judging itself comes after the loop's turn, so that answers that waited in the sockets are seen first. */
+    private void keepChecking(long nowNs) {
+        long delayNs = checking ? 0 : lateness.nextCheckNs(nowNs);
+        if (delayNs > 0) {
             checking = true;
-            loop.schedule(Peers.CHECK_NS, this::check);
+            loop.schedule(delayNs, check);
         }
-    }
-
-    /** Only the oldest record's segment is judged, since that is the one that everything waits for. */
-    private void check() {
-        checking = false;
-        OpenSegment oldest = backlog.isEmpty() ? current : backlog.getFirst().segment;
-        Peers.Laggard laggard = oldest == null ? null : peers.laggard(oldest, loop.nowNs());
-        if (laggard != null && laggard.stalled()) {
-            moveFrom(laggard.peer(), "it is stalled or silent");
-        } else if (laggard != null) {
-            noteMove(laggard.peer(), "it is slow");
-            finishCurrent();
-        }
-        flush.request();
     }
 
     private void review() {
         long nowNs = loop.nowNs();
         retention.onView(cluster.view());
-        peers.review(nowNs);
-        if (current != null && (nowNs - current.lastAppendNs > IDLE_NS || nowNs - current.openedNs > maxAgeNs)) {
-            finishCurrent();
-        }
+        peers.review(nowNs, segments::uses);
+        segments.finish(segment -> nowNs - segment.lastAppendNs > IDLE_NS || nowNs - segment.openedNs > maxAgeNs);
         flush.request();
     }
 }

@@ -7,7 +7,10 @@ import io.weft.core.cluster.ClusterView;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,30 +50,40 @@ final class Spares {
     }
 
     /** Forgets the spares that the root has closed, and returns whether there were any. */
-    boolean dropClosed(ClusterView view) {
-        return ready.removeIf(spare -> isOver(view, spare.id()));
+    boolean dropClosed() {
+        return ready.removeIf(spare -> isOver(cluster.view(), spare.id()));
     }
 
+    boolean isBest(SegmentInfo spare) {
+        return spare.replicas().equals(best);
+    }
+
+    boolean uses(Replica replica) {
+        return ready.stream().anyMatch(spare -> spare.replicas().contains(replica));
+    }
+
+    /** Takes a spare that may be used and passes a test. */
     @Nullable
-    SegmentInfo take() {
-        SegmentInfo chosen = null;
+    SegmentInfo take(Predicate<SegmentInfo> fits) {
         for (SegmentInfo spare : ready) {
-            if (spare.replicas().stream().allMatch(peers::isUsable)
-                    && peers.isSpread(spare)
-                    && (chosen == null
-                            || (spare.replicas().equals(best)
-                                    && !chosen.replicas().equals(best)))) {
-                chosen = spare;
+            if (fits.test(spare) && spare.replicas().stream().allMatch(peers::isUsable) && peers.isSpread(spare)) {
+                ready.remove(spare);
+                return spare;
             }
         }
-        ready.remove(chosen);
-        return chosen;
+        return null;
     }
 
-    /** Registers the spares that are missing. Those no longer wanted are given back once the others are there. */
-    void replenish(@Nullable List<Replica> inUse) {
+    /**
+     * Registers the spares that are missing. Those no longer wanted are given back once the others are there.
+     *
+     * @param detours open segments, which serve as well as spares to avoid a replica
+     * @param blocking replicas that one spare must avoid all at once
+     */
+    void replenish(@Nullable List<Replica> inUse, List<List<Replica>> detours, List<Replica> blocking) {
         best = peers.choose(List.of());
-        List<List<Replica>> missing = best == null ? new ArrayList<>() : wanted(best, inUse == null ? best : inUse);
+        List<List<Replica>> missing =
+                best == null ? new ArrayList<>() : wanted(best, inUse == null ? best : inUse, detours, blocking);
         List<SegmentInfo> unwanted = new ArrayList<>();
         for (SegmentInfo spare : ready) {
             if (!missing.remove(spare.replicas())) {
@@ -105,10 +118,15 @@ final class Spares {
         ready.clear();
     }
 
-    private List<List<Replica>> wanted(List<Replica> first, List<Replica> inUse) {
+    private List<List<Replica>> wanted(
+            List<Replica> first, List<Replica> inUse, List<List<Replica>> detours, List<Replica> blocking) {
         List<List<Replica>> wanted = new ArrayList<>(List.of(first));
         if (kind == Kind.BATCHES) {
             wanted.add(first);
+        }
+        wanted.addAll(detours);
+        if (!blocking.isEmpty() && wanted.stream().noneMatch(replicas -> Collections.disjoint(replicas, blocking))) {
+            Stream.ofNullable(peers.choose(blocking)).forEach(wanted::add);
         }
         List<Replica> remote = inUse.stream()
                 .filter(replica -> replica.node() != cluster.self().id())
@@ -122,6 +140,7 @@ final class Spares {
                 }
             }
         }
+        detours.forEach(wanted::remove);
         return wanted;
     }
 
@@ -134,6 +153,7 @@ final class Spares {
                         retire(info.id());
                     } else {
                         ready.add(info);
+                        peers.connect(info);
                         onRegistered.run();
                     }
                 },

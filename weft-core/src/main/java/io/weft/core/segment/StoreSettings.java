@@ -80,10 +80,10 @@ public final class StoreSettings {
                 : RETENTION_BYTES.parser().apply(own);
     }
 
-    /** A broker holds about f+1 open segments for each lane, and they may take an eighth of its retention. */
+    /** A broker holds f+1 open segments for each lane and up to twice as many detours, in under a fifth of its retention. */
     static long mostSegmentBytes(Settings settings) {
         return retentionBytes(settings, settings.get(NodeSettings.NODE_ID))
-                / 8
+                / 16
                 / ((settings.get(NodeSettings.FAULTS) + 1L) * settings.get(NodeSettings.LANES));
     }
 }

@@ -109,7 +109,7 @@ class MemorySharesTest {
     void readsAndCopiesTakeTurnsAndGiveAllBack() {
         List<MemoryUse> uses = List.of(MemoryUse.FEED_READS, MemoryUse.DISK_READS, MemoryUse.APPENDS);
         cluster.addNode("relay");
-        uses.forEach(use -> limit(use, 4 << 10));
+        uses.forEach(use -> limit(use, use == MemoryUse.APPENDS ? 1 << 10 : 4 << 10));
         cluster.set("relay.cache.bytes", "16KiB");
         scene.valueBytes(1_000).start().publish(1_000);
         cluster.machines().forEach(machine -> machine.kill());

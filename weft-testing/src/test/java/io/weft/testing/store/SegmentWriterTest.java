@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** How a writer copes with its replicas. All times are simulated. */
 class SegmentWriterTest {
     private static final String MOVES = "weft.store.moves";
+    private static final String HEDGED = "weft.store.hedged.bytes";
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
@@ -44,7 +45,7 @@ class SegmentWriterTest {
         rig.run(1000);
         load.finish();
 
-        assertThat(load.longestWaitMs).isBetween(90L, 150L);
+        assertThat(load.longestWaitMs).isLessThan(15);
         rig.rootAnswers = true;
         rig.verify();
     }
@@ -57,9 +58,12 @@ class SegmentWriterTest {
         rig.run(2000);
         rig.rootAnswers = false;
         double moves = rig.counter(MOVES);
+        double hedged = rig.counter(HEDGED);
         rig.machine(2).pause();
         rig.run(180);
 
+        assertThat(rig.counter(HEDGED)).isGreaterThan(hedged);
+        rig.run(1500);
         assertThat(rig.counter(MOVES)).isEqualTo(moves + 1);
         load.finish();
         rig.rootAnswers = true;
@@ -67,7 +71,7 @@ class SegmentWriterTest {
     }
 
     @Test
-    void staysWithAReplicaWhoseLinkIsFullForAWhile() {
+    void goesAroundAReplicaWhoseLinkIsFullForAWhile() {
         StoreRig rig = new StoreRig(2, 2, 5, "segment.bytes", "8MiB");
         StoreRig.Load load = rig.new Load(1);
         rig.run(1000);
@@ -80,8 +84,28 @@ class SegmentWriterTest {
         rig.world.network().intercept(frame -> Verdict.DELIVER);
         load.finish();
 
+        assertThat(load.longestWaitMs).isLessThan(15);
+        assertThat(rig.counter(MOVES)).isOne();
+        rig.verify();
+    }
+
+    @Test
+    void staysWithItsReplicasWhenItsOwnLinkIsFull() {
+        StoreRig rig = new StoreRig(2, 2, 5, "segment.bytes", "8MiB");
+        StoreRig.Load load = rig.new Load(1);
+        rig.run(1000);
+        rig.world
+                .network()
+                .intercept(frame -> frame.type() == FrameType.APPEND && frame.to() != rig.machine(1)
+                        ? Verdict.delay(Duration.ofMillis(400))
+                        : Verdict.DELIVER);
+        rig.run(5000);
+        rig.world.network().intercept(frame -> Verdict.DELIVER);
+        load.finish();
+
         assertThat(load.longestWaitMs).isGreaterThan(400);
         assertThat(rig.counter(MOVES)).isZero();
+        assertThat(rig.counter(HEDGED)).isLessThan(rig.machine(1).disk().usedBytes() / 10.0);
         rig.verify();
     }
 
@@ -96,7 +120,7 @@ class SegmentWriterTest {
         rig.run(1000);
         load.finish();
 
-        assertThat(load.longestWaitMs).isLessThan(150);
+        assertThat(load.longestWaitMs).isLessThan(15);
     }
 
     @Test

@@ -1,0 +1,46 @@
+package io.weft.protocol.net;
+
+/**
+ * How many bytes a loop may send a second time because a peer is late. Sending earns them, so however slow the cluster
+ * gets, hedges add only a small part to its load.
+ */
+public final class HedgeBudget {
+    /** A hedge is earned by this many first sends of its size. */
+    private static final int SENDS_FOR_A_HEDGE = 32;
+    /** What was earned fades over this time, so the most that is saved up is a quarter of a second's traffic. */
+    private static final double MEMORY_NS = 8e9;
+    /** What a loop that sends nothing saves up. */
+    private static final double LEAST_BYTES = 256 << 10;
+
+    private double savedBytes = LEAST_BYTES;
+    private long sentBytes;
+    private long updatedNs;
+
+    public HedgeBudget(long nowNs) {
+        this.updatedNs = nowNs;
+    }
+
+    public void onFirstSend(int bytes, long nowNs) {
+        sentBytes += bytes;
+        if (nowNs - updatedNs > MEMORY_NS / 64) {
+            update(nowNs);
+        }
+    }
+
+    /** Pays for a hedge unless nothing is left. A large batch may overdraw. */
+    public boolean trySpend(int bytes, long nowNs) {
+        update(nowNs);
+        if (savedBytes <= 0) {
+            return false;
+        }
+        savedBytes -= bytes;
+        return true;
+    }
+
+    private void update(long nowNs) {
+        savedBytes = LEAST_BYTES + (savedBytes - LEAST_BYTES) * StrictMath.exp((updatedNs - nowNs) / MEMORY_NS);
+        savedBytes += (double) sentBytes / SENDS_FOR_A_HEDGE;
+        sentBytes = 0;
+        updatedNs = nowNs;
+    }
+}
