@@ -8,6 +8,7 @@ import copy
 import gc
 from bisect import bisect_left
 from collections import defaultdict
+from functools import lru_cache
 from itertools import groupby
 
 from group_rules import GroupRules
@@ -35,7 +36,6 @@ class Checker(GroupRules, KafkaRules, OperationRules):
         self.sent_by = defaultdict(list)  # By history, in send order.
         self.log = {}  # By position.
         self.repeats = defaultdict(list)  # By id, the further positions of a message that may have several.
-        self.partitions = {}
 
     def of_kind(self, *kinds):
         return [history for history in self.histories if history.kind in kinds]
@@ -146,12 +146,13 @@ class Checker(GroupRules, KafkaRules, OperationRules):
     def between(self, first, end):
         return self.ordered[bisect_left(self.positions, first):bisect_left(self.positions, end)]
 
+    @lru_cache(maxsize=None)
     def partition(self, topic, partition, partitions):
-        key = topic, partition, partitions
-        if key not in self.partitions:
-            self.partitions[key] = [m for m in self.ordered
-                                    if m.topic == topic and kafka_hash(m.key) % partitions == partition]
-        return self.partitions[key]
+        return [m for m in self.ordered if m.topic == topic and kafka_hash(m.key) % partitions == partition]
+
+    def span(self, partition, first, end):
+        """The indexes in a partition of its messages between two positions."""
+        return range(*(bisect_left(self.partition(*partition), p, key=lambda m: m.position) for p in (first, end)))
 
     def check_run(self):
         """Nothing crashed or hung, and the last reader went over all that is left of the log."""
@@ -190,7 +191,7 @@ class Checker(GroupRules, KafkaRules, OperationRules):
         start_before = self.start_before = highest_before(
             [(answered, start) for _, answered, start, _, _ in queries]
             + [(e.time, int(e.fields[0])) for e in self.run.all("trim-done")])
-        self.starts = sorted((asked, start) for asked, _, start, _, _ in queries if start >= 0)
+        self.bounds = sorted((asked, start, end) for asked, _, start, end, _ in queries if start >= 0)
         for asked, answered, start, end, history in queries:
             last = self.log.get(end - 1)
             if end < end_before(asked):
@@ -206,8 +207,12 @@ class Checker(GroupRules, KafkaRules, OperationRules):
 
     def start_after(self, time):
         """The log's start as it was told to the next query. All from there on was kept until that time."""
-        index = bisect_left(self.starts, (time,))
-        return self.starts[index][1] if index < len(self.starts) else self.start
+        index = bisect_left(self.bounds, (time,))
+        return self.bounds[index][1] if index < len(self.bounds) else self.start
+
+    def end_after(self, time):
+        index = bisect_left(self.bounds, (time,))
+        return self.bounds[index][2] if index < len(self.bounds) else self.end
 
     def check_trimming(self, starts):
         """The log's start moves only as far as an operator or retention.time allows."""

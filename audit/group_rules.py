@@ -97,12 +97,9 @@ class GroupRules:
         for _, answered, (asked, topic, position, lag, exact) in history.all("lag"):
             asked, position, lag = int(asked), int(position), int(lag)
             self.counts["exact lags" if exact == "true" else "estimated lags"] += 1
-            first = max(position, self.start_before(asked))
-            messages = self.partition(topic, 0, 1)
-            messages = messages[bisect_left(messages, first, key=lambda m: m.position):]
-            kept = self.start_after(answered)
-            least = sum(m.position >= kept and m.seen_time < asked for m in messages)
-            most = sum(m.time < answered for m in messages) + len(self.holes) - bisect_left(self.holes, first)
+            first, end = max(position, self.start_before(asked)), self.end_after(answered)
+            least = len(self.span((topic, 0, 1), max(position, self.start_after(answered)), self.end_before(asked)))
+            most = len(self.span((topic, 0, 1), first, end)) + bisect_left(self.holes, end) - bisect_left(self.holes, first)
             if not (least <= lag <= most if exact == "true" else lag > 0):
                 self.fail("lag", f"{history.name} was told {lag} (exact: {exact}) for {topic} "
                           f"from {position}, not {least} to {most}")

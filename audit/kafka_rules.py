@@ -1,6 +1,7 @@
 """The checker's rules for what only Kafka's clients are promised."""
 
 from bisect import bisect_left
+from functools import lru_cache
 
 from histories import NEVER, SLACK_NS
 
@@ -23,51 +24,48 @@ class KafkaRules:
             if message.outcome == "ack" and message.position is not None:
                 later = message
 
-    def records_between(self, topic, partition, partitions, first, end):
-        records = self.partition(topic, partition, partitions)
-        return records[slice(*(bisect_left(records, p, key=lambda m: m.position) for p in (first, end)))]
-
     def check_resets(self, history):
         """An offset is out of range only if its partition has lost a record at or after it."""
         for _, time, fields in history.all("trimmed"):
             if history.header.get("topics") and time > self.run.time_of("newer"):
                 offset, start = int(fields[1]), self.start_after(time)
                 self.counts["Kafka offsets out of range"] += 1
-                if (not self.records_between(*history.header["topics"], *history.header["partition"], offset, start)
-                        and bisect_left(self.holes, offset) == len(self.holes)):
+                if (not self.span((*history.header["topics"], *history.header["partition"]), offset, start)
+                        and bisect_left(self.holes, offset) >= bisect_left(self.holes, start)):
                     self.fail("false-reset", f"{history.name} lost nothing from {offset} to {start}")
 
     def check_edges(self, history):
         """A partition's earliest offset hides no kept record, and its latest lies after all that was seen."""
         for _, answered, (asked, topic, *numbers) in history.all("edges"):
-            *partition, earliest, latest = map(int, numbers)
-            hidden = self.records_between(topic, *partition, self.start_after(answered), earliest)
-            beyond = self.records_between(topic, *partition, latest, self.end)
-            wrong = hidden[:1] + [m for m in beyond if m.seen_time < int(asked)][:1]
-            if wrong or latest > self.end and self.finished:
-                self.fail("edges", f"{history.name} was told {earliest} to {latest} for {topic} {partition}, "
-                          f"which has {', '.join(map(str, wrong))}")
-            exact = latest in (0, earliest) or self.records_between(topic, *partition, latest - 1, latest)
+            index, count, earliest, latest = map(int, numbers)
+            partition, kept = (topic, index, count), self.start_after(answered)
+            if (self.span(partition, kept, earliest) or latest > self.end_after(answered)
+                    or self.span(partition, max(kept, latest), self.end_before(int(asked)))):
+                self.fail("edges", f"{history.name} was told {earliest} to {latest} for {partition} at {answered}")
+            exact = latest in (0, earliest) or self.span(partition, latest - 1, latest)
             self.counts["exact latest offsets" if exact else "latest offsets too high"] += 1
 
     def check_searches(self, history):
         """A search by time gives the partition's first kept record whose timestamp has reached it."""
-        def is_late(message):
-            return int(message.extras.partition("/")[0]) >= time
+        @lru_cache(maxsize=None)
+        def stamps(partition):
+            return [int(m.extras.partition("/")[0]) for m in self.partition(*partition)]
+
+        def has_late(first, end):
+            span = self.span(partition, first, end)
+            return max(stamps(partition)[span.start:span.stop], default=-1) >= time
 
         for _, answered, (asked, topic, *numbers) in history.all("found"):
-            *partition, time, offset = map(int, numbers)
+            index, count, time, offset = map(int, numbers)
+            partition, kept = (topic, index, count), self.start_after(answered)
             self.counts["searches by time"] += 1
-            kept = self.records_between(topic, *partition, self.start_after(answered), self.end)
-            first = next(filter(is_late, kept), None)
             if offset < 0:
-                wrong = any(m.seen_time < int(asked) and is_late(m) for m in kept)
+                wrong = has_late(kept, self.end_before(int(asked)))
             else:
-                found = self.records_between(topic, *partition, offset, offset + 1)
-                wrong = (first and first.position < offset or offset >= self.end and self.finished
-                         or offset in self.log and not any(map(is_late, found)))
+                wrong = (has_late(kept, offset) or offset >= self.end and self.finished
+                         or offset in self.log and not has_late(offset, offset + 1))
             if wrong:
-                self.fail("search", f"{history.name} got {offset} for the time {time}, not {first}")
+                self.fail("search", f"{history.name} got {offset} for the time {time} in {partition} at {answered}")
 
     def check_idle_groups(self, history):
         """An unused Kafka group keeps its offset for all of kafka.group.expiry."""
