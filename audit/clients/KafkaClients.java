@@ -117,9 +117,11 @@ final class KafkaClients {
         histories.get(partition).event("seek", recorder.base);
         consumer.seek(partition, recorder.base);
       }
-      while (!recorder.finishing() || !hasReachedTheEnds(consumer, partitions, consumer::position)) {
+      boolean idle = false;
+      while (!idle || !hasReachedTheEnds(consumer, partitions, consumer::position)) {
         try {
           var records = consumer.poll(POLL);
+          idle = records.isEmpty() && recorder.finishing();
           histories.forEach(
               (partition, history) -> {
                 for (var record : records.records(partition)) {
@@ -165,16 +167,18 @@ final class KafkaClients {
     }
   }
 
+  /** Returns true if it got nothing new and has committed. */
   private boolean pollAndCommit(KafkaConsumer<byte[], byte[]> consumer, History history)
       throws InterruptedException {
     try {
       history.event("poll");
-      consumer.poll(POLL).forEach(record -> record(history, record));
+      var records = consumer.poll(POLL);
+      records.forEach(record -> record(history, record));
       Thread.sleep(random.nextInt(40));
       history.event("commit");
       consumer.commitSync(Duration.ofSeconds(5));
       history.event("committed");
-      return true;
+      return records.isEmpty();
     } catch (NoOffsetForPartitionException e) {
       e.partitions().forEach(partition -> consumer.seek(partition, recorder.base));
     } catch (OffsetOutOfRangeException e) {
@@ -195,6 +199,7 @@ final class KafkaClients {
         consumer, partitions, p -> commits.get(p) == null ? -1 : commits.get(p).offset());
   }
 
+  /** Ask this only when idle: the question waits behind the long polls of partitions that are. */
   private static boolean hasReachedTheEnds(
       KafkaConsumer<?, ?> consumer,
       Set<TopicPartition> partitions,

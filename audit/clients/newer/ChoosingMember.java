@@ -2,6 +2,7 @@ import io.weft.client.GroupListener;
 import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
+import io.weft.client.TrimmedException;
 import io.weft.client.WeftException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -57,7 +58,13 @@ final class ChoosingMember extends Membership {
 
   @Override
   List<Message> poll(History history, Reader reader) {
-    List<Message> messages = super.poll(history, reader);
+    List<Message> messages;
+    try {
+      messages = super.poll(history, reader);
+    } catch (TrimmedException e) {
+      inHand.clear(); // The seek that follows may go back past them.
+      throw e;
+    }
     history.event("slots", messages.stream().map(Message::slot).distinct().toArray());
     messages.forEach(message -> inHand.add(message.position()));
     return messages;
