@@ -18,9 +18,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Ahead {
     private static final int MAX_AGE_TICKS = 20;
+    private static final int FILTERED_TOLERANCE_BYTES = 256 << 10;
     private static final int RUN_OVERHEAD_BYTES = 256;
 
     private final long limitBytes;
+    private final long toleratedBytes;
     private final TreeMap<Place, Run> runs =
             new TreeMap<>(Comparator.comparingLong(Place::segment).thenComparingInt(Place::offset));
     private final Set<Run> oldestFirst = new LinkedHashSet<>();
@@ -34,7 +36,9 @@ final class Ahead {
 
     private record Place(long segment, int offset) {}
 
-    Ahead(long limitBytes) {
+    /** A filtered reader gets few bytes, so it tolerates little waste. */
+    Ahead(long limitBytes, boolean filtered) {
+        this.toleratedBytes = filtered ? Math.min(limitBytes, FILTERED_TOLERANCE_BYTES) : limitBytes;
         this.limitBytes = limitBytes;
     }
 
@@ -74,7 +78,7 @@ final class Ahead {
         evict();
         usedBytes -= usedBytes / MAX_AGE_TICKS;
         wastedBytes -= wastedBytes / MAX_AGE_TICKS;
-        return wastedBytes > (usedBytes + limitBytes) / 4;
+        return wastedBytes > (usedBytes + toleratedBytes) / 4;
     }
 
     /** Drops all runs, and forgets what was wasted. */

@@ -46,7 +46,7 @@ public final class Assembler implements ChunkSource {
     private final Ahead ahead;
     private final Pushes pushes;
     private final @Nullable Filter filter;
-    private final BooleanSupplier wantsPushes;
+    private final BooleanSupplier followsTail;
     private final Loop.Timer ticker;
 
     /** A window that has been cut, and has no memory yet. */
@@ -56,6 +56,8 @@ public final class Assembler implements ChunkSource {
     private long cutPosition;
     private long heldBytes;
     private long aheadBytes;
+    private long probedPosition;
+    private long ticks;
     private int stalledTicks;
     private boolean allCut = true;
     private boolean closed;
@@ -69,6 +71,7 @@ public final class Assembler implements ChunkSource {
      * The assembler lives on the loop of the first of the workers. {@code to} must lie above {@code from}.
      *
      * @param filter null for raw bytes, which need the right to read every topic. Chunks may hold more than it passes
+     * @param followsTail whether it is to stay at the tail, where it asks for pushes and looks for a quick index server
      * @param firstBytes how far it reads ahead at first. That grows as chunks are released, up to {@code bufferBytes}
      */
     Assembler(
@@ -78,7 +81,7 @@ public final class Assembler implements ChunkSource {
             @Nullable Filter filter,
             int firstBytes,
             int bufferBytes,
-            BooleanSupplier wantsPushes,
+            BooleanSupplier followsTail,
             Listener listener) {
         this.loop = workers.get(0).loop();
         this.workers = workers;
@@ -86,11 +89,12 @@ public final class Assembler implements ChunkSource {
         this.memory = workers.get(0).memory();
         this.listener = listener;
         this.cutPosition = from;
+        this.probedPosition = from;
         this.aheadBytes = Math.min(firstBytes, bufferBytes);
-        this.ahead = new Ahead(bufferBytes / 2);
+        this.ahead = new Ahead(bufferBytes / 2, filter != null);
         this.pushes = new Pushes(workers, filter, ahead);
         this.filter = filter;
-        this.wantsPushes = wantsPushes;
+        this.followsTail = followsTail;
         this.cutting = new OncePerTurn(loop, this::cut);
         this.entries =
                 new EntryFollower(workers.get(0), from, to, filter, bufferBytes / 16, cutting::request, this::shun);
@@ -126,12 +130,19 @@ public final class Assembler implements ChunkSource {
             // The order has stalled. If a frozen broker is why, its last batches must not be fetched from it.
             silent.forEach(this::shun);
         }
-        pushes.tick(heard && allCut && wantsPushes.getAsBoolean());
+        pushes.tick(heard && allCut && followsTail.getAsBoolean());
+        if (++ticks % (Delays.PERIOD_NS / TICK_NS) == 0 && cutPosition > probedPosition && followsTail.getAsBoolean()) {
+            probedPosition = cutPosition;
+            loop.schedule(loop.random().nextLong(TICK_NS), entries::watchDelay);
+        }
     }
 
-    /** A silent index server is likely a silent replica too, and finding that out again would add to the stall. */
+    /** A silent or slow index server is likely such a replica too, and finding that out again would add to the stall. */
     private void shun(String address) {
-        workers.forEach(worker -> worker.loop().execute(() -> worker.fetcher().shun(address)));
+        workers.forEach(worker -> worker.loop().execute(() -> {
+            worker.fetcher().shun(address);
+            worker.index().shun(address);
+        }));
     }
 
     private void cut() {

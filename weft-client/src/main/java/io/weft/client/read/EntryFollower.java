@@ -34,11 +34,12 @@ final class EntryFollower {
     private final @Nullable Filter filter;
     private final int mostBytes;
     private final Runnable onNews;
-    private final Consumer<String> onSilent;
+    private final Consumer<String> onLeft;
     private final Routes routes = new Routes()
             .onFrame(FrameType.EPOCHS, this::onEntries)
             .onNotice(FollowFailed.class, (session, notice) -> onEnd(session, notice.failure()))
             .onClose(this::onEnd);
+    private final Delays delays;
     private final ByteBuf queue = Unpooled.buffer(0);
 
     /** The position of the first entry in the queue. */
@@ -51,6 +52,10 @@ final class EntryFollower {
     /** The server that was left last. It may only have lacked a leader of the root, so it is still listened to. */
     private @Nullable Left left;
 
+    /** A connection to the server that would be next, which only answers echoes. */
+    private @Nullable Session rival;
+
+    private String rivalAddress = "";
     private @Nullable Failure failure;
     private int limitBytes;
     private int creditBytes;
@@ -60,7 +65,7 @@ final class EntryFollower {
 
     private record Left(Session session, String address, int creditBytes) {}
 
-    /** {@code onNews} runs when there are new entries, or a failure. {@code onSilent} hears of a server that is left. */
+    /** {@code onNews} runs when there are new entries, or a failure. {@code onLeft} hears of a server that is left. */
     EntryFollower(
             ReadContext context,
             long from,
@@ -68,14 +73,15 @@ final class EntryFollower {
             @Nullable Filter filter,
             int limitBytes,
             Runnable onNews,
-            Consumer<String> onSilent) {
+            Consumer<String> onLeft) {
         this.context = context;
         this.to = to;
+        this.delays = new Delays(context.loop());
         this.filter = filter;
         this.mostBytes = (int) Math.min(limitBytes / Entries.BYTES + 1, to - from) * Entries.BYTES;
         this.limitBytes = Math.min(mostBytes, FIRST_LIMIT_BYTES);
         this.onNews = onNews;
-        this.onSilent = onSilent;
+        this.onLeft = onLeft;
         this.nextPosition = from;
         this.server = context.firstIndexServer();
         connect();
@@ -128,7 +134,39 @@ final class EntryFollower {
         return wasHeard;
     }
 
+    /** Times its server against another, and moves there if its own is slow. Call it every {@link Delays#PERIOD_NS}. */
+    void watchDelay() {
+        List<String> servers = context.indexServers();
+        if (session == null || servers.size() < 2) {
+            return;
+        } else if (delays.isSlow(address)) {
+            onLeft.accept(address);
+            closeSession();
+            closeRival();
+            connect();
+            return;
+        }
+        if (rival == null || !rival.isOpen() || rivalAddress.equals(address) || delays.isSlow(rivalAddress)) {
+            boolean passOver = rival != null && !rivalAddress.equals(address);
+            closeRival();
+            server += passOver ? 1 : 0;
+            server += servers.get(Math.floorMod(server, servers.size())).equals(address) ? 1 : 0;
+            rivalAddress = servers.get(Math.floorMod(server, servers.size()));
+            rival = Session.connect(context.loop(), new Endpoint(rivalAddress, Service.INDEX), new Routes());
+        }
+        delays.probe(address, session);
+        delays.probe(rivalAddress, rival);
+    }
+
+    private void closeRival() {
+        if (rival != null) {
+            rival.close();
+            rival = null;
+        }
+    }
+
     void disconnect() {
+        closeRival();
         forgetLeft();
         closeSession();
     }
@@ -184,7 +222,7 @@ final class EntryFollower {
             creditBytes = left.creditBytes;
             left = null;
         } else if (left != null) {
-            onSilent.accept(left.address);
+            onLeft.accept(left.address);
             forgetLeft();
         }
         heard = true;

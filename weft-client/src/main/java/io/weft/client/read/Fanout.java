@@ -2,6 +2,7 @@ package io.weft.client.read;
 
 import io.weft.protocol.index.TagTable;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.OncePerTurn;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -19,6 +20,8 @@ final class Fanout {
     private final TagTable<Member> table = new TagTable<>();
     private final List<Member> matched = new ArrayList<>();
     private final Consumer<Member> match = this::match;
+    private final List<Member> fed = new ArrayList<>();
+    private final OncePerTurn waking;
     private int batch;
     private long position;
 
@@ -27,6 +30,7 @@ final class Fanout {
         private final Subscription subscription;
         private int[] batches = new int[16];
         private int count;
+        private boolean fed;
         private long position;
 
         private Member(Subscription subscription) {
@@ -36,6 +40,7 @@ final class Fanout {
 
     Fanout(Loop loop) {
         this.loop = loop;
+        this.waking = new OncePerTurn(loop, this::wake);
     }
 
     Loop loop() {
@@ -78,6 +83,10 @@ final class Fanout {
         position = chunk.endPosition();
         for (Member member : matched) {
             give(member, chunk.part(member.position, member.batches, member.count));
+            if (!member.fed) {
+                member.fed = fed.add(member);
+                waking.request();
+            }
         }
         matched.clear();
         chunk.onSpread();
@@ -91,6 +100,15 @@ final class Fanout {
                 give(member, Chunk.empty(member.position, position));
             }
         }
+    }
+
+    /** Waking a thread costs more than all else here. A busy loop takes several chunks in a turn, and so wakes less often. */
+    private void wake() {
+        for (Member member : fed) {
+            member.fed = false;
+            member.subscription.wake();
+        }
+        fed.clear();
     }
 
     private void match(Member member) {

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** One loop's connections to feed servers, which all its pulls share, and which of those servers it avoids for now. */
 public final class FeedClient {
@@ -25,6 +26,7 @@ public final class FeedClient {
     private final Sessions sessions;
     private final ChunkDecoder decoder = new ChunkDecoder();
     private final Map<String, Long> avoidedUntilNs = new HashMap<>();
+    private final SlowRelays slow;
     private int nextPull;
     private int silences;
     private long lastSilenceNs;
@@ -35,11 +37,9 @@ public final class FeedClient {
         Routes routes = new Routes()
                 .onFrame(FrameType.CHUNK, this::onChunk)
                 .onNotice(PullFailed.class, (session, notice) -> fail(link(session), notice.pull(), notice.failure()))
-                .onClose((session, cause) -> {
-                    Link link = link(session);
-                    List.copyOf(link.pulls.keySet()).forEach(pull -> fail(link, pull, cause));
-                });
+                .onClose((session, cause) -> failAll(link(session), cause));
         this.sessions = new Sessions(loop, routes);
+        this.slow = new SlowRelays(loop, server -> linkTo(server).session);
     }
 
     /** False for a few seconds after a server has failed or been slow. */
@@ -64,6 +64,19 @@ public final class FeedClient {
         lastSilenceNs = loop.nowNs();
     }
 
+    /** See {@link SlowRelays#watch}. */
+    public void watch(String server, List<String> ring, Consumer<String> onSlow) {
+        slow.watch(server, ring, onSlow);
+    }
+
+    /** Avoids a server, and fails the pulls that it has. */
+    public void leave(String server) {
+        if (isUsable(server)) {
+            failAll(linkTo(server), new Failure(Failure.Code.UNAVAILABLE, server + " is slow"));
+        }
+        avoid(server);
+    }
+
     Loop loop() {
         return loop;
     }
@@ -77,6 +90,7 @@ public final class FeedClient {
     }
 
     void close() {
+        slow.close();
         sessions.close();
     }
 
@@ -88,6 +102,10 @@ public final class FeedClient {
         if (pull != null) {
             pull.onFrame(header, body, decoder);
         }
+    }
+
+    private static void failAll(Link link, Failure cause) {
+        List.copyOf(link.pulls.keySet()).forEach(pull -> fail(link, pull, cause));
     }
 
     private static void fail(Link link, int id, Failure failure) {

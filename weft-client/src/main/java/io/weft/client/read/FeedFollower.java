@@ -60,6 +60,7 @@ final class FeedFollower implements ChunkSource {
     private int wantedLegs;
     private int wholeLegs;
     private int worker;
+    private boolean flowing;
     private boolean quick;
     private int stalledTicks;
     private boolean closed;
@@ -149,11 +150,19 @@ final class FeedFollower implements ChunkSource {
         stalledTicks = waiting ? stalledTicks + 1 : 0;
         if (head != null) {
             head.watch();
+            if (flowing && head.pull != null) {
+                client.watch(head.server, plan.ring(), this::leaveOnAllLoops);
+            }
+            flowing = false;
             if (head.ticks > SETTLED_TICKS) {
                 dropIdleLegs();
             }
         }
         legs.forEach(Leg::open);
+    }
+
+    private void leaveOnAllLoops(String server) {
+        workers.forEach(each -> each.loop().execute(() -> each.feeds().leave(server)));
     }
 
     /** If the log stops just as a reader catches up, its many pulls would cost the servers heartbeats for nothing. */
@@ -357,6 +366,7 @@ final class FeedFollower implements ChunkSource {
         @Override
         public void onChunk(Chunk chunk) {
             receivedBytes += cost(chunk);
+            flowing = true;
             laggard.onBytes(server, chunk.bytes());
             ready.add(chunk);
             if (isWhole()) {

@@ -18,22 +18,20 @@ public final class Inbox {
     private boolean news;
     private boolean woken;
 
-    /** Only a chunk with no batch may come without a wake-up. */
-    synchronized void put(int chunkRound, Chunk chunk, boolean wake) {
+    /** The application hears of it at the next {@link #signal}, or its next poll. */
+    synchronized void put(int chunkRound, Chunk chunk) {
         if (chunkRound != round) {
             chunk.release();
             return;
         }
-        if (!wake && !chunks.isEmpty() && chunks.getLast().batches() == 0) {
+        if (chunk.batches() == 0 && !chunks.isEmpty() && chunks.getLast().batches() == 0) {
             // An application that does not poll would gather empty ranges without end.
             Chunk last = chunks.removeLast();
-            last.release();
             chunks.add(Chunk.empty(last.firstPosition(), chunk.endPosition()));
+            last.release();
+            chunk.release();
         } else {
             chunks.add(chunk);
-        }
-        if (wake) {
-            signal();
         }
     }
 

@@ -45,6 +45,15 @@ public final class IndexClient {
         question.askNext();
     }
 
+    /** Asks another server first, if this one is the favourite. */
+    void shun(String address) {
+        List<String> known = servers.get();
+        if (!known.isEmpty()
+                && known.get(Math.floorMod(favourite, known.size())).equals(address)) {
+            favourite++;
+        }
+    }
+
     /** Fails the open questions now, since the loop may not run for much longer, and with a failure that nobody retries. */
     void close() {
         closed = true;

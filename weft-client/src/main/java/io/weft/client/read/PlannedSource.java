@@ -28,7 +28,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     private final ReadLoop home;
     private final Wish wish;
     private final long to;
-    private final BooleanSupplier wantsPushes;
+    private final BooleanSupplier followsTail;
     private final Listener listener;
     private final int reader;
     private final Loop.Timer watcher;
@@ -41,12 +41,12 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     /** What is to be read, and how. */
     record Wish(Filter filter, boolean useRelays, int bufferBytes) {}
 
-    PlannedSource(ReadLoop home, Wish wish, long from, long to, BooleanSupplier wantsPushes, Listener listener) {
+    PlannedSource(ReadLoop home, Wish wish, long from, long to, BooleanSupplier followsTail, Listener listener) {
         this.home = home;
         this.wish = wish;
         this.nextPosition = from;
         this.to = to;
-        this.wantsPushes = wantsPushes;
+        this.followsTail = followsTail;
         this.listener = listener;
         this.reader = home.loop().random().nextInt();
         this.watcher = home.loop().every(WATCH_NS, this::watch);
@@ -123,7 +123,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
                         raw ? null : wish.filter,
                         FIRST_BYTES,
                         wish.bufferBytes,
-                        () -> to == Long.MAX_VALUE && wantsPushes.getAsBoolean(),
+                        () -> to == Long.MAX_VALUE && followsTail.getAsBoolean(),
                         this)
                 : new FeedFollower(home.workers(), plan, nextPosition, to, wish.filter, wish.bufferBytes, this);
     }

@@ -74,8 +74,9 @@ public final class Subscription implements ChunkSource.Listener {
 
     @Override
     public void onChunk(Chunk chunk) {
-        deliver(chunk, true);
+        deliver(chunk);
         handOver();
+        wake();
         if (nextPosition >= to) {
             stop();
         }
@@ -102,14 +103,18 @@ public final class Subscription implements ChunkSource.Listener {
         return wish;
     }
 
-    /** Takes over its next part of the shared tail. One with no batch is no reason to wake the application. */
+    /** Takes over its next part of the shared tail. It does not wake the application. */
     void onPart(Chunk part) {
         if (source == null) {
-            deliver(part, part.batches() > 0);
+            deliver(part);
         } else {
             early.add(part);
             handOver();
         }
+    }
+
+    void wake() {
+        inbox.signal();
     }
 
     /** Where in the shared tail's bytes the oldest part lies that the application has not begun. */
@@ -128,13 +133,13 @@ public final class Subscription implements ChunkSource.Listener {
         }
     }
 
-    private void deliver(Chunk chunk, boolean wake) {
+    private void deliver(Chunk chunk) {
         if (chunk.endPosition() <= nextPosition) {
             chunk.release();
         } else {
             chunk.beginAt(nextPosition);
             nextPosition = chunk.endPosition();
-            inbox.put(round, chunk, wake);
+            inbox.put(round, chunk);
         }
     }
 
@@ -145,6 +150,7 @@ public final class Subscription implements ChunkSource.Listener {
             for (Chunk part = early.poll(); part != null; part = early.poll()) {
                 onPart(part);
             }
+            wake();
         }
     }
 

@@ -7,6 +7,7 @@ import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.host.Host;
 import io.weft.core.index.EpochMessages.NewEpochs;
+import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.IndexMessages.FollowEntries;
 import io.weft.protocol.index.IndexMessages.FollowFailed;
@@ -17,9 +18,11 @@ import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayList;
@@ -91,6 +94,7 @@ public final class IndexServer {
         readerRoutes
                 .onNotice(FollowEntries.class, this::onFollow)
                 .onNotice(FollowSelected.class, this::onFollowSelected)
+                .onRequest(Echo.class, (Echo echo, Reply<Done> reply) -> reply.send(new Done()))
                 .onNotice(MoreEntries.class, (session, more) -> addCredit(session, more.creditBytes()))
                 .onWritable(session -> addCredit(session, 0))
                 .onClose((session, cause) -> onClose(session));

@@ -52,9 +52,14 @@ public final class Feed {
     private final ReadContext context;
     private final ChunkCache cache;
     private final int stripePositions;
+
+    /** Those of all the node's loops. The first times the other relays for all. */
+    private final List<Feed> feeds;
+
     private Rings rings;
 
-    private Feed(Host host, Cluster cluster, int loops) {
+    private Feed(Host host, Cluster cluster, int loops, List<Feed> feeds) {
+        this.feeds = feeds;
         this.rings = rings(SettingsInForce.over(host.settings(), cluster.view()));
         this.stripePositions = rings.stripePositions();
         this.stripes = new Stripes(stripePositions);
@@ -108,17 +113,14 @@ public final class Feed {
         List<Host.Lane> lanes = new ArrayList<>();
         for (int i = 0; i < count; i++) {
             Loop loop = host.newLoop("feed-" + i);
-            Feed feed = new Feed(host, agent.cluster(loop), count);
+            Feed feed = new Feed(host, agent.cluster(loop), count, feeds);
             feeds.add(feed);
-            lanes.add(new Host.Lane(
-                    loop,
-                    new FeedLane(loop, feed.stripes, demand -> feed.route(feeds, demand), filters, sentBytes)
-                            .routes()));
+            lanes.add(new Host.Lane(loop, new FeedLane(loop, feed.stripes, feed::route, filters, sentBytes).routes()));
         }
         host.serve(Service.FEED, lanes);
     }
 
-    private void route(List<Feed> feeds, Demand demand) {
+    private void route(Demand demand) {
         int most = cluster.self().has(Role.RELAY)
                 ? feeds.size()
                 : Math.max(1, BROKER_CONNECTIONS / cluster.view().members().size());
@@ -163,9 +165,20 @@ public final class Feed {
         String relay = stripes.stretchOf(from, to) > 1 || stripePositions != rings.stripePositions()
                 ? null
                 : rings.upstream(cluster.view(), cluster.self(), from, context.feeds()::isUsable);
+        if (relay != null) {
+            feeds.get(0).cluster.loop().execute(() -> feeds.get(0).watch(relay));
+        }
         return relay == null
                 ? new Assembler(context, from, to, bufferBytes, listener)
                 : new Pull(context.feeds(), relay, from, to, Filter.ALL, bufferBytes, 1, listener);
+    }
+
+    private void watch(String relay) {
+        context.feeds().watch(relay, Rings.otherRelays(cluster.view(), cluster.self()), slow -> {
+            for (Feed feed : feeds) {
+                feed.cluster.loop().execute(() -> feed.context.feeds().leave(slow));
+            }
+        });
     }
 
     private static Rings rings(Settings settings) {

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages;
 import io.weft.protocol.feed.FeedMessages.CancelPull;
+import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.feed.FeedMessages.MoreChunks;
 import io.weft.protocol.feed.FeedMessages.OpenPull;
 import io.weft.protocol.feed.FeedMessages.PullFailed;
@@ -14,10 +15,13 @@ import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -57,6 +61,7 @@ final class FeedLane {
     Routes routes() {
         return new Routes()
                 .onNotice(OpenPull.class, this::open)
+                .onRequest(Echo.class, (Echo echo, Reply<Done> reply) -> reply.send(new Done()))
                 .onNotice(MoreChunks.class, (session, more) -> with(session, more.pull(), pull -> pull.grant(more)))
                 .onNotice(CancelPull.class, (session, cancel) -> with(session, cancel.pull(), Served::close))
                 .onWritable(session -> {
@@ -205,14 +210,22 @@ final class FeedLane {
                 } else if (whole) {
                     send(piece);
                 } else {
-                    send(selector.select(piece, open.filter(), connection.principal(), creditBytes));
-                    piece.release();
+                    sendSelected(piece);
                 }
             }
             if (position == open.to()) {
                 close();
             }
             pump();
+        }
+
+        private void sendSelected(Piece piece) {
+            try {
+                send(selector.select(piece, open.filter(), session.connection().principal(), creditBytes));
+            } catch (IOException e) {
+                fail(new Failure(Failure.Code.DENIED, String.valueOf(e.getMessage())));
+            }
+            piece.release();
         }
 
         private void send(Piece piece) {

@@ -45,6 +45,13 @@ record Rings(int stripePositions, int ringSize) {
         return stripes.serverOf(position, above, usable, (above.size() - 1) / FAN_OUT);
     }
 
+    /** The relays that a relay could pull from. */
+    static List<String> otherRelays(ClusterView view, Member self) {
+        return serving(view, Role.RELAY).stream()
+                .filter(relay -> !relay.equals(self.address()))
+                .toList();
+    }
+
     /** A ring has at least the set size, so that no lone relay is left to carry the whole log. */
     private int rings(List<String> relays) {
         return Math.max(1, relays.size() / ringSize);

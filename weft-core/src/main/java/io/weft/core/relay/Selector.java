@@ -7,6 +7,7 @@ import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.segment.Records;
+import java.io.IOException;
 
 /** Picks the wanted messages out of pieces, for one loop. */
 final class Selector {
@@ -25,7 +26,7 @@ final class Selector {
     }
 
     /** Returns new items, for a range that begins where the piece's does and is not empty. */
-    Piece select(Piece piece, Filter filter, Principal reader, long creditBytes) {
+    Piece select(Piece piece, Filter filter, Principal reader, long creditBytes) throws IOException {
         long enoughBytes = Math.max(LEAST_BYTES, Math.min(creditBytes, ENOUGH_BYTES));
         ByteBuf items = piece.items();
         ByteBuf out = allocator.buffer(0);
@@ -37,7 +38,12 @@ final class Selector {
             if (matches == messages.batch().messages()) {
                 out.writeBytes(items, item, Chunks.nextItem(items, item) - item);
             } else if (matches > 0) {
-                writeSelection(items, item, out);
+                try {
+                    writeSelection(items, item, out);
+                } catch (IOException e) {
+                    out.release();
+                    throw e;
+                }
             }
             count += Math.min(matches, 1);
         }
@@ -45,7 +51,7 @@ final class Selector {
         return new Piece(piece.first(), end, count, out);
     }
 
-    private void writeSelection(ByteBuf items, int item, ByteBuf out) {
+    private void writeSelection(ByteBuf items, int item, ByteBuf out) throws IOException {
         int header = out.writerIndex();
         int index = header + Chunks.ITEM_HEADER_BYTES;
         if (messages.writeChosen(out.writeZero(Chunks.ITEM_HEADER_BYTES))) {

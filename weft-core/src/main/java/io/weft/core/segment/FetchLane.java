@@ -294,7 +294,7 @@ final class FetchLane {
             }
 
             /** Returns false if a record is damaged, or holds no batch. */
-            private boolean select(MessageSelector messages, ByteBuf records, Filter wanted) {
+            private boolean select(MessageSelector messages, ByteBuf records, Filter wanted) throws IOException {
                 if (messages.checksums().intactPrefix(records, range.segment, range.offset) < range.length) {
                     return false;
                 }
@@ -319,6 +319,9 @@ final class FetchLane {
                 if (failure == null && intact) {
                     servedBytes.increment(frame.readableBytes() - Connection.HEADER_BYTES - Integer.BYTES);
                     connection.send(frame);
+                } else if (failure != null && failure.getCause() instanceof LinkageError) {
+                    frame.release();
+                    session.tell(new FetchMessages.FetchDenied(String.valueOf(failure.getMessage())));
                 } else {
                     frame.release();
                     sendNotHere(range);

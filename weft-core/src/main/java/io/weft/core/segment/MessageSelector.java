@@ -6,6 +6,7 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.segment.Records;
+import java.io.IOException;
 import java.util.function.IntPredicate;
 
 /**
@@ -53,9 +54,16 @@ public final class MessageSelector {
      * that lacks its own. If the batch is just as it was published, which the caller must then check, the publisher wrote a
      * wrong one. Unfiltered readers see that message, so filtered ones must too, and must not be stuck on it.
      */
-    public boolean writeChosen(ByteBuf out) {
+    public boolean writeChosen(ByteBuf out) throws IOException {
         int index = out.writerIndex();
-        batch.copySelected(wanted, out);
+        try {
+            batch.copySelected(wanted, out);
+        } catch (LinkageError e) {
+            throw new IOException(
+                    "a node cannot load " + batch.compression() + " from its temporary folder, so it cannot filter"
+                            + " such batches. Name another folder with WEFT_JAVA_OPTS=-Djava.io.tmpdir=DIR",
+                    e);
+        }
         selection.wrap(out, index, out.writerIndex() - index);
         boolean corrected = false;
         for (int message = 0; message < selection.messages(); message++) {

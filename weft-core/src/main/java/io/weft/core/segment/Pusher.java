@@ -16,6 +16,7 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.segment.FetchMessages;
 import io.weft.protocol.segment.Records;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -179,14 +180,23 @@ public final class Pusher {
                                 reader.session.connection().principal());
                         served.add(reader);
                     }
-                    if (reader.frame != null) {
-                        reader.frame.add(selector, records, index, offset + index);
-                    }
+                    add(reader, records, index, offset + index);
                 }
                 matched.clear();
             }
             served.forEach(this::flush);
             served.clear();
+        }
+
+        private void add(FilteredReader reader, ByteBuf records, int index, int offset) {
+            try {
+                if (reader.frame != null) {
+                    reader.frame.add(selector, records, index, offset);
+                }
+            } catch (IOException e) {
+                // It fetches the batch instead, and hears the cause then.
+                reader.session.close();
+            }
         }
 
         private void flush(FilteredReader reader) {

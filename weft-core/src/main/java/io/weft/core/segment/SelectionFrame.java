@@ -7,6 +7,7 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.segment.Records;
 import io.weft.protocol.segment.Selections;
+import java.io.IOException;
 
 /** Appends {@link Selections} for one reader to a frame. Once it has refused a record, it takes no later one. */
 final class SelectionFrame {
@@ -38,7 +39,7 @@ final class SelectionFrame {
     }
 
     /** Adds the selector's batch, whose record lies at an index, and returns whether there is room for more. */
-    boolean add(MessageSelector selector, ByteBuf records, int index, int offset) {
+    boolean add(MessageSelector selector, ByteBuf records, int index, int offset) throws IOException {
         if (ended) {
             return false;
         }

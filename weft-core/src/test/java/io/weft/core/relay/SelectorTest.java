@@ -16,6 +16,7 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.segment.Records;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +28,7 @@ class SelectorTest {
     private final Selector selector = new Selector(HEAP);
 
     @Test
-    void aChecksumThatThePublisherGotWrongIsCorrected() {
+    void aChecksumThatThePublisherGotWrongIsCorrected() throws IOException {
         ByteBuf forged = batch(50, Compression.NONE).setByte(IN_FIRST_VALUE, 7);
 
         ByteBuf items = selector.select(piece(forged), WANTED, Principal.TRUSTED, Long.MAX_VALUE)
@@ -49,7 +50,7 @@ class SelectorTest {
     }
 
     @Test
-    void batchesThatExpandAreCoveredAFewAtATime() {
+    void batchesThatExpandAreCoveredAFewAtATime() throws IOException {
         ByteBuf small = batch(600_000, Compression.LZ4);
 
         Piece selected = selector.select(piece(small, small, small, small), WANTED, Principal.TRUSTED, Long.MAX_VALUE);

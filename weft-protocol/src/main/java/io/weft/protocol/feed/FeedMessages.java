@@ -1,5 +1,6 @@
 package io.weft.protocol.feed;
 
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.List;
@@ -55,6 +56,14 @@ public final class FeedMessages {
     public record MoreChunks(int pull, int creditBytes) {}
 
     public record CancelPull(int pull) {}
+
+    /** Is answered at once by a feed or an index server, so that a reader can time the way there and back. */
+    public record Echo() implements Request<Done> {
+        @Override
+        public int release() {
+            return 2;
+        }
+    }
 
     /** Ends a pull. After a passing failure, another server may do better. */
     public record PullFailed(int pull, Failure failure) {}

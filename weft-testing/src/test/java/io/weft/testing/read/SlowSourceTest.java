@@ -1,0 +1,80 @@
+package io.weft.testing.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.protocol.batch.Routing;
+import io.weft.protocol.net.Service;
+import io.weft.testing.sim.SimMachine;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A relay, or the node that gives a reader its entries, turns slow and stays alive. Neither holds a copy or a vote. */
+class SlowSourceTest {
+    @ParameterizedTest
+    @CsvSource({"relay, delay", "relay, processor", "index, delay", "index, loss", "index, link", "index, processor"})
+    void theReaderLeavesWithinASecondAndStaysAway(String source, String fault) {
+        boolean relayed = source.equals("relay");
+        Service service = relayed ? Service.FEED : Service.INDEX;
+        Scene scene = new Scene(3, 4).valueBytes(1024).start();
+        scene.cluster.world().network().setDelay(Duration.ofNanos(500_000));
+        App app;
+        SimMachine slow;
+        int attempt = 0;
+        do {
+            app = scene.app("app-" + attempt++, reader -> reader.keyShare(0, 2).useRelays(relayed));
+            slow = busiestRelay(scene, service);
+            if (slow == null) {
+                scene.cluster.await(app.close());
+            }
+        } while (slow == null);
+        long usualNs = deliveryP99Ns(scene, app, 2_000);
+
+        switch (fault) {
+            case "delay" -> scene.cluster.world().network().slow(slow, Duration.ofMillis(30));
+            case "loss" -> scene.cluster.world().network().lose(slow, 2);
+            case "link" -> scene.cluster.world().network().cap(slow, 20_000);
+            default -> slow.starve(Duration.ofMillis(10), Duration.ofMillis(50));
+        }
+        scene.run(1_000);
+
+        assertThat(deliveryP99Ns(scene, app, 4_000)).isLessThan(usualNs * 3 / 2);
+        scene.stopLoad();
+        scene.assertRead(app, 0, sent -> Routing.ofKey(sent.key()) % 2 == 0);
+    }
+
+    /** Null if the readers take nothing of this service from a relay. */
+    private static SimMachine busiestRelay(Scene scene, Service service) {
+        long[] before = scene.relays.stream()
+                .mapToLong(relay -> scene.cluster.machine(relay).traffic().bytesSent(service))
+                .toArray();
+        scene.startLoad(Duration.ofMillis(2));
+        scene.run(1_000);
+        long[] sent = IntStream.range(0, before.length)
+                .mapToLong(i ->
+                        scene.cluster.machine(scene.relays.get(i)).traffic().bytesSent(service) - before[i])
+                .toArray();
+        return IntStream.range(0, sent.length)
+                .filter(i -> sent[i] > 5_000)
+                .boxed()
+                .max(Comparator.comparingLong(i -> sent[i]))
+                .map(i -> scene.cluster.machine(scene.relays.get(i)))
+                .orElse(null);
+    }
+
+    private static long deliveryP99Ns(Scene scene, App app, long ms) {
+        int first = app.messages.size();
+        scene.run(ms);
+        int end = app.messages.size();
+        scene.run(100);
+        assertThat(end - first).isGreaterThan((int) ms);
+        long[] waitsNs = IntStream.range(first, end)
+                .mapToLong(i -> app.timesNs.get(i)
+                        - scene.log.get(app.messages.get(i).position()).sentNs())
+                .sorted()
+                .toArray();
+        return waitsNs[waitsNs.length * 99 / 100];
+    }
+}
