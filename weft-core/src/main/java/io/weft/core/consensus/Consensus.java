@@ -3,6 +3,7 @@ package io.weft.core.consensus;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,12 @@ public interface Consensus {
     void replaceVoter(int oldNode, Voter spare);
 
     /** On the leader: hands the lead to another voter. */
-    void handOver(Consumer<Boolean> onDone);
+    default void handOver(Consumer<Boolean> onDone) {
+        handOver(node -> true, onDone);
+    }
+
+    /** The same, to one of the nodes that are eligible. */
+    void handOver(IntPredicate eligible, Consumer<Boolean> onDone);
 
     /** Lets a waiting cold start go on without the voters that are missing, at the operator's risk. */
     void recover();

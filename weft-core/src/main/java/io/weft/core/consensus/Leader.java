@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * are not used: they join a round that began earlier, so a deposed leader can answer one.
  */
 final class Leader {
+    private static final int OVERDUE_TICKS = TIMEOUT_TICKS / 2 + 1;
     private static final int LOST_TICKS = 2 * TIMEOUT_TICKS;
     private static final int HAND_OVER_TICKS = 4 * TIMEOUT_TICKS;
 
@@ -43,12 +45,24 @@ final class Leader {
     private final ArrayDeque<Waiter> entries = new ArrayDeque<>();
     private final ArrayDeque<Waiter> barriers = new ArrayDeque<>();
     private final Map<Identity, Heard> heard = new HashMap<>();
+    /** The rounds of the ticks' beats that no majority has echoed yet, and the fewest that there were just after an echo. */
+    private final ArrayDeque<Long> unconfirmed = new ArrayDeque<>();
+
+    private int leastLagTicks = LOST_TICKS;
+    private IntPredicate heirs = node -> true;
     private long ticks;
     private long announcedIndex;
     private long round;
     private long confirmedRound;
     private int handOverTicksLeft;
-    private boolean nudged;
+    private @Nullable Identity firstAsked;
+
+    /**
+     * A majority's echoes are overdue, so this leader says nothing until they have come. If it is deaf or its link is choked, its
+     * followers can then elect another. If they were only stalled, they find its last beats waiting, and their echoes end this.
+     */
+    private boolean quiet;
+
     private boolean ended;
 
     Leader(Parts parts, Library library, Runnable onChange) {
@@ -82,7 +96,7 @@ final class Leader {
     }
 
     boolean isDue(Identity follower) {
-        return handOverTicksLeft > 0 || quorum.includes(follower);
+        return !quiet && (handOverTicksLeft > 0 || quorum.includes(follower));
     }
 
     void onApply(long index) {
@@ -105,7 +119,7 @@ final class Leader {
     }
 
     void beat() {
-        if (ended) {
+        if (ended || quiet) {
             return;
         }
         round++;
@@ -127,6 +141,10 @@ final class Leader {
         List<Identity> voters = library.members().seats();
         long[] rounds = voters.stream().mapToLong(this::echoedRound).sorted().toArray();
         confirmedRound = Math.max(confirmedRound, rounds[rounds.length / 2]);
+        if (unconfirmed.removeIf(sent -> sent <= confirmedRound)) {
+            leastLagTicks = Math.min(leastLagTicks, unconfirmed.size());
+            quiet &= !unconfirmed.isEmpty();
+        }
         while (!barriers.isEmpty() && barriers.element().mark <= confirmedRound) {
             barriers.remove().onDone.accept(true);
         }
@@ -176,7 +194,12 @@ final class Leader {
             library.stepDown(library.term());
             return;
         }
+        quiet |= unconfirmed.size() - leastLagTicks >= OVERDUE_TICKS;
+        if (quiet) {
+            return;
+        }
         heard.keySet().retainAll(members.all());
+        unconfirmed.add(round + 1);
         beat();
         if (ticks % TIMEOUT_TICKS == 0 || announcedIndex < library.lastIndex()) {
             announcedIndex = library.commitIndex();
@@ -191,39 +214,50 @@ final class Leader {
         }
     }
 
-    /** Stops taking entries, and asks a voter to take over as soon as it has them all. False if there is none. */
-    boolean handOver() {
-        if (successor() == null) {
-            return false;
-        }
-        if (handOverTicksLeft == 0) {
+    /**
+     * Stops taking entries, and asks a voter to take over. It does so only if it has them all, which it usually has by the time
+     * the request arrives. False if there is none.
+     */
+    boolean handOver(IntPredicate eligible) {
+        Identity successor = successor(eligible);
+        if (successor != null && handOverTicksLeft == 0) {
+            heirs = eligible;
             handOverTicksLeft = HAND_OVER_TICKS;
-            nudged = false;
             parts.loop().execute(onChange);
             library.announce();
-            nudgeSuccessor();
+            firstAsked = successor;
+            askToTakeOver(successor);
         }
-        return true;
+        return successor != null;
     }
 
-    /** The first follower to have the whole log is asked at once. If that fails, each tick asks again. */
+    /** It is asked again as soon as it is known to have the whole log. If that fails, each tick asks the best follower. */
     void onAppended() {
-        if (handOverTicksLeft > 0 && !nudged) {
-            nudgeSuccessor();
+        if (firstAsked != null && handOverTicksLeft > 0 && hasWholeLog(firstAsked)) {
+            askToTakeOver(firstAsked);
+            firstAsked = null;
         }
     }
 
     private void nudgeSuccessor() {
-        Identity successor = successor();
-        if (successor != null && library.matchIndex(successor) == library.lastIndex()) {
-            nudged = true;
-            send(successor, new TakeOver(library.term(), library.lastIndex()));
+        Identity successor = successor(heirs);
+        if (successor != null && hasWholeLog(successor)) {
+            askToTakeOver(successor);
         }
     }
 
-    private @Nullable Identity successor() {
+    private boolean hasWholeLog(Identity follower) {
+        return library.matchIndex(follower) == library.lastIndex();
+    }
+
+    private void askToTakeOver(Identity successor) {
+        send(successor, new TakeOver(library.term(), library.lastIndex()));
+    }
+
+    private @Nullable Identity successor(IntPredicate eligible) {
         return library.members().seats().stream()
-                .filter(voter -> !voter.equals(library.self()) && isLive(voter))
+                .filter(voter ->
+                        !voter.equals(library.self()) && (quiet || isLive(voter)) && eligible.test(voter.node()))
                 .max(Comparator.comparingLong(library::matchIndex))
                 .orElse(null);
     }

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -286,9 +287,9 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
-    public void handOver(Consumer<Boolean> onDone) {
+    public void handOver(IntPredicate eligible, Consumer<Boolean> onDone) {
         Leader leader = leading();
-        awaitSuccessor(leader != null && leader.handOver() ? HAND_OVER_TICKS : 0, onDone);
+        awaitSuccessor(leader != null && leader.handOver(eligible) ? HAND_OVER_TICKS : 0, onDone);
     }
 
     private void awaitSuccessor(int ticks, Consumer<Boolean> onDone) {

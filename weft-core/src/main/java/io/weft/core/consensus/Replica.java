@@ -10,6 +10,7 @@ import io.weft.core.consensus.Messages.Body;
 import io.weft.core.consensus.Messages.Dismiss;
 import io.weft.core.consensus.Messages.Echo;
 import io.weft.core.consensus.Messages.Envelope;
+import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ final class Replica implements Library.Listener {
     private int ticksLeft;
     private int term;
     private int leaderlessTerms;
-    private boolean copying;
+    private @Nullable Identity copyingFrom;
 
     Replica(Parts parts, Image image, Identity self, @Nullable Identity votedFor, Owner owner) {
         this.parts = parts;
@@ -193,7 +194,7 @@ final class Replica implements Library.Listener {
             resign();
             cancelEarlyStand();
             // An election takes two syncs. Each one that fails doubles the time allowed, in case the disks are slow.
-            int ticks = Math.min(MAX_ELECTION_TICKS, 4 << Math.min(leaderlessTerms++, 8));
+            int ticks = (int) Backoff.pauseNs(4, MAX_ELECTION_TICKS, leaderlessTerms++);
             ticksLeft = library.isVoter() ? ticks + parts.loop().random().nextInt(ticks) : LEARNER_PATIENCE_TICKS;
         }
         Identity elected = library.leader();
@@ -244,10 +245,11 @@ final class Replica implements Library.Listener {
 
     @Override
     public void onLeftBehind(Identity source) {
-        if (!copying) {
-            copying = true;
+        // A copy from the last leader may hang for long.
+        if (!source.equals(copyingFrom)) {
+            copyingFrom = source;
             ImageCopy.fetch(parts.loop(), parts.links().address(source), image -> {
-                copying = false;
+                copyingFrom = source.equals(copyingFrom) ? null : copyingFrom;
                 if (image != null) {
                     owner.onImage(this, image);
                 }

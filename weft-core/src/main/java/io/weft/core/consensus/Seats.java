@@ -110,7 +110,7 @@ final class Seats {
             return members.withSeat(seat, learner);
         }
         if (seat.equals(library.self())) {
-            leader.handOver();
+            leader.handOver(node -> true);
             return null;
         }
         long others = members.seats().stream()
