@@ -4,6 +4,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ public interface Cluster {
     /** Where the root's leader is believed to be, for those that keep a connection of their own to it. */
     @Nullable
     Endpoint rootLeader();
+
+    /** The addresses of the other voters, as they were when that leader was elected, without those that are down. */
+    List<String> rootFollowers();
 
     /** Says that {@link #rootLeader} refused or did not answer, so that it is looked for again. */
     void doubtRootLeader();

@@ -87,6 +87,15 @@ final class ClusterHandle implements Cluster {
     }
 
     @Override
+    public List<String> rootFollowers() {
+        return view().members().values().stream()
+                .filter(member -> member.up() && member.id() != leader().node())
+                .map(Member::address)
+                .filter(leader().voters()::contains)
+                .toList();
+    }
+
+    @Override
     public void doubtRootLeader() {
         doubt.run();
     }

@@ -1,50 +1,58 @@
 package io.weft.core.index;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.host.Host;
 import io.weft.core.index.EpochMessages.AddSpan;
+import io.weft.core.index.EpochMessages.StoreBlock;
 import io.weft.core.index.EpochMessages.TrimEpochs;
 import io.weft.core.root.Leadership;
-import io.weft.core.segment.SegmentInfo;
-import io.weft.core.segment.SegmentWriter;
 import io.weft.core.segment.Shortage;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Sessions;
 import io.weft.protocol.segment.Fetcher;
-import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Failure;
-import io.weft.protocol.wire.Wire;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's work on the {@link EpochLog}: it copies epochs into segments, folds the directory, and trims.
+ * The leader's work on the {@link EpochLog}: it copies epochs into segments, folds the directory, and trims. Large
+ * blocks are stored by a {@link FollowerArchiver}.
  *
  * <p>It has one record under way at a time, and derives the next from committed state alone. So a failure of any kind
  * needs no recovery, and a new leader simply carries on.
  */
 final class Archiver {
-    private static final long PERIOD_NS = 500_000_000;
-    private static final int BLOCK_BYTES = 512 << 10;
+    static final int BLOCK_BYTES = 512 << 10;
+    static final long PERIOD_NS = 500_000_000;
+
+    private static final long ALONE_NS = 5_000_000_000L;
+
+    /** A smaller block costs the leader's link too little to be worth a request. */
+    private static final int DELEGATED_BYTES = BLOCK_BYTES / 8;
 
     private final Cluster cluster;
     private final Leadership leadership;
     private final EpochLog log;
     private final int pageSpans;
-    private final SegmentWriter writer;
+    private final ArchiveWriter writer;
     private final Fetcher fetcher;
     private final Archive archive;
-    private final ByteBuf encoded = Unpooled.buffer();
-    private @Nullable ArchiveRecord underWay;
+    private final Sessions sessions;
+    private boolean underWay;
+    private int failedFollowers;
+    private long aloneUntilNs;
+    private long closedSegment;
 
     Archiver(Host host, Cluster cluster, Leadership leadership, EpochLog log) {
         this.cluster = cluster;
         this.leadership = leadership;
         this.log = log;
         this.pageSpans = host.settings().get(IndexSettings.PAGE_SPANS);
-        this.writer = new SegmentWriter(host, cluster, SegmentInfo.Kind.EPOCHS, 0, this::onStored);
+        this.writer = new ArchiveWriter(host, cluster);
+        this.sessions = new Sessions(cluster.loop(), new Routes());
+        this.aloneUntilNs = cluster.loop().nowNs();
         this.fetcher = new Fetcher(cluster.loop(), cluster::askRoot);
         this.archive = new Archive(fetcher, 8L * BLOCK_BYTES, this::trim);
     }
@@ -55,28 +63,52 @@ final class Archiver {
             trim();
             if (writer.isFull()) {
                 declare(Shortage.in(cluster.view()).next(bytes(log.unarchived(Long.MAX_VALUE))));
-            } else if (underWay == null) {
+            } else if (!underWay) {
                 declare(Shortage.NONE);
             }
         });
         leadership.onEnd(() -> {
             writer.close();
             fetcher.close();
+            sessions.close();
         });
     }
 
     /** Stores a page if one is due, or else a block if at least so many bytes of epochs wait. */
     private void store(int leastBytes) {
-        if (underWay != null || !leadership.isActive()) {
+        if (underWay || !leadership.isActive()) {
             return;
         }
         List<Span> run = fullRun(log.directory().spans());
         List<Epoch> epochs = log.unarchived(BLOCK_BYTES);
-        if (!run.isEmpty() || bytes(epochs) >= leastBytes) {
-            underWay = run.isEmpty() ? ArchiveRecord.block(epochs) : ArchiveRecord.page(run);
-            Wire.write(encoded.clear(), ArchiveRecord.class, underWay);
-            writer.append(encoded, 0);
+        long bytes = bytes(epochs);
+        underWay = !run.isEmpty() || bytes >= leastBytes;
+        if (!run.isEmpty()) {
+            writer.store(ArchiveRecord.page(run), span -> commit(span, run));
+        } else if (underWay && !(bytes >= DELEGATED_BYTES && delegate(epochs))) {
+            writer.store(ArchiveRecord.block(epochs), span -> commit(span, List.of()));
         }
+    }
+
+    /** After a failure the leader writes by itself for a while, which also tells it of full disks, and then asks the next. */
+    private boolean delegate(List<Epoch> epochs) {
+        List<String> followers = cluster.rootFollowers();
+        boolean isAlone = cluster.loop().nowNs() - aloneUntilNs < 0
+                || !Shortage.in(cluster.view()).equals(Shortage.NONE);
+        if (isAlone || followers.isEmpty() || !cluster.view().upgraded()) {
+            return false;
+        }
+        StoreBlock block = new StoreBlock(
+                epochs.get(0).number(), epochs.get(epochs.size() - 1).number() + 1, closedSegment);
+        sessions.to(new Endpoint(followers.get(failedFollowers % followers.size()), Service.ROOT))
+                .call(block, PERIOD_NS, span -> commit(span, List.of()), failure -> {
+                    sessions.close();
+                    failedFollowers++;
+                    aloneUntilNs = cluster.loop().nowNs() + ALONE_NS;
+                    underWay = false;
+                    store(1);
+                });
+        return true;
     }
 
     private static long bytes(List<Epoch> epochs) {
@@ -99,26 +131,24 @@ final class Archiver {
         return List.of();
     }
 
-    private void onStored(long token, long segment, int offset, int length) {
+    private void commit(Span span, List<Span> folded) {
         declare(Shortage.NONE);
-        Span span = Objects.requireNonNull(underWay).storedAt(new RecordRef(segment, offset, length));
-        if (!log.directory()
-                .spans()
-                .containsAll(Objects.requireNonNull(underWay).spans())) {
+        if (!log.directory().spans().containsAll(folded)) {
             // A recovery has replaced some of the page's spans, or a trim has dropped them.
-            underWay = null;
+            underWay = false;
             return;
         }
         leadership.submit(
                 new AddSpan(span),
                 done -> {
-                    underWay = null;
+                    underWay = false;
                     store(BLOCK_BYTES);
                 },
                 failure -> {
-                    underWay = null;
+                    underWay = false;
                     if (failure.code() == Failure.Code.NOT_FOUND && leadership.isActive()) {
-                        writer.leave(segment);
+                        closedSegment = span.ref().segment();
+                        writer.leave(closedSegment);
                     }
                 });
     }

@@ -21,6 +21,7 @@ import io.weft.core.root.Root;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
@@ -51,6 +52,10 @@ public final class EpochLog implements RootPart {
     private final LongSupplier lowestReplayEpoch;
     private final EpochWindow unarchived;
     private final List<Span> spans = new ArrayList<>();
+    private final FollowerArchiver followerArchiver;
+    private final OncePerTurn follow;
+    private final Loop loop;
+    private long nextHeartbeatNs;
     private long firstEpoch;
     private long archivedEnd;
     private @Nullable EpochFeed feed;
@@ -62,6 +67,10 @@ public final class EpochLog implements RootPart {
         this.agent = agent;
         this.state = root.state();
         this.unarchived = new EpochWindow(root.loop().allocator());
+        this.loop = root.loop();
+        this.followerArchiver = new FollowerArchiver(host, agent, loop, unarchived);
+        this.follow = new OncePerTurn(loop, this::onEpochsAsFollower);
+        this.nextHeartbeatNs = loop.nowNs();
         this.catalog = catalog;
         this.lowestReplayEpoch = lowestReplayEpoch;
     }
@@ -74,6 +83,7 @@ public final class EpochLog implements RootPart {
     @Override
     public void register(Requests requests) {
         feed = new EpochFeed(unarchived, requests.routes());
+        requests.routes().onRequest(EpochMessages.StoreBlock.class, followerArchiver::onRequest);
         requests.query(AskProgress.class, ask -> new Progress(state.view().start(), state.end(), state.nextEpoch()));
         requests.query(AskDirectory.class, ask -> directory());
         requests.command(AddSpan.class, add -> add(add.span()));
@@ -98,6 +108,17 @@ public final class EpochLog implements RootPart {
         Objects.requireNonNull(feed).add(epoch);
         if (push != null) {
             push.request();
+        } else {
+            follow.request();
+        }
+    }
+
+    /** Only new epochs make a follower's heartbeats, so one that is stuck or cut off falls silent. */
+    private void onEpochsAsFollower() {
+        followerArchiver.storeIfApplied();
+        if (loop.nowNs() - nextHeartbeatNs >= 0) {
+            nextHeartbeatNs = loop.nowNs() + HEARTBEAT_NS / 2;
+            Objects.requireNonNull(feed).heartbeat();
         }
     }
 

@@ -32,6 +32,13 @@ final class EpochMessages {
     /** Commits the place of a block, or of a page that stands for spans of the directory. */
     record AddSpan(Span span) implements Request<Done> {}
 
+    /**
+     * The leader asks a follower to store a block of at least these epochs, or of as many as a block takes.
+     *
+     * @param closedSegment the last in which a block turned out to have been stored too late, or 0
+     */
+    record StoreBlock(long firstEpoch, long endEpoch, long closedSegment) implements Request<Span> {}
+
     /** Gives up the epochs below one, but none that a shard may still replay. */
     record TrimEpochs(long firstEpoch) implements Request<Done> {}
 }

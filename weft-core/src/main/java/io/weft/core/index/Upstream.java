@@ -2,6 +2,7 @@ package io.weft.core.index;
 
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.Member;
+import io.weft.core.cluster.ShardInfo;
 import io.weft.core.cluster.Tree;
 import io.weft.core.index.EpochMessages.AskDirectory;
 import io.weft.core.index.EpochMessages.FollowEpochs;
@@ -23,14 +24,21 @@ import org.jspecify.annotations.Nullable;
  * node follows its parent in the {@link Tree}, and when that is silent, the next node up. While nobody on a node or below it
  * needs epochs, it follows no one, so what the tree carries grows with the readers and not with the cluster.
  *
+ * <p>While the log is busy, the leader's node feeds only those on which a reader or a new shard waits. Other voters follow their
+ * own root, which has the epochs already but hears of commits a tick later, and the rest of the tree's top follows them.
+ *
  * <p>A node that wakes skips the epochs that the epoch log has, unless it is likely to need them. Many may wake at once, and
  * each would otherwise take all that its parent has cached.
  */
 final class Upstream {
     private static final long CHECK_NS = 50_000_000;
+    private static final int SILENT_CHECKS = 4;
     private static final int CHECKS_BEFORE_RETURN = 200;
     private static final int EAGER_CHECKS = 40;
     private static final int AWAKE_CHECKS = 100;
+
+    /** The log is busy if it grows by an epoch for each check, counted over so many. */
+    private static final int BUSY_CHECKS = 20;
 
     /** How soon epochs are needed on this node or below it. */
     enum Demand {
@@ -39,20 +47,26 @@ final class Upstream {
         AT_ONCE
     }
 
-    private final Patience patience = new Patience(4, 128);
+    private final Patience patience = new Patience(SILENT_CHECKS, 128);
     private final Cluster cluster;
     private final EpochWindow window;
     private final Supplier<Demand> demand;
     private final BooleanSupplier needsHistory;
     private final Routes routes;
+    private final Routes bridgeRoutes;
     private List<Endpoint> sources = List.of();
     private @Nullable Session session;
+    private @Nullable Session bridge;
+    private int silentChecks;
     private int source;
     private int checks;
     private int eagerChecksLeft;
     private int awakeChecksLeft;
     private boolean askingWhereToBegin;
     private long firstWantedEpoch;
+    private int busyChecks;
+    private long countedEpoch;
+    private boolean busy;
 
     Upstream(
             Cluster cluster,
@@ -66,12 +80,18 @@ final class Upstream {
         this.needsHistory = needsHistory;
         this.routes = new Routes().onNotice(NewEpochs.class, (from, epochs) -> {
             patience.onHeard();
+            silentChecks = 0;
+            closeBridge();
+            onEpochs.accept(epochs);
+        });
+        this.bridgeRoutes = new Routes().onNotice(NewEpochs.class, (from, epochs) -> {
+            silentChecks = 1;
             onEpochs.accept(epochs);
         });
     }
 
     void start() {
-        cluster.onChange(this::findSources);
+        cluster.onChange(this::onClusterChange);
         cluster.loop().every(CHECK_NS, this::check);
         check();
     }
@@ -81,9 +101,21 @@ final class Upstream {
         boolean wasEager = eagerChecksLeft > 0;
         eagerChecksLeft = EAGER_CHECKS;
         if (!wasEager) {
+            findSources();
             ask();
         }
         stayAwake();
+    }
+
+    private void onClusterChange() {
+        if (busy && cluster.view().shards().stream().anyMatch(this::waitsHere)) {
+            hurry();
+        }
+        findSources();
+    }
+
+    private boolean waitsHere(ShardInfo shard) {
+        return shard.node() == cluster.self().id() && shard.firstEpoch() >= window.endEpoch();
     }
 
     private void stayAwake() {
@@ -111,6 +143,7 @@ final class Upstream {
             session.close();
             session = null;
         }
+        closeBridge();
         sources = List.of();
         window.clear();
     }
@@ -124,7 +157,15 @@ final class Upstream {
         if (leader != null && leader.address().equals(cluster.self().address())) {
             found.add(leader);
         } else {
-            for (Member ancestor : Tree.ancestors(cluster.view(), cluster.self().id())) {
+            List<Member> ancestors =
+                    Tree.ancestors(cluster.view(), cluster.self().id());
+            List<String> voters = busy && eagerChecksLeft == 0 ? cluster.rootFollowers() : List.of();
+            if (voters.contains(cluster.self().address())) {
+                found.add(new Endpoint(cluster.self().address(), Service.ROOT));
+            } else if (ancestors.isEmpty() && !voters.isEmpty()) {
+                found.add(new Endpoint(voters.get(cluster.self().id() % voters.size()), Service.EPOCHS));
+            }
+            for (Member ancestor : ancestors) {
                 found.add(new Endpoint(ancestor.address(), Service.EPOCHS));
             }
             if (leader != null) {
@@ -145,6 +186,13 @@ final class Upstream {
 
     private void check() {
         checks++;
+        if (++busyChecks == BUSY_CHECKS) {
+            busyChecks = 0;
+            busy = window.endEpoch() - countedEpoch >= BUSY_CHECKS
+                    && cluster.view().upgraded();
+            countedEpoch = window.endEpoch();
+            findSources();
+        }
         Demand now = demand.get();
         if (now == Demand.AT_ONCE) {
             hurry();
@@ -156,6 +204,9 @@ final class Upstream {
         } else if (awakeChecksLeft > 0 && --awakeChecksLeft == 0) {
             fallAsleep();
         }
+        if (session != null && ++silentChecks % SILENT_CHECKS == 0) {
+            openBridge();
+        }
         if (session != null && (!session.isOpen() || patience.runsOut(sources.size()))) {
             if (session.isOpen()) {
                 patience.onLeft();
@@ -164,6 +215,32 @@ final class Upstream {
         } else if (session != null && source > 0 && checks > CHECKS_BEFORE_RETURN) {
             follow(0);
         }
+    }
+
+    /** A standby that is cut off from the leader alone would go cold, just when it is likely to be needed. */
+    private void openBridge() {
+        closeBridge();
+        List<String> voters = new ArrayList<>(cluster.rootFollowers());
+        voters.remove(cluster.self().address());
+        boolean ownsOrStandsBy = cluster.view().shards().stream()
+                .anyMatch(shard -> shard.node() == cluster.self().id()
+                        || shard.standby() == cluster.self().id());
+        if (ownsOrStandsBy && !voters.isEmpty()) {
+            String voter = voters.get(silentChecks / SILENT_CHECKS % voters.size());
+            bridge = Session.connect(cluster.loop(), new Endpoint(voter, Service.ROOT), bridgeRoutes);
+            bridge.tell(new FollowEpochs(nextEpoch(), false));
+        }
+    }
+
+    private void closeBridge() {
+        if (bridge != null) {
+            bridge.close();
+            bridge = null;
+        }
+    }
+
+    private long nextEpoch() {
+        return Math.max(firstWantedEpoch, window.endEpoch());
     }
 
     private void follow(int newSource) {
@@ -179,7 +256,7 @@ final class Upstream {
 
     private void ask() {
         if (session != null) {
-            session.tell(new FollowEpochs(Math.max(firstWantedEpoch, window.endEpoch()), eagerChecksLeft > 0));
+            session.tell(new FollowEpochs(nextEpoch(), eagerChecksLeft > 0));
         }
     }
 }

@@ -3,13 +3,20 @@ package io.weft.testing.index;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Publisher;
+import io.weft.client.Reader;
 import io.weft.client.Weft;
 import io.weft.core.cluster.Tree;
 import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
 import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimNetwork;
+import io.weft.testing.sim.SimWorld;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.EnumMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Which nodes of a large cluster get the epochs. */
@@ -42,6 +49,41 @@ class EpochTreeTest {
 
         Weft late = cluster.client("late");
         assertThat(cluster.await(late.log().positionAtAsync(Instant.EPOCH))).isZero();
+    }
+
+    @Test
+    void theLeaderSendsEpochsOnlyToItsFollowersAndToNodesWithReaders() {
+        SimCluster cluster = new SimCluster(3, 2).set("segment.bytes", "4MiB").set("index.cache.bytes", "4MiB");
+        while (cluster.ids().size() < Tree.FANOUT) {
+            cluster.addNode("broker");
+        }
+        SimWorld world = cluster.start().world();
+        Publisher publisher = cluster.await(cluster.client("writer").publisher().openAsync());
+        SimMachine leader = cluster.machine(cluster.status().rootLeader());
+        Map<Service, Long> sent = new EnumMap<>(Service.class);
+        for (int ms = 0; ms < 5_000; ms++) {
+            if (ms == 3_000) {
+                world.network().intercept(frame -> {
+                    boolean isPayload =
+                            frame.service() == Service.STORE && frame.body().readableBytes() < 4_096;
+                    if (frame.from() == leader && frame.to() != leader && !isPayload) {
+                        sent.merge(frame.service(), (long) frame.body().readableBytes(), Long::sum);
+                    }
+                    return SimNetwork.Verdict.DELIVER;
+                });
+            }
+            publisher.publish("topic", null, new byte[1]);
+            world.run(Duration.ofMillis(1));
+        }
+
+        System.out.println("The leader's bytes in 2 s: " + sent);
+        assertThat(sent).containsKey(Service.RAFT).doesNotContainKeys(Service.EPOCHS, Service.STORE);
+        long end = cluster.status().end();
+        Reader reader = cluster.await(cluster.client("reader").reader().openAsync());
+        world.runUntil("the archive is read", ofSeconds(10), () -> {
+            reader.poll(Duration.ZERO);
+            return reader.position() >= end;
+        });
     }
 
     private static long following(SimCluster cluster) {

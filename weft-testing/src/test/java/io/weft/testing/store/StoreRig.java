@@ -269,6 +269,11 @@ final class StoreRig {
         }
 
         @Override
+        public List<String> rootFollowers() {
+            return List.of();
+        }
+
+        @Override
         public void doubtRootLeader() {
             throw new UnsupportedOperationException();
         }
