@@ -2,6 +2,7 @@ package io.weft.core.cluster;
 
 import io.weft.core.cluster.PeerMessages.CompareLeaders;
 import io.weft.core.cluster.PeerMessages.Leader;
+import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
@@ -26,9 +27,9 @@ final class LeaderFinder {
     private final List<String> seeds;
     private final long timeoutNs;
     private final Runnable onChange;
+    private final Backoff backoff;
     private Leader leader = Leader.UNKNOWN;
     private int turn;
-    private long pauseNs;
     private long nextRoundNs;
     private boolean comparing;
 
@@ -36,6 +37,7 @@ final class LeaderFinder {
         this.loop = loop;
         this.seeds = seeds;
         this.timeoutNs = Math.min(timeoutNs, LONGEST_TIMEOUT_NS);
+        this.backoff = new Backoff(this.timeoutNs / 8, 2 * this.timeoutNs);
         this.onChange = onChange;
         this.turn = loop.random().nextInt(1 << 16);
         this.nextRoundNs = loop.nowNs();
@@ -48,7 +50,7 @@ final class LeaderFinder {
     void learn(Leader other) {
         if (other.spell() > leader.spell()) {
             leader = other;
-            pauseNs = 0;
+            backoff.reset();
             onChange.run();
         }
     }
@@ -65,9 +67,10 @@ final class LeaderFinder {
         if (sinceDueNs < 0) {
             return;
         }
-        pauseNs = sinceDueNs > 4 * timeoutNs ? 0 : pauseNs;
-        pauseNs = Math.min(2 * timeoutNs, Math.max(timeoutNs / 8, 2 * pauseNs));
-        nextRoundNs = loop.nowNs() + loop.random().nextLong(pauseNs / 2, pauseNs + 1);
+        if (sinceDueNs > 4 * timeoutNs) {
+            backoff.reset();
+        }
+        nextRoundNs = loop.nowNs() + backoff.nextNs(loop.random());
         List<String> candidates = voters(leader, seeds);
         for (int i = Math.min(ASKED_AT_ONCE, candidates.size()); i > 0; i--) {
             compareWith(candidates.get(Math.floorMod(turn++, candidates.size())), () -> {});

@@ -77,7 +77,10 @@ public final class NodeAgent implements Agent {
                 .onRequest(CompareLeaders.class, (compare, reply) -> {
                     finder.learn(compare.known());
                     reply.send(finder.leader());
-                });
+                })
+                .onRequest(
+                        RoundTrips.MeasureDelays.class,
+                        (measure, reply) -> RoundTrips.measure(own, measure, reply::send));
         host.serve(Service.PEER, List.of(new Host.Lane(loop, routes)));
         Gauge.builder("weft.cluster.nodes.up", () -> count(Member::up)).register(host.metrics());
         Gauge.builder("weft.cluster.nodes.down", () -> count(member -> !member.up()))

@@ -94,13 +94,15 @@ public final class Pinger {
         return target != null && target.hasAnswered && target.missed == 0;
     }
 
-    /** Whether another member that used to answer has left two pings and so many more unanswered, or more on a busy machine. */
+    /**
+     * Whether another member has left two pings and so many more unanswered. It takes more on a busy machine, and twice as
+     * many before the first answer.
+     */
     public boolean isSuspect(long incarnation, int morePings) {
         Target target = targets.get(incarnation);
         return target != null
                 && target.member.id() != node
-                && target.hasAnswered
-                && target.missed >= 2 + morePings + target.extraTicks;
+                && target.missed >= 2 + morePings + (target.hasAnswered ? target.extraTicks : 2);
     }
 
     private boolean isCutOff() {

@@ -1,11 +1,23 @@
 package io.weft.core.root;
 
+import io.weft.core.cluster.GatheredShards;
+import io.weft.core.cluster.Member;
+import io.weft.protocol.net.Sessions;
 import io.weft.protocol.wire.Request;
+import java.util.function.Consumer;
 
 /**
  * Before a planned move, the root's leader asks the standby's {@code SHARD} service whether it has replayed these
  * buckets up to an epoch, and so can take over without a stall. The answer affects only timing.
  */
 public record AskWarm(int shard, int firstBucket, int endBucket, long sinceEpoch) implements Request<AskWarm.Warm> {
+    private static final long TIMEOUT_NS = 500_000_000L;
+
     public record Warm(boolean warm) {}
+
+    /** A node that does not answer counts as cold. */
+    void send(Sessions sessions, Member node, boolean gathered, Consumer<Boolean> onAnswer) {
+        sessions.to(GatheredShards.endpoint(node, shard, gathered))
+                .call(this, TIMEOUT_NS, answer -> onAnswer.accept(answer.warm), failure -> onAnswer.accept(false));
+    }
 }

@@ -32,13 +32,12 @@ import org.slf4j.LoggerFactory;
  * with fresh evidence, and the leader's own proof that it is in touch with a majority.
  *
  * <p>The leader is a witness too. It pings the accused, the voters and the shards' owners, and its word is enough after a
- * longer silence: an owner that only the leader cannot reach is of no use either. If several voters are silent to
- * the leader alone, the fault is more likely its own, and it hands over the lead before it comes to that.
+ * longer silence: an owner that only the leader cannot reach is of no use either. Before it comes to that, the
+ * {@link SlowNodeDetector} has the leader hand over if the fault is more likely its own.
  */
 final class Coroner {
     private static final Logger LOG = LoggerFactory.getLogger(Coroner.class);
     private static final int WITNESSES = 2;
-    private static final int LONE_TICKS = 3;
 
     private final Leadership leadership;
     private final Loop loop;
@@ -57,7 +56,6 @@ final class Coroner {
     private long timeoutNs;
     private Loop.@Nullable Timer ticks;
     private boolean judging;
-    private int loneTicks;
 
     Coroner(Leadership leadership, RootState state, Consensus consensus, long timeoutNs, Counter deaths) {
         this.leadership = leadership;
@@ -128,23 +126,6 @@ final class Coroner {
         pinger.tick();
         relief.onPinged(timeoutNs / Pinger.TICKS / 2);
         judge();
-        loneTicks = isLoneWitness() ? loneTicks + 1 : 0;
-        if (loneTicks == LONE_TICKS) {
-            LOG.warn("Handing over the lead, because several voters do not answer this node, and no other misses them");
-            consensus.handOver(done -> {});
-        }
-    }
-
-    private boolean isLoneWitness() {
-        List<Long> silent = pinger.silent();
-        reports.values().stream()
-                .filter(report -> report.watcher() != consensus.leader())
-                .forEach(report -> silent.removeAll(report.silent()));
-        return consensus.voters().stream()
-                        .map(voter -> state.view().members().get(voter.node()))
-                        .filter(member -> member != null && silent.contains(member.incarnation()))
-                        .count()
-                >= WITNESSES;
     }
 
     private Map<Long, Member> up() {

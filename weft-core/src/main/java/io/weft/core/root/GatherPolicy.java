@@ -2,7 +2,7 @@ package io.weft.core.root;
 
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Member;
-import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.cluster.SlowNodes;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
@@ -66,6 +66,6 @@ final class GatherPolicy {
                 && spreadPeriodsLeft == 0
                 && shards <= MOST_SHARDS
                 && view.members().size() <= MOST_MEMBERS;
-        return hasRoom && view.upgraded() && member != null && member.takes(Role.SEQUENCER) ? member : null;
+        return hasRoom && view.upgraded() && SlowNodes.shardTakers(view).contains(member) ? member : null;
     }
 }

@@ -2,7 +2,6 @@ package io.weft.core.root;
 
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
-import io.weft.core.host.NodeSettings.Role;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,10 +17,9 @@ final class Placement {
     private final Map<Integer, Integer> owned = new HashMap<>();
     private final Map<Integer, Integer> standing = new HashMap<>();
 
-    /** Chooses among the sequencers that take work, with the given shards in place, and avoids the root's leader. */
-    Placement(Collection<Member> members, Collection<ShardInfo> shards, int leader) {
-        this.candidates =
-                members.stream().filter(member -> member.takes(Role.SEQUENCER)).toList();
+    /** Chooses among the candidates, with the given shards in place, and avoids the root's leader. */
+    Placement(List<Member> candidates, Collection<ShardInfo> shards, int leader) {
+        this.candidates = candidates;
         this.leader = leader;
         for (ShardInfo shard : shards) {
             owned.merge(shard.node(), 1, Integer::sum);

@@ -4,6 +4,7 @@ import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.Pinger;
 import io.weft.core.cluster.ShardInfo;
+import io.weft.core.cluster.SlowNodes;
 import io.weft.core.root.Shards.Rearrange;
 import io.weft.core.root.Shards.Slot;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ final class Relief {
         this.state = state;
         this.pinger = pinger;
         this.standbys = new Standbys(leadership, state);
+        leadership.onViewChange(this::relieveSlowOwners);
     }
 
     /** The election is evidence enough. A leader that stops in good order has no shards left by then. */
@@ -90,6 +92,21 @@ final class Relief {
         }
     }
 
+    /** Those of a slow leader move with the lead, and those whose standby is cold are left to the planner. */
+    private void relieveSlowOwners() {
+        ClusterView view = state.view();
+        SlowNodes slow = SlowNodes.in(view);
+        for (ShardInfo shard : view.shards()) {
+            Member standby = view.members().get(shard.standby());
+            if (slow.nodes().contains(shard.node())
+                    && shard.node() != view.leader()
+                    && standby != null
+                    && standbys.isWarm(shard)) {
+                move(shard, standby);
+            }
+        }
+    }
+
     private void move(ShardInfo shard, Member standby) {
         if (moving.add(shard.generation())) {
             Slot slot =
@@ -100,7 +117,10 @@ final class Relief {
                         moving.remove(shard.generation());
                         moved.add(shard);
                         leadership.loop().schedule(MEMORY_NS, () -> moved.remove(shard));
-                        LOG.info("Moved shard {} to its standby, because node {} is silent", shard.id(), shard.node());
+                        LOG.info(
+                                "Moved shard {} to its standby, because node {} is silent or slow",
+                                shard.id(),
+                                shard.node());
                     },
                     failure -> moving.remove(shard.generation()));
         }

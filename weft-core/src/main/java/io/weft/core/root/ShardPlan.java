@@ -4,6 +4,7 @@ import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
+import io.weft.core.cluster.SlowNodes;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.Shards.Rearrange;
 import io.weft.core.root.Shards.Slot;
@@ -27,6 +28,7 @@ final class ShardPlan {
     static final long LEAST_LOAD = 256 << 10;
 
     private final ClusterView view;
+    private final SlowNodes slow;
     private final int wanted;
     private final IntUnaryOperator pinOf;
     private final IntToLongFunction loadOf;
@@ -34,6 +36,7 @@ final class ShardPlan {
     /** {@code pinOf} gives the node on which the operator wants a shard, or 0. */
     ShardPlan(ClusterView view, int wanted, IntUnaryOperator pinOf, IntToLongFunction loadOf) {
         this.view = view;
+        this.slow = SlowNodes.in(view);
         this.wanted = wanted;
         this.pinOf = pinOf;
         this.loadOf = loadOf;
@@ -155,8 +158,8 @@ final class ShardPlan {
     }
 
     private @Nullable Rearrange balance(Predicate<Member> isSteady) {
-        Placement placement =
-                new Placement(view.members().values().stream().filter(isSteady).toList(), view.shards(), view.leader());
+        Placement placement = new Placement(
+                SlowNodes.shardTakers(view).stream().filter(isSteady).toList(), view.shards(), view.leader());
         ShardInfo crowded = view.shards().stream()
                 .filter(this::isMovable)
                 .max(Comparator.comparingInt(shard -> placement.shardsOn(shard.node())))
@@ -204,13 +207,13 @@ final class ShardPlan {
 
     private @Nullable Member taker(int node) {
         Member member = view.members().get(node);
-        return member != null && member.takes(Role.SEQUENCER) ? member : null;
+        return member != null && member.takes(Role.SEQUENCER) && !slow.includes(member) ? member : null;
     }
 
     private Placement placementWithout(List<ShardInfo> shards) {
         List<ShardInfo> others =
                 view.shards().stream().filter(shard -> !shards.contains(shard)).toList();
-        return new Placement(view.members().values(), others, view.leader());
+        return new Placement(SlowNodes.shardTakers(view), others, view.leader());
     }
 
     private static Rearrange move(ShardInfo shard, Member target) {

@@ -1,12 +1,12 @@
 package io.weft.core.root;
 
 import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.root.Shards.Rearrange;
 import io.weft.core.root.Shards.Slot;
+import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Sessions;
@@ -50,10 +50,10 @@ final class ShardPlanner {
     private final int firstShards;
     private final GatherPolicy policy;
     private final long leadingSinceNs;
+    private final Backoff calm = new Backoff(STEADY_NS, MOST_CALM_NS);
     private Map<Long, Long> upSinceNs = Map.of();
     private SortedMap<Integer, Member> members = ClusterView.EMPTY.members();
     private List<Long> generations;
-    private long calmNs;
     private long calmUntilNs;
     private boolean busy;
 
@@ -132,8 +132,10 @@ final class ShardPlanner {
     private void noteFailover(ClusterView view) {
         if (!generations(view).equals(generations)) {
             generations = generations(view);
-            calmNs = loop.nowNs() - calmUntilNs < calmNs ? Math.min(MOST_CALM_NS, 2 * calmNs) : STEADY_NS;
-            calmUntilNs = loop.nowNs() + calmNs;
+            if (loop.nowNs() - calmUntilNs >= calm.peekNs() / 2) {
+                calm.reset();
+            }
+            calmUntilNs = loop.nowNs() + calm.nextNs();
         }
     }
 
@@ -195,12 +197,8 @@ final class ShardPlanner {
             }
             for (Slot slot : step.slots()) {
                 Member owner = Objects.requireNonNull(view.members().get(slot.node()));
-                sessions.to(GatheredShards.endpoint(owner, slot.shard(), gather))
-                        .call(
-                                new AskWarm(slot.shard(), slot.firstBucket(), slot.endBucket(), sinceEpoch),
-                                5 * TICK_NS,
-                                answer -> onAnswer(answer.warm()),
-                                failure -> onAnswer(false));
+                new AskWarm(slot.shard(), slot.firstBucket(), slot.endBucket(), sinceEpoch)
+                        .send(sessions, owner, gather, this::onAnswer);
             }
         }
 

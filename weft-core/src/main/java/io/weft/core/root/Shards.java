@@ -6,6 +6,7 @@ import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
+import io.weft.core.cluster.SlowNodes;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.epoch.Proposal;
@@ -65,6 +66,7 @@ final class Shards implements RootPart {
     public void register(Requests requests) {
         requests.command(Rearrange.class, step -> rearrange(step, false));
         requests.command(Gather.class, gather -> rearrange(gather.step, true));
+        requests.command(SlowNodes.DeclareSlow.class, this::declareSlow);
         requests.command(Reshard.class, this::reshard);
         requests.command(MoveShard.class, this::pin);
     }
@@ -96,6 +98,12 @@ final class Shards implements RootPart {
         }
         wanted = command.shards();
         pins.clear();
+        return new Done();
+    }
+
+    private Done declareSlow(SlowNodes.DeclareSlow command) {
+        state.change(ViewChange.FactSet.of(command.slow()));
+        chooseStandbys(null);
         return new Done();
     }
 
@@ -241,6 +249,7 @@ final class Shards implements RootPart {
         Member standby = state.view().members().get(shard.standby());
         return standby != null
                 && standby.takes(Role.SEQUENCER)
+                && !SlowNodes.in(state.view()).includes(standby)
                 && (newcomer == null
                         || !newcomer.takes(Role.SEQUENCER)
                         || Placement.closeness(owner, standby) <= Placement.closeness(owner, newcomer));
@@ -248,7 +257,7 @@ final class Shards implements RootPart {
 
     private Placement placement() {
         return new Placement(
-                state.view().members().values(),
+                SlowNodes.shardTakers(state.view()),
                 state.view().shards(),
                 state.view().leader());
     }

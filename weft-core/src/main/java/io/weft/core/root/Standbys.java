@@ -2,10 +2,9 @@ package io.weft.core.root;
 
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Member;
-import io.weft.core.cluster.OneCall;
 import io.weft.core.cluster.ShardInfo;
-import io.weft.protocol.net.Endpoint;
-import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Sessions;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -13,16 +12,17 @@ import java.util.Set;
 final class Standbys {
     private static final long POLL_NS = 200_000_000L;
 
-    private final Leadership leadership;
     private final RootState state;
     private final Set<ShardInfo> warm = new HashSet<>();
+    private final Sessions sessions;
     private long sinceEpoch;
 
     Standbys(Leadership leadership, RootState state) {
-        this.leadership = leadership;
         this.state = state;
         this.sinceEpoch = state.nextEpoch() - 1;
+        this.sessions = new Sessions(leadership.loop(), new Routes());
         leadership.every(POLL_NS, this::poll);
+        leadership.onEnd(sessions::close);
     }
 
     boolean isWarm(ShardInfo shard) {
@@ -31,21 +31,17 @@ final class Standbys {
 
     private void poll() {
         ClusterView view = state.view();
+        sessions.close();
         warm.retainAll(Set.copyOf(view.shards()));
         for (ShardInfo shard : view.shards()) {
             Member standby = view.members().get(shard.standby());
             if (standby != null && !isWarm(shard)) {
-                OneCall.send(
-                        leadership.loop(),
-                        new Endpoint(standby.address(), Service.SHARD, shard.id()),
-                        new AskWarm(shard.id(), shard.firstBucket(), shard.endBucket(), sinceEpoch),
-                        POLL_NS,
-                        answer -> {
-                            if (answer.warm()) {
+                new AskWarm(shard.id(), shard.firstBucket(), shard.endBucket(), sinceEpoch)
+                        .send(sessions, standby, false, isWarm -> {
+                            if (isWarm) {
                                 warm.add(shard);
                             }
-                        },
-                        failure -> {});
+                        });
             }
         }
         sinceEpoch = state.nextEpoch() - 1;

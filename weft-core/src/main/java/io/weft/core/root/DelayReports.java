@@ -1,0 +1,93 @@
+package io.weft.core.root;
+
+import io.weft.core.cluster.RoundTrips.Delay;
+import io.weft.core.cluster.RoundTrips.Measured;
+import io.weft.core.cluster.RoundTrips.Window;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * What the voters measured in one round, and what follows from it. Members go by their incarnations. Each voter compares a
+ * member with the time in which it reaches a majority itself. So a slow witness, a busy machine that all share, and distant
+ * sites make nobody look slow.
+ */
+final class DelayReports {
+    static final int SLOWER_TIMES = 4;
+
+    private final List<Long> voters;
+    private final int faults;
+    private final long noiseNs;
+    private final Map<Long, Measured> reports = new TreeMap<>();
+
+    /** {@code voters} are those that are up. A delay below {@code noiseNs} never counts. */
+    DelayReports(List<Long> voters, int faults, long noiseNs) {
+        this.voters = voters;
+        this.faults = faults;
+        this.noiseNs = noiseNs;
+    }
+
+    void add(long witness, Measured report) {
+        reports.put(witness, report);
+    }
+
+    /** Whether a majority found it slow in every window, which a single pause does not bring about. */
+    boolean isSlow(long member) {
+        return isMajority(report -> report.windows().stream().allMatch(window -> standsOut(window, member)));
+    }
+
+    /** Whether a majority found it slow in no window, and none of its links is broken. */
+    boolean isQuick(long member) {
+        return isMajority(report -> report.windows().stream().noneMatch(window -> standsOut(window, member)))
+                && brokenLinks().stream().noneMatch(link -> link.contains(member));
+    }
+
+    /**
+     * A few members without which the others all reach each other, those with the most broken links first. Of two with as
+     * many it spares the leader.
+     */
+    List<Long> badlyConnected(Collection<Long> members, long leader) {
+        Set<Set<Long>> links = brokenLinks();
+        links.removeIf(link -> !members.containsAll(link));
+        List<Long> chosen = new ArrayList<>();
+        while (!links.isEmpty()) {
+            long worst = members.stream()
+                    .max(Comparator.<Long>comparingLong(member -> links.stream()
+                                    .filter(link -> link.contains(member))
+                                    .count())
+                            .thenComparing(member -> member != leader))
+                    .orElseThrow();
+            chosen.add(worst);
+            links.removeIf(link -> link.contains(worst));
+        }
+        return chosen;
+    }
+
+    Set<Set<Long>> brokenLinks() {
+        Set<Set<Long>> links = new HashSet<>();
+        reports.forEach((witness, report) -> report.silent().forEach(other -> links.add(Set.of(witness, other))));
+        return links;
+    }
+
+    private boolean isMajority(Predicate<Measured> finding) {
+        return reports.values().stream().filter(finding).count() > faults;
+    }
+
+    private boolean standsOut(Window window, long member) {
+        return window.delays().stream()
+                .filter(other -> other.incarnation() != member && voters.contains(other.incarnation()))
+                .mapToLong(Delay::delayNs)
+                .sorted()
+                .skip(Math.max(0, faults - 1))
+                .limit(1)
+                .anyMatch(majorityNs -> window.delays().stream()
+                        .anyMatch(own ->
+                                own.incarnation() == member && own.delayNs() > noiseNs + SLOWER_TIMES * majorityNs));
+    }
+}

@@ -1,0 +1,275 @@
+package io.weft.core.root;
+
+import io.micrometer.core.instrument.Counter;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.ClusterSettings;
+import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.Member;
+import io.weft.core.cluster.OneCall;
+import io.weft.core.cluster.Pinger;
+import io.weft.core.cluster.RoundTrips;
+import io.weft.core.cluster.RoundTrips.Delay;
+import io.weft.core.cluster.RoundTrips.MeasureDelays;
+import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.cluster.ShardInfo;
+import io.weft.core.cluster.SlowNodes;
+import io.weft.core.consensus.Consensus;
+import io.weft.core.consensus.Consensus.Voter;
+import io.weft.core.host.Host;
+import io.weft.core.host.NodeSettings.Role;
+import io.weft.protocol.net.Backoff;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Service;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's work on {@link SlowNodes}. It measures its delay to the voters and the shards' owners.
+ * When one rises, it cannot tell whose fault that is, so it has all voters measure, and goes by their {@link DelayReports}.
+ *
+ * <p>Nothing flaps: the lead never goes back by itself, only a few nodes are listed at once, and a node leaves the list only
+ * by being found quick, after a wait that doubles with each finding. Disks are not measured, since no commit needs a given one.
+ */
+final class SlowNodeDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
+    private static final long FIRST_WAIT_NS = 10_000_000_000L;
+    private static final long LONGEST_WAIT_NS = 640_000_000_000L;
+    private static final int WINDOW_TICKS = 3;
+    private static final int PINGS_IN_TICK = 25;
+    private static final int AVERAGED_TICKS = 64;
+
+    /** Of the members that do not vote, in one round. Suspects come first. */
+    private static final int MOST_OTHERS = 4;
+
+    private final Leadership leadership;
+    private final Loop loop;
+    private final Cluster cluster;
+    private final RootState state;
+    private final Consensus consensus;
+    private final Counter findings;
+    private final SettingsInForce.Follower settings;
+    private final RoundTrips trips;
+    private final Backoff handOvers = new Backoff(FIRST_WAIT_NS / 10, LONGEST_WAIT_NS);
+    private Map<Long, Trend> trends = Map.of();
+    private long tickNs;
+    private long noiseNs;
+    private long epoch;
+    private boolean measuring;
+    private long measuredNs;
+    private long listedNs;
+    private long nextHandOverNs;
+
+    /** The leader's own delay to a member: its moving average, and for how many ticks it has been far above that. */
+    private record Trend(long usualNs, int lateTicks) {}
+
+    SlowNodeDetector(Leadership leadership, Cluster cluster, RootState state, Consensus consensus, Host host) {
+        this.leadership = leadership;
+        this.loop = leadership.loop();
+        this.cluster = cluster;
+        this.state = state;
+        this.consensus = consensus;
+        this.findings = host.metrics().counter("weft.root.slow.nodes");
+        this.settings = new SettingsInForce.Follower(host.settings(), inForce -> {
+            long timeoutNs = inForce.get(ClusterSettings.FAILURE_TIMEOUT);
+            tickNs = timeoutNs / Pinger.TICKS;
+            noiseNs = timeoutNs / 50;
+        });
+        this.trips = new RoundTrips(loop);
+        this.measuredNs = loop.nowNs();
+        this.listedNs = loop.nowNs();
+        this.nextHandOverNs = loop.nowNs();
+    }
+
+    void start() {
+        tick();
+        leadership.onEnd(() -> trips.ping(List.of(), 0));
+    }
+
+    private void tick() {
+        if (!leadership.isActive()) {
+            return;
+        }
+        ClusterView view = state.view();
+        settings.onView(view);
+        loop.schedule(tickNs, this::tick);
+        if (!view.upgraded() || state.faults() == 0) {
+            return;
+        }
+        SlowNodes slow = SlowNodes.in(view);
+        updateTrends();
+        ping(view, slow);
+        handOverIfListed(slow);
+        boolean isRoutineDue = loop.nowNs() - measuredNs > FIRST_WAIT_NS;
+        List<Long> suspects = trends.entrySet().stream()
+                .filter(trend ->
+                        trend.getValue().lateTicks >= 2 || (isRoutineDue && trend.getValue().usualNs > noiseNs))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!measuring && (!suspects.isEmpty() || (isRoutineDue && slow.findings() > 0 && hasWaited(slow)))) {
+            measure(slow, suspects);
+        }
+    }
+
+    private void updateTrends() {
+        Map<Long, Trend> before = trends;
+        trends = new HashMap<>();
+        for (Delay delay : trips.endWindow().delays()) {
+            Trend last = before.getOrDefault(delay.incarnation(), new Trend(0, 0));
+            boolean late = delay.delayNs() > noiseNs + DelayReports.SLOWER_TIMES * last.usualNs;
+            long usualNs = last.usualNs + (delay.delayNs() - last.usualNs) / AVERAGED_TICKS;
+            trends.put(delay.incarnation(), new Trend(usualNs, late ? last.lateTicks + 1 : 0));
+        }
+    }
+
+    private void ping(ClusterView view, SlowNodes slow) {
+        boolean idle = epoch == state.nextEpoch();
+        epoch = state.nextEpoch();
+        List<Member> watched = up(Stream.concat(
+                        voterIds(), view.shards().stream().map(ShardInfo::node)))
+                .filter(member -> member.id() != consensus.leader() && !slow.includes(member))
+                .toList();
+        trips.ping(watched, Math.max(idle ? tickNs : 0, watched.size() * tickNs / PINGS_IN_TICK));
+    }
+
+    private boolean hasWaited(SlowNodes slow) {
+        return loop.nowNs() - listedNs
+                >= Backoff.pauseNs(FIRST_WAIT_NS, LONGEST_WAIT_NS, Math.max(0, slow.findings() - 1));
+    }
+
+    private void measure(SlowNodes slow, List<Long> suspects) {
+        List<Member> witnesses = up(voterIds()).toList();
+        List<Long> voters = witnesses.stream().map(Member::incarnation).toList();
+        Stream<Long> others = Stream.concat(suspects.stream(), upMembers().map(Member::incarnation))
+                .filter(member -> !voters.contains(member))
+                .distinct()
+                .limit(MOST_OTHERS);
+        List<Long> measured = Stream.concat(
+                        Stream.concat(voters.stream(), others),
+                        up(slow.nodes().stream()).map(Member::incarnation))
+                .distinct()
+                .toList();
+        MeasureDelays request = new MeasureDelays(measured, WINDOW_TICKS * tickNs);
+        long lengthNs = RoundTrips.WINDOWS * request.windowNs();
+        Round round = new Round(suspects, new DelayReports(voters, state.faults(), noiseNs), witnesses.size());
+        measuring = !witnesses.isEmpty();
+        for (Member witness : witnesses) {
+            OneCall.send(
+                    loop,
+                    new Endpoint(witness.address(), Service.PEER),
+                    request,
+                    3 * lengthNs,
+                    report -> {
+                        round.reports.add(witness.incarnation(), report);
+                        round.onAnswer();
+                    },
+                    failure -> round.onAnswer());
+        }
+        loop.schedule(lengthNs + tickNs / 2, round::onDue);
+    }
+
+    private final class Round {
+        private final List<Long> suspects;
+        private final DelayReports reports;
+        private int unanswered;
+        private boolean due;
+        private boolean ended;
+
+        Round(List<Long> suspects, DelayReports reports, int witnesses) {
+            this.suspects = suspects;
+            this.reports = reports;
+            this.unanswered = witnesses;
+        }
+
+        void onAnswer() {
+            unanswered--;
+            judge();
+        }
+
+        /** The witnesses that have a good link to this node have answered. */
+        void onDue() {
+            due = true;
+            judge();
+        }
+
+        /** A finding does not wait for the last answers. Slowness needs a suspicion first, or one pause could make it. */
+        private void judge() {
+            if (ended || !leadership.isActive()) {
+                return;
+            }
+            SlowNodes before = SlowNodes.in(state.view());
+            long self = cluster.self().incarnation();
+            Map<Long, Member> unlisted = new TreeMap<>();
+            upMembers()
+                    .filter(member -> !before.includes(member))
+                    .forEach(member -> unlisted.put(member.incarnation(), member));
+            List<Long> cutOff = due || unanswered == 0 ? reports.badlyConnected(unlisted.keySet(), self) : List.of();
+            List<Member> found = Stream.concat(
+                            Stream.concat(suspects.stream(), Stream.of(self)).filter(reports::isSlow), cutOff.stream())
+                    .distinct()
+                    .map(unlisted::get)
+                    .filter(member -> member != null && (member.has(Role.ROOT) || member.has(Role.SEQUENCER)))
+                    .toList();
+            ended = unanswered == 0
+                    || (!found.isEmpty() && (due || reports.brokenLinks().isEmpty()));
+            if (ended) {
+                measuredNs = loop.nowNs();
+                conclude(before, found);
+            }
+        }
+
+        private void conclude(SlowNodes before, List<Member> found) {
+            boolean waited = hasWaited(before);
+            List<Integer> listed = new ArrayList<>(before.nodes());
+            listed.removeIf(
+                    node -> waited && up(Stream.of(node)).allMatch(member -> reports.isQuick(member.incarnation())));
+            int room = state.faults() + state.view().members().size() / 16 - listed.size();
+            List<Member> added = found.stream().limit(Math.max(0, room)).toList();
+            added.forEach(member -> listed.add(member.id()));
+            boolean forgets = waited && before.nodes().isEmpty() && added.isEmpty();
+            SlowNodes after = new SlowNodes(listed, forgets ? 0 : before.findings() + added.size());
+            if (after.equals(before)) {
+                measuring = false;
+                return;
+            }
+            declare(after, added);
+        }
+    }
+
+    /** A commit through a slow leader can take long, so that one hands over first, and its successor commits the list. */
+    private void declare(SlowNodes slow, List<Member> added) {
+        listedNs = loop.nowNs();
+        findings.increment(added.size());
+        added.forEach(member -> LOG.warn(
+                "Node {} at {} is far slower than its peers or cannot reach some, and gets no shards and no lead until that ends. Check its links and processor",
+                member.id(),
+                member.address()));
+        handOverIfListed(slow);
+        cluster.askRoot(new SlowNodes.DeclareSlow(slow), done -> measuring = false, failure -> measuring = false);
+    }
+
+    private void handOverIfListed(SlowNodes slow) {
+        if (slow.includes(cluster.self()) && loop.nowNs() - nextHandOverNs >= 0) {
+            nextHandOverNs = loop.nowNs() + handOvers.nextNs();
+            consensus.handOver(node -> up(Stream.of(node)).anyMatch(member -> !slow.includes(member)), done -> {});
+        }
+    }
+
+    private Stream<Member> upMembers() {
+        return state.view().members().values().stream().filter(Member::up);
+    }
+
+    private Stream<Integer> voterIds() {
+        return consensus.voters().stream().map(Voter::node);
+    }
+
+    private Stream<Member> up(Stream<Integer> nodes) {
+        return nodes.distinct().map(state.view().members()::get).filter(member -> member != null && member.up());
+    }
+}
