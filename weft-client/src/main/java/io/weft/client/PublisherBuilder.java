@@ -92,7 +92,7 @@ public final class PublisherBuilder {
         return ownConnections(true);
     }
 
-    /** How many brokers it uses at the least, 3 by default. It takes more by itself when its rate needs them. */
+    /** How many brokers it uses in a busy cluster, 3 by default. It takes more by itself when its rate needs them. */
     public PublisherBuilder spread(int brokers) {
         this.spread = (int) within("spread", brokers, 1, 1_000);
         return this;

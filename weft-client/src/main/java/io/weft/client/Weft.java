@@ -165,7 +165,12 @@ public final class Weft implements AutoCloseable {
     }
 
     public PublishStats publishStats() {
-        return new PublishStats(sum(Counts::batches), sum(Counts::heldBatches), sum(Counts::resends));
+        return new PublishStats(
+                sum(Counts::batches),
+                sum(Counts::heldBatches),
+                sum(Counts::resends),
+                sum(Counts::refusedHedges),
+                sum(Counts::brokersLeft));
     }
 
     /** Closes all its publishers, which waits for their outcomes, and then its connections and threads. */

@@ -2,11 +2,15 @@ package io.weft.client.publish;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.batch.BatchBuilder;
+import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Compression;
+import io.weft.protocol.batch.Crcs;
+import io.weft.protocol.segment.Records;
 import io.weft.protocol.wire.Failure;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
-/** A finished batch, from when it leaves its {@link Outbox} until its outcome has been delivered. */
+/** A finished batch, from when it leaves its outbox until its outcome has been delivered. */
 final class Batch {
     /** What a batch is charged in the publisher's buffer, besides its bytes. */
     private static final int OBJECT_BYTES = 256;
@@ -20,6 +24,18 @@ final class Batch {
         HELD,
         ORDERED,
         LOST
+    }
+
+    /** Its publisher, as a link sees it. */
+    interface Owner {
+        long id();
+
+        long confirmed();
+
+        /** Must take the batch off its link. */
+        void onLinkDown(Batch batch);
+
+        void wake();
     }
 
     final ByteBuf bytes;
@@ -44,7 +60,8 @@ final class Batch {
     /** How many refusals may still come for a batch that this one was cut from, and whose number it has. */
     int doubtfulRefusals;
     /** Why it is to be split, once its shard has said that it has no copy. */
-    Splitter.@Nullable Refusal splitFor;
+    @Nullable
+    Refusal splitFor;
 
     boolean wasHeld;
     /** Why the publisher has given up on it, if it has. From then on that request is sent in its place. */
@@ -61,7 +78,7 @@ final class Batch {
     Link link;
 
     @Nullable
-    Pipeline pipeline;
+    Owner owner;
 
     @Nullable
     Batch previous;
@@ -82,13 +99,44 @@ final class Batch {
         this.receipt = receipt;
     }
 
+    /** Gives it its identity and number, which completes its checksum. */
+    void stamp(long publisher, long newSequence, Records checksums) {
+        sequence = newSequence;
+        Batches.stamp(bytes, 0, publisher, sequence);
+        int headerCrc = checksums.crc(bytes, 0, Batches.HEADER_BYTES);
+        crc = Crcs.join(headerCrc, crc, bytes.readableBytes() - Batches.HEADER_BYTES);
+    }
+
+    void onSend(Link carrier, long nowNs) {
+        state = State.SENT;
+        sends++;
+        sentNs = nowNs;
+        actedNs = nowNs;
+        asksSinceSend = 0;
+        lastLink = carrier;
+    }
+
+    /** Frees its bytes and delivers its outcome, which is its position unless there is a failure. */
+    void tell(@Nullable Failure failure, boolean lost) {
+        bytes.release();
+        try {
+            if (failure == null) {
+                receipt.onOrdered(position, messages);
+            } else {
+                receipt.onFailed(failure, lost, messages);
+            }
+        } catch (RuntimeException e) {
+            LoggerFactory.getLogger(Batch.class).error("A publisher's callback threw an exception", e);
+        }
+    }
+
     long touch() {
         return messages + sentNs + (next == null ? 0 : 1);
     }
 
     /** Reads its buffer, and the bytes too if they are few and have yet to be sent. */
     long touchBytes() {
-        long sum = bytes.writerIndex() + (receipt instanceof Outbox.OpenBatch ? 1L : 0L);
+        long sum = bytes.writerIndex() + (receipt instanceof OpenBatch ? 1L : 0L);
         if (sends == 0 && bytes.hasArray()) {
             byte[] array = bytes.array();
             sum += array[0] + array[array.length / 2] + array[array.length - 1];

@@ -7,6 +7,8 @@ public final class Counts {
     private final AtomicLong batches = new AtomicLong();
     private final AtomicLong heldBatches = new AtomicLong();
     private final AtomicLong resends = new AtomicLong();
+    private final AtomicLong refusedHedges = new AtomicLong();
+    private final AtomicLong brokersLeft = new AtomicLong();
 
     Counts() {}
 
@@ -20,6 +22,22 @@ public final class Counts {
 
     public long resends() {
         return resends.get();
+    }
+
+    public long refusedHedges() {
+        return refusedHedges.get();
+    }
+
+    public long brokersLeft() {
+        return brokersLeft.get();
+    }
+
+    void onHedgeRefused() {
+        increment(refusedHedges);
+    }
+
+    void onBrokerLeft() {
+        increment(brokersLeft);
     }
 
     void onSend(boolean again) {

@@ -1,6 +1,7 @@
 package io.weft.client.publish;
 
 import io.weft.client.publish.Batch.State;
+import io.weft.protocol.net.Backoff;
 import java.util.function.Consumer;
 
 /**
@@ -11,17 +12,23 @@ final class Deadlines {
     private static final int MAX_ASKS = 32;
     private static final int MAX_ORPHAN_ASKS = 512;
     private static final long ORPHAN_PAUSE_NS = 2_000_000L;
+    /** How long a batch may take in a lane that has stopped. */
+    private static final long BEHIND_NS = 30_000_000L;
+    /** How long it may take when nothing looks wrong. */
+    private static final long OVERDUE_NS = 200_000_000L;
 
-    private final PublishLoop home;
+    private static final long LONGEST_NS = 1_000_000_000L;
+
+    private final Brokers brokers;
     private final Options options;
-    private final Window window;
+    private final InFlight inFlight;
     private long missingSequence = -1;
     private long progressNs = Long.MIN_VALUE;
 
-    Deadlines(PublishLoop home, Options options, Window window) {
-        this.home = home;
+    Deadlines(Brokers brokers, Options options, InFlight inFlight) {
+        this.brokers = brokers;
         this.options = options;
-        this.window = window;
+        this.inFlight = inFlight;
     }
 
     long touch() {
@@ -42,34 +49,48 @@ final class Deadlines {
     }
 
     /** When there may next be something to do. */
-    long nextNs() {
-        Batch oldest = window.get(0);
-        return oldest.state == State.QUEUED ? endNs(oldest) : Math.min(endNs(oldest), askNs(oldest));
+    long nextNs(long nowNs) {
+        Batch oldest = inFlight.get(0);
+        return oldest.state == State.QUEUED ? endNs(oldest) : Math.min(endNs(oldest), askNs(oldest, nowNs));
     }
 
     /** Whether even the request to give up has gone unanswered for too long. */
     boolean isHopeless(long nowNs) {
-        return window.get(0).givenUpFor != null && nowNs >= endNs(window.get(0));
+        return inFlight.get(0).givenUpFor != null && nowNs >= endNs(inFlight.get(0));
     }
 
     /** Gives up on the batches that have timed out, and has the overdue ones asked about. */
     void act(long nowNs, Consumer<Batch> ask) {
-        for (int i = 0; i < window.size() && nowNs >= window.get(i).createdNs + options.deliveryTimeoutNs(); i++) {
-            if (!window.get(i).isSettled() && window.get(i).givenUpFor == null) {
-                window.giveUp(i, Causes.timedOut(options.deliveryTimeoutNs(), home.trouble()), nowNs);
+        for (int i = 0; i < inFlight.size() && nowNs >= inFlight.get(i).createdNs + options.deliveryTimeoutNs(); i++) {
+            if (!inFlight.get(i).isSettled() && inFlight.get(i).givenUpFor == null) {
+                inFlight.giveUp(i, Causes.timedOut(options.deliveryTimeoutNs(), brokers.trouble()), nowNs);
             }
         }
-        Batch oldest = window.get(0);
-        if (oldest.state != State.QUEUED && nowNs >= askNs(oldest)) {
-            askAboutOverdue(nowNs - patienceNs(oldest), nowNs, ask);
+        Batch oldest = inFlight.get(0);
+        if (oldest.state != State.QUEUED && nowNs >= askNs(oldest, nowNs)) {
+            askAboutOverdue(nowNs - patienceNs(oldest, nowNs), nowNs, ask);
         }
+    }
+
+    /**
+     * Whether a batch that its shard has not seen may be sent through another broker. If its own is only late, that is a
+     * hedge and must be paid for, unless the batch is very old. A prompt broker has no queue that it could be in.
+     */
+    boolean mayResend(Batch batch, BrokerHealth sentTo, long nowNs) {
+        if (sentTo.delayNs(nowNs) <= brokers.latency.lateNs()) {
+            sentTo.onMissedBatch(nowNs);
+        } else if (nowNs - batch.sentNs < 2 * LONGEST_NS && !brokers.hedges.trySpend(batch.bufferedBytes, nowNs)) {
+            brokers.counts.onHedgeRefused();
+            return false;
+        }
+        return true;
     }
 
     /** A payload is sent again only when its shard says that it has none, so a stalled shard causes no resends. */
     private void askAboutOverdue(long overdueBeforeNs, long nowNs, Consumer<Batch> ask) {
         int budget = MAX_ORPHAN_ASKS;
-        for (int i = 0; i < window.size() && budget > 0; i++) {
-            Batch batch = window.get(i);
+        for (int i = 0; i < inFlight.size() && budget > 0; i++) {
+            Batch batch = inFlight.get(i);
             boolean unheard = i == 0 || batch.state == State.SENT || batch.isOrphan();
             if (isUnaskedOrphan(batch) || (unheard && batch.actedNs <= overdueBeforeNs)) {
                 budget -= batch.isOrphan() ? 1 : MAX_ORPHAN_ASKS / MAX_ASKS;
@@ -78,15 +99,15 @@ final class Deadlines {
                 if (batch.givenUpFor == null) {
                     ask.accept(batch);
                 } else {
-                    window.requeue(i);
+                    inFlight.requeue(i);
                 }
             }
         }
     }
 
     /** An orphan's outcome is there for the asking as soon as it is the oldest. */
-    private long askNs(Batch oldest) {
-        return oldest.actedNs + (isUnaskedOrphan(oldest) ? ORPHAN_PAUSE_NS : patienceNs(oldest));
+    private long askNs(Batch oldest, long nowNs) {
+        return oldest.actedNs + (isUnaskedOrphan(oldest) ? ORPHAN_PAUSE_NS : patienceNs(oldest, nowNs));
     }
 
     private static boolean isUnaskedOrphan(Batch batch) {
@@ -99,14 +120,18 @@ final class Deadlines {
                 : Math.max(oldest.givenUpNs, progressNs) + options.giveUpTimeoutNs();
     }
 
-    private long patienceNs(Batch oldest) {
-        int tries = oldest.sends + oldest.asksSinceSend;
-        Link sentOn = oldest.state == State.SENT ? oldest.link : null;
-        boolean overtaken = sentOn != null && sentOn.isOvertaken();
-        long overdueNs = home.latency().overdueNs(Math.max(1 + oldest.asksSinceSend, tries - 2), overtaken);
-        long usualNs = oldest.sequence == missingSequence && tries == 1
-                ? Math.min(home.latency().gapNs(), overtaken ? overdueNs : Long.MAX_VALUE)
-                : overdueNs;
-        return sentOn == null ? usualNs : Math.max(usualNs, sentOn.lag().patienceNs(oldest.sentNs));
+    private long patienceNs(Batch oldest, long nowNs) {
+        BrokerHealth health = oldest.state == State.SENT && oldest.link != null ? oldest.link.health() : null;
+        boolean suspect = health != null && health.isSuspect(nowNs);
+        boolean doubted = suspect || (oldest.sequence == missingSequence && oldest.sends + oldest.asksSinceSend == 1);
+        int failures = Math.max(oldest.asksSinceSend, oldest.sends + oldest.asksSinceSend - 3);
+        long firstNs = health != null && health.isBehind()
+                ? BEHIND_NS
+                : doubted ? brokers.latency.silenceNs(nowNs) : OVERDUE_NS;
+        long leastNs = Backoff.pauseNs(firstNs, LONGEST_NS, failures);
+        // A stall of the root lengthens all round trips, and is no reason to wait for a broker that others overtake.
+        long roundTripsNs = suspect ? 0 : Math.min(5 * brokers.latency.busyRoundTripNs(), 5 * LONGEST_NS);
+        long queueNs = health == null ? 0 : 2 * Math.min(health.provenDelayNs(), LONGEST_NS);
+        return Math.max(leastNs, Math.max(roundTripsNs, queueNs));
     }
 }

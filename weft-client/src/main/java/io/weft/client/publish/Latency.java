@@ -1,52 +1,94 @@
 package io.weft.client.publish;
 
-/** How long acknowledgements take on one loop, and the waits that follow from it. They grow when the cluster is busy. */
+import io.weft.protocol.net.Backoff;
+
+/**
+ * What is usual on one loop, and the waits that follow from it. A broker's <em>delay</em> is the way there and back plus the
+ * time that its lane takes to store a batch. A <em>round trip</em> takes in the ordering too.
+ */
 final class Latency {
     private static final long MS = 1_000_000L;
+    /** Differences below this are noise, whatever the hardware. */
+    private static final long JITTER_NS = 2 * MS;
 
-    private long smoothedNs = 10 * MS;
+    private static final long LEAST_SILENCE_NS = 45 * MS;
+    private static final long MOST_SILENCE_NS = 150 * MS;
+    private static final int MOST_FALSE_ALARMS = 4;
+    private static final long FALSE_ALARM_MEMORY_NS = 2_000 * MS;
+
     /** Follows the quicker samples, so that one slow broker does not set the standard that it is judged by. */
-    private long usualNs = 10 * MS;
+    private long usualDelayNs = 10 * MS;
 
-    private long patientUntilNs = Long.MIN_VALUE;
+    private long usualRoundTripNs = 10 * MS;
+    /** Follows the slower samples. */
+    private long busyRoundTripNs = 10 * MS;
 
-    /** A broker that was left for its silence has spoken. The patience grows until that happens about once a second. */
-    void onFalseAlarm(long nowNs) {
-        patientUntilNs = Math.min(Math.max(patientUntilNs, nowNs) + 1_000 * MS, nowNs + 16_000 * MS);
+    private long promptNs = Long.MIN_VALUE;
+    private long falseAlarmsUntilNs = Long.MIN_VALUE;
+
+    void onOutcome(long roundTripNs, long delayNs, long nowNs) {
+        usualDelayNs = followQuicker(usualDelayNs, delayNs);
+        usualRoundTripNs = followQuicker(usualRoundTripNs, roundTripNs);
+        busyRoundTripNs += (roundTripNs - busyRoundTripNs) / (roundTripNs > busyRoundTripNs ? 16 : 64);
+        promptNs = delayNs > lateNs() ? promptNs : Math.max(promptNs, nowNs - roundTripNs);
     }
 
-    void add(long sampleNs) {
-        smoothedNs += (sampleNs - smoothedNs) / (sampleNs > smoothedNs ? 16 : 64);
-        usualNs += (sampleNs - usualNs) / (sampleNs > usualNs ? 128 : 16);
+    /** A broker that was left for its silence has spoken. Each such alarm doubles the patience with all, for a while. */
+    void onFalseAlarm(long nowNs) {
+        falseAlarmsUntilNs = Math.min(
+                Math.max(falseAlarmsUntilNs, nowNs) + FALSE_ALARM_MEMORY_NS,
+                nowNs + MOST_FALSE_ALARMS * FALSE_ALARM_MEMORY_NS);
+    }
+
+    long usualDelayNs() {
+        return usualDelayNs;
+    }
+
+    long usualRoundTripNs() {
+        return usualRoundTripNs;
+    }
+
+    long busyRoundTripNs() {
+        return busyRoundTripNs;
+    }
+
+    /** When the newest batch was sent that some broker stored in the usual time. */
+    long promptNs() {
+        return promptNs;
+    }
+
+    /** A broker with more delay than this gives its turn to a quicker one. */
+    long lateNs() {
+        return usualDelayNs + JITTER_NS;
+    }
+
+    /** A broker with more delay than this is overloaded, so its batches may go far. */
+    long queuedNs() {
+        return 2 * lateNs();
     }
 
     /** How far apart a publisher with batches on their way sends unfilled ones. */
     long paceNs() {
-        return Math.min(usualNs / 8, 2 * MS);
+        return Math.min(usualRoundTripNs / 8, JITTER_NS);
     }
 
-    /** How long a broker may say nothing, not even to a ping. */
+    /** How long a broker that owes answers may be quiet before it is pinged. */
+    long pingNs() {
+        return leastSilenceNs() / 3;
+    }
+
+    /** How long it may say nothing, not even to a ping. */
     long silenceNs(long nowNs) {
-        return Math.min(90 * MS + 2 * usualNs, 150 * MS) + (Math.max(patientUntilNs, nowNs) - nowNs) / 32;
+        long leftNs = Math.max(falseAlarmsUntilNs, nowNs) - nowNs;
+        int alarms = (int) ((leftNs + FALSE_ALARM_MEMORY_NS - 1) / FALSE_ALARM_MEMORY_NS);
+        return Backoff.pauseNs(leastSilenceNs(), 4 * MOST_SILENCE_NS, alarms);
     }
 
-    /** How long to wait before asking about a batch that later ones are known to wait for. */
-    long gapNs() {
-        return Math.max(60 * MS, 4 * smoothedNs);
+    private long leastSilenceNs() {
+        return Math.min(LEAST_SILENCE_NS + 2 * usualDelayNs, MOST_SILENCE_NS);
     }
 
-    /** How long to wait before asking about a batch that has been tried a number of times. */
-    long overdueNs(int tries, boolean overtaken) {
-        long leastNs = Math.min(200 * MS << Math.min(tries - 1, 3), 1_000 * MS);
-        return overtaken ? leastNs : Math.max(leastNs, Math.min(6 * smoothedNs, 5_000 * MS));
-    }
-
-    boolean isLate(long linkLatencyNs) {
-        return linkLatencyNs > usualNs + 2 * MS;
-    }
-
-    /** Leaving a broker out altogether throws its load on the others at once, so that is only for the extreme. */
-    boolean isSlow(long linkLatencyNs) {
-        return linkLatencyNs > 8 * usualNs + 10 * MS;
+    private static long followQuicker(long usualNs, long sampleNs) {
+        return usualNs + (sampleNs - usualNs) / (sampleNs > usualNs ? 128 : 16);
     }
 }

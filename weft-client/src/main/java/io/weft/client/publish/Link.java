@@ -3,6 +3,7 @@ package io.weft.client.publish;
 import static io.weft.protocol.wire.MalformedException.require;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
@@ -26,12 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Link implements Receiver {
     private static final long MS = 1_000_000L;
-    private static final long PING_NS = 40 * MS;
-    private static final long STUCK_NS = 100 * MS;
     private static final long CONNECT_NS = 2_000 * MS;
+    private static final long WEIGHT_KEPT_NS = 500 * MS;
+    /** How long it stays connected unwanted. One that is down is tried for a sixth of that. */
     private static final long IDLE_NS = 60_000 * MS;
-    /** How long a broker's passing silence is allowed for afterwards, and how long a lost one is tried unwanted. */
-    private static final long MEMORY_NS = 10_000 * MS;
     /** Smaller batches share a frame. Larger ones go to the socket from their own buffer. */
     private static final int COPIED_BYTES = 2 << 10;
 
@@ -47,22 +46,22 @@ final class Link implements Receiver {
         DOWN
     }
 
-    /** What a loop's links to one broker know together. */
-    static final class Broker {
-        private long heardNs = Long.MIN_VALUE;
-        private long probedNs = Long.MIN_VALUE;
-        private boolean leftForSilence;
+    /** Passes the reports in a range of a frame to their publishers. */
+    interface Dispatcher {
+        void onReports(Link link, ByteBuf frame, int from, long nowNs);
     }
 
-    private final PublishLoop home;
+    private final Brokers brokers;
     private final Broker broker;
+    private final BrokerHealth health;
     private final Loop loop;
-    private final Links group;
+    private final Dispatcher dispatcher;
+    private final Waiters stranded;
     private final Endpoint endpoint;
-    private final Alarm alarm;
+    private final DeadlineTimer alarm;
     private final OncePerTurn flush;
     private final Waiters waiters = new Waiters();
-    private final Lag lag = new Lag();
+    private final Backoff reconnect = new Backoff(50 * MS, 2 * CONNECT_NS);
     private State state = State.IDLE;
     private @Nullable Connection connection;
     private @Nullable ByteBuf frame;
@@ -71,30 +70,29 @@ final class Link implements Receiver {
     private int windowUnits;
     private int unitBytes = 1;
     private int usedUnits;
+    private int usedBatches;
+    /** What quiet publishers have sent out of turn since a waiter was last served. */
+    private int unitsOutOfTurn;
+
+    private int weight;
     private long wantedNs;
     private long quietSinceNs;
-    /** When it last brought an outcome, or began to owe one. */
-    private long progressNs;
+    private long pingedNs = DeadlineTimer.NEVER;
+    /** While a frame is handled: how long its first report's batch was in the broker, or negative once that is used. */
+    private long residenceNs;
 
-    private boolean everHeard;
-    private long allowanceNs;
-    private long allowanceUntilNs = Long.MIN_VALUE;
-    private long latencyNs;
-    private long slowUntilNs = Long.MIN_VALUE;
-    /** Whether a batch has had to be taken elsewhere since the last outcome. */
-    private boolean failedLast;
+    private boolean wasSuspect;
 
-    private boolean wasOvertaken;
-    private boolean sampled;
-    private int failures;
-
-    Link(PublishLoop home, Links group, Endpoint endpoint) {
-        this.home = home;
-        this.broker = home.broker(endpoint.address());
-        this.loop = home.loop();
-        this.group = group;
+    /** @param stranded publishers to wake whenever it goes up or down */
+    Link(Brokers brokers, Dispatcher dispatcher, Waiters stranded, Endpoint endpoint) {
+        this.brokers = brokers;
+        this.broker = brokers.at(endpoint.address());
+        this.health = broker.health;
+        this.loop = brokers.loop;
+        this.dispatcher = dispatcher;
+        this.stranded = stranded;
         this.endpoint = endpoint;
-        this.alarm = new Alarm(home.timers(), this::onAlarm);
+        this.alarm = new DeadlineTimer(brokers.timers, this::onAlarm);
         this.flush = new OncePerTurn(loop, this::flush);
     }
 
@@ -116,49 +114,50 @@ final class Link implements Receiver {
         return state == State.DOWN;
     }
 
-    /** A broker that is cut off from the others answers pings, and orders nothing while they do. */
-    boolean isSlow(long nowNs) {
-        return nowNs < slowUntilNs || (usedUnits > 0 && group.progressNs() > progressNs + STUCK_NS);
+    BrokerHealth health() {
+        return health;
     }
 
-    /** Whether it brings no outcomes at all. That is worse than being slow, as all seem after a stall of the root. */
-    boolean isStuck(long nowNs) {
-        return (failedLast && nowNs < slowUntilNs) || owesLongBefore(nowNs);
+    /** What part of the batches its lane wants as a preferred broker. */
+    int weight() {
+        return weight;
     }
 
-    /** Whether batches that were sent elsewhere well after this one's last outcome have had theirs. */
-    boolean isOvertaken() {
-        return owesLongBefore(group.answeredSentNs());
+    /** Scales a delay up by what is on its way, which the broker may not have seen yet. */
+    long weigh(long delayNs) {
+        return delayNs + delayNs / DOUBLING_UNITS * usedUnits;
     }
 
-    private boolean owesLongBefore(long timeNs) {
-        return usedUnits > 0 && timeNs > progressNs + STUCK_NS && home.latency().isSlow(timeNs - progressNs);
+    /** How long one more publisher would wait for its turn, if each batch on its way takes this long. */
+    long waitNs(long roundTripNs) {
+        return roundTripNs * (waiters.size() + 1) / Math.max(1, usedBatches);
     }
 
-    /**
-     * 0 if outcomes come in the usual time, and otherwise their microseconds, scaled up by what is on its way. Each call
-     * forgets a little, so that a broker which is left out is tried again.
-     */
-    long weighLateness() {
-        if (!home.latency().isLate(latencyNs)) {
-            return 0;
-        }
-        latencyNs -= latencyNs / 32;
-        return latencyNs / 1000 * (DOUBLING_UNITS + usedUnits) / DOUBLING_UNITS;
-    }
-
-    /** Whether a batch may go now, with nobody passed over. */
-    boolean isFree() {
-        return hasRoom() && waiters.isEmpty();
+    /** Whether a batch may go now. A publisher with nothing on its way may go a little beyond the window, out of turn. */
+    boolean isFree(boolean quiet) {
+        return (hasRoom(windowUnits) && waiters.isEmpty())
+                || (quiet && unitsOutOfTurn < windowUnits / 4 && hasRoom(Integer.MAX_VALUE));
     }
 
     /** Whether so much is on its way, here or on the loop's other links, that the cost of each batch matters. */
     boolean isCrowded() {
-        return usedUnits >= CROWDED_UNITS || home.busyLinks() >= CROWDED_UNITS;
+        return usedUnits >= CROWDED_UNITS || brokers.busyLinks >= CROWDED_UNITS;
     }
 
-    Lag lag() {
-        return lag;
+    /** The delay that kept a batch away may be old news, and with no batches only a ping brings new. */
+    void refreshDelay(long nowNs) {
+        if (isUp() && newest == null && broker.askedNs < nowNs - brokers.latency.pingNs() - health.delayNs(nowNs)) {
+            broker.askedNs = nowNs;
+            ping(nowNs);
+        }
+    }
+
+    /** The same for its weight, which changes slowly. */
+    void refreshWeight(long nowNs) {
+        if (newest == null && nowNs - quietSinceNs > WEIGHT_KEPT_NS) {
+            quietSinceNs = nowNs;
+            ping(nowNs);
+        }
     }
 
     Waiters waiters() {
@@ -166,13 +165,13 @@ final class Link implements Receiver {
     }
 
     /** Sends a batch, or the request to give it up, and keeps it until it is answered. */
-    void send(Pipeline pipeline, Batch batch, long nowNs) {
+    void send(Batch.Owner owner, Batch batch, long nowNs) {
         int length = batch.givenUpFor == null ? batch.bytes.readableBytes() : 0;
         if (batch.givenUpFor != null) {
-            question(Submissions.GIVE_UP, pipeline, batch);
+            question(Submissions.GIVE_UP, owner, batch);
         } else {
             ByteBuf out = frame();
-            Submissions.writeBatchPrefix(out, pipeline.confirmed(), length, batch.crc);
+            Submissions.writeBatchPrefix(out, owner.confirmed(), length, batch.crc);
             if (length <= COPIED_BYTES) {
                 out.writeBytes(batch.bytes, 0, length);
             } else {
@@ -181,29 +180,35 @@ final class Link implements Receiver {
             }
         }
         if (newest == null) {
-            home.countBusyLink(1);
+            brokers.busyLinks++;
             quietSinceNs = nowNs;
-            alarm.ringBy(nowNs + PING_NS);
+            alarm.ringBy(nowNs + brokers.latency.pingNs());
         } else {
             newest.next = batch;
         }
         batch.previous = newest;
         newest = batch;
         batch.link = this;
-        batch.pipeline = pipeline;
+        batch.owner = owner;
         batch.units = Reports.units(length, unitBytes);
-        progressNs = usedUnits == 0 ? nowNs : progressNs;
+        health.onSent(nowNs);
+        unitsOutOfTurn = usedUnits < windowUnits ? 0 : unitsOutOfTurn + batch.units;
         usedUnits += batch.units;
+        usedBatches++;
     }
 
-    void question(byte kind, Pipeline pipeline, Batch batch) {
-        Submissions.writeQuestion(frame(), kind, pipeline.confirmed(), pipeline.id(), batch.sequence, batch.messages);
+    void question(byte kind, Batch.Owner owner, Batch batch) {
+        Submissions.writeQuestion(frame(), kind, owner.confirmed(), owner.id(), batch.sequence, batch.messages);
     }
 
     /** Frees a batch's part of the window. */
     void discount(Batch batch) {
-        usedUnits -= batch.units;
-        batch.units = 0;
+        if (batch.units > 0) {
+            health.onSettled();
+            usedUnits -= batch.units;
+            usedBatches--;
+            batch.units = 0;
+        }
     }
 
     void remove(Batch batch) {
@@ -215,7 +220,7 @@ final class Link implements Receiver {
             batch.next.previous = batch.previous;
         } else {
             newest = batch.previous;
-            home.countBusyLink(newest == null ? -1 : 0);
+            brokers.busyLinks -= newest == null ? 1 : 0;
         }
         batch.previous = null;
         batch.next = null;
@@ -225,32 +230,22 @@ final class Link implements Receiver {
         }
     }
 
-    /** Takes one sample from each frame. A broker that is much slower than the others is passed over for a while. */
-    void observe(long sampleNs, long nowNs) {
-        if (!sampled) {
-            sampled = true;
-            failedLast = false;
-            progressNs = nowNs;
-            group.onProgress(nowNs - sampleNs, nowNs);
-            home.latency().add(sampleNs);
-            lag.add(sampleNs);
-            latencyNs += (sampleNs - latencyNs) / 4;
-            if (home.latency().isSlow(Math.min(latencyNs, sampleNs))) {
-                passOver(sampleNs, nowNs);
+    /** A shard's answer has come for a batch that was sent here. The first of each frame is a sample of the way. */
+    void observe(Batch batch, boolean ordered, long nowNs) {
+        if (residenceNs >= 0) {
+            health.onPath(Math.max(0, nowNs - batch.sentNs - residenceNs), nowNs);
+            if (ordered) {
+                brokers.latency.onOutcome(nowNs - batch.sentNs, health.delayNs(nowNs), nowNs);
             }
         }
     }
 
-    /** A batch that was sent here has not reached its shard. */
-    void onUndelivered(long publisher, Batch batch, long nowNs) {
-        failedLast = true;
-        lag.onTakenAway(publisher, batch, nowNs);
-        passOver(nowNs - batch.sentNs, nowNs);
-    }
-
-    /** Tries this broker again only after many times the wait that it caused. */
-    private void passOver(long waitedNs, long nowNs) {
-        slowUntilNs = nowNs + Math.min(8 * waitedNs, CONNECT_NS);
+    /** Comes after each report, whoever it was for. */
+    void onReport(byte code, long nowNs) {
+        residenceNs = -1;
+        if (code == Outcomes.ORDERED || code == Outcomes.LOST || code == Outcomes.HELD || code == Outcomes.STALE) {
+            health.onOutcome(nowNs);
+        }
     }
 
     void close() {
@@ -261,29 +256,27 @@ final class Link implements Receiver {
 
     @Override
     public void onFrame(FrameType type, ByteBuf body) {
-        int reportBytes = body.readableBytes() - Reports.HEADER_BYTES;
+        int release = Objects.requireNonNull(connection).peerRelease();
+        int reportBytes = body.readableBytes() - Reports.headerBytes(release);
         require(type == FrameType.OUTCOMES && reportBytes >= 0 && reportBytes % Reports.BYTES == 0, "bad outcomes");
         windowUnits = Math.max(1, Reports.windowUnits(body));
         unitBytes = Math.max(1, Reports.unitBytes(body));
-        home.compareBrokers(Reports.brokersDigest(body));
+        brokers.compare(Reports.brokersDigest(body));
         long nowNs = loop.nowNs();
         boolean wasUp = isUp();
-        if (!wasUp) {
-            comeUp(nowNs);
-        }
+        state = State.UP;
+        reconnect.reset();
         quietSinceNs = nowNs;
-        broker.heardNs = nowNs;
-        if (broker.leftForSilence) {
-            broker.leftForSilence = false;
-            home.latency().onFalseAlarm(nowNs);
+        broker.onHeard(nowNs);
+        if (Reports.hasLoad(release)) {
+            onLoad(Reports.delayUs(body), Reports.residenceUs(body), Reports.weight(body), nowNs);
+        } else {
+            // All of its time counts as the way there and back.
+            onLoad(0, reportBytes == 0 ? Reports.PONG : 0, 0, nowNs);
         }
-        sampled = false;
-        int runBytes = Prefetcher.RUN * Reports.BYTES;
-        for (int at = body.readerIndex() + Reports.HEADER_BYTES; at < body.writerIndex(); at += runBytes) {
-            onReports(body, at, Math.min(at + runBytes, body.writerIndex()), nowNs);
-        }
+        dispatcher.onReports(this, body, body.writerIndex() - reportBytes, nowNs);
         if (!wasUp) {
-            group.onLinkChange();
+            stranded.wakeAll();
         }
         serveWaiters();
     }
@@ -297,48 +290,40 @@ final class Link implements Receiver {
     public void onClose(Failure cause) {
         disconnect();
         goDown(cause);
-        long pauseNs = Math.min(25 * MS << Math.min(failures++, 8), CONNECT_NS);
         alarm.cancel();
-        alarm.ringBy(loop.nowNs() + pauseNs + loop.random().nextLong(pauseNs));
+        alarm.ringBy(loop.nowNs() + reconnect.nextNs(loop.random()));
     }
 
-    private void onReports(ByteBuf body, int from, int to, long nowNs) {
-        for (int at = from; at < to; at += Reports.BYTES) {
-            home.prefetcher().add(home.pipeline(Reports.publisher(body, at)), Reports.sequence(body, at));
+    private void onLoad(int delayUs, int residenceUs, int newWeight, long nowNs) {
+        health.onHeard(Math.max(0, delayUs) * 1000L);
+        if (residenceUs == Reports.PONG && pingedNs != DeadlineTimer.NEVER) {
+            health.onPath(nowNs - pingedNs, nowNs);
         }
-        home.prefetcher().readForReports();
-        for (int at = from; at < to; at += Reports.BYTES) {
-            Pipeline pipeline = home.pipeline(Reports.publisher(body, at));
-            byte code = Reports.code(body, at);
-            if (code == Outcomes.ORDERED || code == Outcomes.STALE || code == Outcomes.HELD) {
-                lag.onReport(Reports.publisher(body, at), Reports.sequence(body, at), nowNs);
-            }
-            if (pipeline != null && code != Outcomes.STALE) {
-                pipeline.onReport(this, code, Reports.sequence(body, at), Reports.value(body, at), nowNs);
-            }
-        }
+        pingedNs = DeadlineTimer.NEVER;
+        residenceNs = residenceUs * 1000L;
+        weight = newWeight;
+        brokers.underused = weight > 0;
     }
 
-    private boolean hasRoom() {
-        return isUp()
-                && usedUnits < windowUnits
-                && Objects.requireNonNull(connection).isWritable();
+    private boolean hasRoom(int units) {
+        return isUp() && usedUnits < units && Objects.requireNonNull(connection).isWritable();
     }
 
     private void serveWaiters() {
-        while (hasRoom() && !waiters.isEmpty()) {
-            Pipeline next = waiters.next();
+        while (hasRoom(windowUnits) && !waiters.isEmpty()) {
+            Waiters.Waiter next = waiters.next();
             if (next != null) {
-                next.onTurn(this);
+                next.onTurn();
             }
         }
     }
 
     private void connect(long nowNs) {
-        connection = loop.connect(endpoint, this);
-        everHeard = false;
+        Connection opened = loop.connect(endpoint, this);
+        connection = opened;
         quietSinceNs = nowNs;
-        ping();
+        pingedNs = DeadlineTimer.NEVER;
+        opened.send(opened.frame(FrameType.BATCHES, 0));
         alarm.ringBy(nowNs + CONNECT_NS);
     }
 
@@ -353,31 +338,22 @@ final class Link implements Receiver {
         }
     }
 
-    private void comeUp(long nowNs) {
-        long waitedNs = nowNs - quietSinceNs;
-        if (everHeard && waitedNs < CONNECT_NS) {
-            allowanceNs = waitedNs;
-            allowanceUntilNs = nowNs + MEMORY_NS;
-        }
-        everHeard = true;
-        state = State.UP;
-        failures = 0;
-    }
-
     private void goDown(Failure cause) {
         state = State.DOWN;
-        home.onLinkDown(endpoint.address(), cause);
+        pingedNs = DeadlineTimer.NEVER;
+        health.onDown();
+        brokers.onLinkDown(endpoint.address(), cause);
         while (newest != null) {
-            Objects.requireNonNull(newest.pipeline).onLinkDown(newest);
+            Objects.requireNonNull(newest.owner).onLinkDown(newest);
         }
         waiters.wakeAll();
-        group.onLinkChange();
+        stranded.wakeAll();
     }
 
     private void onAlarm() {
         long nowNs = loop.nowNs();
         long quietNs = nowNs - quietSinceNs;
-        if (newest == null && nowNs - wantedNs >= (isUp() ? IDLE_NS : MEMORY_NS)) {
+        if (newest == null && nowNs - wantedNs >= (isUp() ? IDLE_NS : IDLE_NS / 6)) {
             close();
         } else if (connection == null) {
             connect(nowNs);
@@ -394,53 +370,45 @@ final class Link implements Receiver {
     }
 
     private void watch(long nowNs) {
-        long patienceNs = home.latency().silenceNs(nowNs) + (nowNs < allowanceUntilNs ? allowanceNs : 0);
+        long pingNs = brokers.latency.pingNs();
+        long patienceNs = brokers.latency.silenceNs(nowNs);
         // A broker with thousands of connections is slow to come round to each. Pings and resends would slow it more.
         long sinceNs = Math.max(quietSinceNs, Math.min(broker.heardNs, quietSinceNs + CONNECT_NS));
         long quietNs = nowNs - sinceNs;
-        noteOvertaking();
+        noteSuspicion(nowNs);
         if (newest == null) {
             alarm.ringBy(wantedNs + IDLE_NS);
-        } else if (quietNs >= patienceNs) {
-            ping();
+        } else if (quietNs >= patienceNs && pingedNs <= nowNs - pingNs) {
             broker.leftForSilence = true;
             goDown(silence());
             alarm.ringBy(nowNs + CONNECT_NS);
-        } else if (quietNs >= PING_NS) {
-            ping();
-            probe(nowNs);
-            alarm.ringBy(Math.min(nowNs + PING_NS, sinceNs + patienceNs));
-        } else {
-            alarm.ringBy(sinceNs + PING_NS);
-        }
-    }
-
-    /** Its publishers may have set their alarms by a latency that is over. */
-    private void noteOvertaking() {
-        boolean overtaken = isOvertaken();
-        boolean isNews = overtaken && !wasOvertaken;
-        wasOvertaken = overtaken;
-        for (Batch batch = newest; isNews && batch != null; batch = batch.previous) {
-            Objects.requireNonNull(batch.pipeline).wake();
-        }
-    }
-
-    /** A ping waits behind the batches, so on a full link only another connection can show that the broker is there. */
-    private void probe(long nowNs) {
-        if (nowNs >= broker.probedNs + PING_NS / 2) {
-            broker.probedNs = nowNs;
-            Link probe = home.probes().to(endpoint.address()).want(nowNs);
-            if (probe.isUp()) {
-                probe.ping();
+        } else if (quietNs >= pingNs) {
+            if (pingedNs != DeadlineTimer.NEVER) {
+                broker.probe(nowNs);
             }
+            ping(nowNs);
+            alarm.ringBy(nowNs + Math.max(pingNs / 2, Math.min(pingNs, patienceNs - quietNs)));
+        } else {
+            alarm.ringBy(sinceNs + pingNs);
         }
+    }
+
+    /** Its publishers are less patient with a suspect broker, so they must set their timers again. */
+    private void noteSuspicion(long nowNs) {
+        boolean suspect = health.isSuspect(nowNs);
+        for (Batch batch = newest; suspect && !wasSuspect && batch != null; batch = batch.previous) {
+            Objects.requireNonNull(batch.owner).wake();
+        }
+        wasSuspect = suspect;
     }
 
     private Failure silence() {
         return new Failure(Failure.Code.UNREACHABLE, "it does not answer");
     }
 
-    private void ping() {
+    private void ping(long nowNs) {
+        pingedNs = Math.min(pingedNs, nowNs);
+        health.onPing(nowNs);
         Connection open = Objects.requireNonNull(connection);
         open.send(open.frame(FrameType.BATCHES, 0));
     }

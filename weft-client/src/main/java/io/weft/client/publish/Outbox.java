@@ -3,7 +3,7 @@ package io.weft.client.publish;
 import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.Header;
 import io.weft.protocol.batch.Topics;
-import io.weft.protocol.wire.Failure;
+import io.weft.protocol.net.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,9 +22,10 @@ public final class Outbox {
     /** From this size on, a batch that outgrows its buffer is finished rather than copied to a larger one. */
     private static final int COSTLY_COPY_BYTES = 16 << 10;
 
-    private final PublishLoop home;
+    private final Loop loop;
+    private final BufferBudget budget;
     private final Options options;
-    private final Pipeline pipeline;
+    private final Runnable callLoop;
     private @Nullable Batch firstFinished;
     private @Nullable Batch lastFinished;
     private @Nullable ArrayDeque<Flush> flushes;
@@ -37,13 +38,14 @@ public final class Outbox {
     private int blockedCallers;
     private boolean loopWaits = true;
     private boolean closed;
-    private long openDueNs = Alarm.NEVER;
+    private long openDueNs = DeadlineTimer.NEVER;
 
-    Outbox(PublishLoop home, Options options, Pipeline pipeline) {
-        this.home = home;
+    Outbox(Loop loop, BufferBudget budget, Options options, Runnable callLoop) {
+        this.loop = loop;
+        this.budget = budget;
         this.options = options;
-        this.pipeline = pipeline;
-        this.keylessRouting = home.loop().random().nextInt();
+        this.callLoop = callLoop;
+        this.keylessRouting = loop.random().nextInt();
     }
 
     /**
@@ -70,7 +72,7 @@ public final class Outbox {
         }
         if (open == null) {
             Topics.check(topic);
-            open = new OpenBatch(newBuilder(mostBytes), nextKeylessRouting());
+            open = new OpenBatch(newBuilder(mostBytes), nextKeylessRouting(), loop.nowNs());
             wakeLoop();
         }
         int chosenRouting = routing < 0 ? open.routing : routing;
@@ -85,14 +87,14 @@ public final class Outbox {
         }
         awaitRoom();
         finishOpen();
-        accept(builder, home.loop().nowNs(), receipt);
+        accept(builder, loop.nowNs(), receipt);
         return true;
     }
 
     /** A builder of about the size that the last batch needed, for any thread. */
     public BatchBuilder newBuilder(int leastBytes) {
         // The size is only a guess, so a stale one will do and needs no lock.
-        return new BatchBuilder(home.loop().allocator(), Math.max(expectedBytes, leastBytes + 32));
+        return new BatchBuilder(loop.allocator(), Math.max(expectedBytes, leastBytes + 32));
     }
 
     /** Spreads batches of messages without keys over group members and partitions. Threads may race here harmlessly. */
@@ -101,7 +103,7 @@ public final class Outbox {
     }
 
     public synchronized boolean hasRoom() {
-        return bufferedBytes == 0 || (bufferedBytes < options.bufferBytes() && bufferedBytes < home.freeBufferBytes());
+        return bufferedBytes == 0 || (bufferedBytes < options.bufferBytes() && bufferedBytes < budget.freeBytes());
     }
 
     /** Completes when everything added so far has had its outcome delivered. */
@@ -132,12 +134,12 @@ public final class Outbox {
     @Nullable
     Batch take(long nowNs, long notBeforeNs) {
         // No lock is needed to see that it waits: a caller who has just changed that also has the loop come again.
-        return loopWaits && openDueNs == Alarm.NEVER ? null : takeLocked(nowNs, notBeforeNs);
+        return loopWaits && openDueNs == DeadlineTimer.NEVER ? null : takeLocked(nowNs, notBeforeNs);
     }
 
     private synchronized @Nullable Batch takeLocked(long nowNs, long notBeforeNs) {
         loopWaits = false;
-        openDueNs = Alarm.NEVER;
+        openDueNs = DeadlineTimer.NEVER;
         if (firstFinished == null && open != null) {
             long dueNs = Math.max(notBeforeNs, options.lingerNs() == 0 ? nowNs : open.sinceNs + options.lingerNs());
             if (dueNs <= nowNs) {
@@ -162,6 +164,11 @@ public final class Outbox {
         return firstFinished;
     }
 
+    /** Whether nothing waits behind the batch that was taken last. It takes no lock, so it is only a hint. */
+    boolean isDrained() {
+        return loopWaits;
+    }
+
     long touch() {
         return bufferedBytes + (firstFinished == null ? 0 : 1);
     }
@@ -173,18 +180,18 @@ public final class Outbox {
     /** Counts memory that is held until {@link #delivered}. */
     synchronized void charge(long bytes) {
         bufferedBytes += bytes;
-        home.addBufferedBytes(bytes);
+        budget.add(bytes);
     }
 
     /** Frees the room of batches whose outcomes have been delivered. */
     void delivered(long messages, long bytes) {
-        home.onFreed(bytes);
+        budget.onFreed(bytes);
         List<CompletableFuture<Void>> done = null;
         synchronized (this) {
             bufferedBytes -= bytes;
             messagesDelivered += messages;
             if (blockedCallers > 0) {
-                home.countFreed();
+                budget.countFreed();
                 notifyAll();
             }
             while (flushes != null && !flushes.isEmpty() && flushes.element().messages <= messagesDelivered) {
@@ -205,7 +212,7 @@ public final class Outbox {
 
     private void awaitRoom() throws InterruptedException {
         while (!closed && !hasRoom()) {
-            home.checkMayBlock();
+            budget.checkMayBlock();
             finishOpen();
             blockedCallers++;
             try {
@@ -244,42 +251,9 @@ public final class Outbox {
     private void wakeLoop() {
         if (loopWaits) {
             loopWaits = false;
-            home.call(pipeline);
+            callLoop.run();
         }
     }
 
     private record Flush(long messages, CompletableFuture<Void> done) {}
-
-    /** The batch that single messages go into, with a receipt for each. */
-    final class OpenBatch implements Receipt {
-        private final BatchBuilder builder;
-        private final int routing;
-        private final long sinceNs = home.loop().nowNs();
-        private final List<Receipt> receipts = new ArrayList<>();
-        private int told;
-
-        OpenBatch(BatchBuilder builder, int routing) {
-            this.builder = builder;
-            this.routing = routing;
-        }
-
-        @Override
-        public void onOrdered(long firstPosition, int messages) {
-            for (int i = 0; i < messages; i++) {
-                receipts.get(told++).onOrdered(firstPosition + i, 1);
-            }
-        }
-
-        @Override
-        public void onFailed(Failure cause, boolean lost, int messages) {
-            for (int i = 0; i < messages; i++) {
-                receipts.get(told++).onFailed(cause, lost, 1);
-            }
-        }
-
-        @Override
-        public boolean isDivisible() {
-            return true;
-        }
-    }
 }

@@ -1,19 +1,20 @@
 package io.weft.client.publish;
 
+import io.weft.client.context.ClientContext;
 import io.weft.client.publish.Batch.State;
-import io.weft.protocol.batch.Batches;
+import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.OpenPublisher.Opened;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.publish.Reports;
 import io.weft.protocol.publish.Submissions;
+import io.weft.protocol.segment.Records;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * One publisher's state machine. It owns the batches from when they leave the {@link Outbox} until their outcomes are
@@ -29,26 +30,42 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Only the oldest batch has a deadline. An idle publisher has no timer and is visited by nothing.
  */
-public final class Pipeline {
+public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
     private static final int FULL_REFUSALS = 3;
+    private static final int QUIET_BATCHES = 3;
     private static final long MS = 1_000_000L;
     private static final long STRANDED_RETRY_NS = 200 * MS;
     private static final long CLOSE_TIMEOUT_NS = 2_000 * MS;
-    private static final long[] NONE_KEPT = {};
 
-    private final PublishLoop home;
+    /** The loop that runs it. */
+    interface Home {
+        ClientContext context();
+
+        /** Has {@link #onWoken} called at the end of the turn. */
+        void runAfterTurn(Pipeline pipeline);
+
+        /** The same, from any thread. */
+        void call(Pipeline pipeline);
+
+        void rename(Pipeline pipeline, long newId);
+
+        void forget(Pipeline pipeline);
+
+        Records checksums();
+    }
+
+    private final Home home;
+    private final Brokers brokers;
     private final Loop loop;
     private final Options options;
     private final Outbox outbox;
-    private final Links links;
-    private final Placement placement;
-    private final Window window = new Window();
+    private final LinkPool links;
+    private final BrokerChooser chooser;
+    private final InFlight inFlight;
     private final Deadlines deadlines;
-    private final Alarm deadline;
-    private final Alarm resume;
+    private final DeadlineTimer deadline;
+    private final DeadlineTimer resume;
     private final CompletableFuture<Void> retired = new CompletableFuture<>();
-    /** The sequences of the delivered batches whose outcomes the shard is to keep, oldest first, with 0 for none yet. */
-    private final long[] kept;
 
     private volatile Identity identity;
     /** While set, the window has one batch, with no number yet, and reports are about an earlier identity's. */
@@ -63,24 +80,24 @@ public final class Pipeline {
     private long takenNs;
     private boolean woken;
 
-    @Nullable
-    Waiters waitsIn;
+    private @Nullable Link waitsFor;
 
-    Pipeline(PublishLoop home, Options options, Identity identity, Links links) {
+    Pipeline(Home home, Brokers brokers, BufferBudget budget, Options options, Identity identity, LinkPool links) {
         this.home = home;
-        this.loop = home.loop();
+        this.brokers = brokers;
+        this.loop = brokers.loop;
         this.options = options;
         this.identity = identity;
-        this.kept = options.keptOutcomes() == 0 ? NONE_KEPT : new long[options.keptOutcomes()];
+        this.inFlight = new InFlight(options.keptOutcomes());
         this.links = links;
-        this.placement = new Placement(links, options.spread());
-        this.outbox = new Outbox(home, options, this);
-        this.deadlines = new Deadlines(home, options, window);
-        this.deadline = new Alarm(home.timers(), this::onDeadline);
-        this.resume = new Alarm(home.timers(), this::run);
+        this.chooser = new BrokerChooser(brokers, links, options);
+        this.outbox = new Outbox(loop, budget, options, () -> home.call(this));
+        this.deadlines = new Deadlines(brokers, options, inFlight);
+        this.deadline = new DeadlineTimer(brokers.timers, this::onDeadline);
+        this.resume = new DeadlineTimer(brokers.timers, this::run);
         if (options.ownConnections()) {
             // Left to the first batch, a crowd that starts together would wait for all of its connections at once.
-            placement.connect(id(), loop.nowNs());
+            chooser.connect(id(), loop.nowNs());
         }
     }
 
@@ -101,33 +118,33 @@ public final class Pipeline {
         return retired.copy();
     }
 
-    long id() {
+    @Override
+    public long id() {
         return opened().publisher();
     }
 
-    long confirmed() {
-        if (kept.length > 0) {
-            return kept[0];
-        }
-        return window.size() == 0 ? nextSequence : window.get(0).sequence;
+    @Override
+    public long confirmed() {
+        return inFlight.confirmed(nextSequence);
     }
 
     /** Reads this object, so that it is in the cache when it is needed. The result only keeps the reads alive. */
     long touch() {
-        return nextSequence + kept.length + (waitsIn == null ? 0 : 1);
+        return nextSequence + (waitsIn == null ? 0 : 1);
     }
 
     /** The same for its parts. */
     long touchParts() {
-        return window.touch() + outbox.touch() + placement.touch() + deadlines.touch() + deadline.touch() + id();
+        return inFlight.touch() + outbox.touch() + chooser.touch() + deadlines.touch() + deadline.touch() + id();
     }
 
-    Window window() {
-        return window;
+    InFlight inFlight() {
+        return inFlight;
     }
 
     /** Has {@link #run} called at the end of the turn, when all of the turn's reports are in. */
-    void wake() {
+    @Override
+    public void wake() {
         if (!woken) {
             woken = true;
             home.runAfterTurn(this);
@@ -139,27 +156,27 @@ public final class Pipeline {
         run();
     }
 
-    /** This publisher may send one batch on a link that others wait for too. */
-    void onTurn(Link link) {
+    @Override
+    void onTurn() {
         long nowNs = loop.nowNs();
         Batch batch = next(nowNs);
         if (batch != null) {
-            send(batch, link, nowNs);
+            send(batch, Objects.requireNonNull(waitsFor), nowNs);
         }
-        pump(nowNs, true);
+        pump(nowNs);
     }
 
     void onReport(Link link, byte code, long sequence, long value, long nowNs) {
-        int index = window.indexOf(sequence);
-        if (reopening || index < 0 || window.get(index).isSettled()) {
+        int index = inFlight.indexOf(sequence);
+        if (reopening || index < 0 || inFlight.get(index).isSettled()) {
             return;
         }
-        Batch batch = window.get(index);
+        Batch batch = inFlight.get(index);
         boolean current = link == batch.link;
         switch (code) {
             case Outcomes.ORDERED, Outcomes.LOST -> {
-                if (current && batch.state == State.SENT) {
-                    link.observe(nowNs - batch.sentNs, nowNs);
+                if (current && batch.givenUpFor == null) {
+                    link.observe(batch, batch.state == State.SENT, nowNs);
                 }
                 batch.position = value;
                 batch.moveTo(code == Outcomes.ORDERED ? State.ORDERED : State.LOST);
@@ -179,7 +196,7 @@ public final class Pipeline {
                 if (current && code == Reports.DISKS_FULL && ++batch.fullRefusals < FULL_REFUSALS) {
                     backOff(index, nowNs);
                 } else if (current) {
-                    onRefused(index, link, new Splitter.Refusal(code, value), nowNs);
+                    onRefused(index, link, new Refusal(code, value), nowNs);
                 }
             }
         }
@@ -193,11 +210,12 @@ public final class Pipeline {
     }
 
     /** A batch that was held is stored, so it is asked about later. Any other is sent again. */
-    void onLinkDown(Batch batch) {
+    @Override
+    public void onLinkDown(Batch batch) {
         if (batch.state == State.HELD) {
             batch.moveTo(State.HELD);
         } else {
-            window.requeue(window.indexOf(batch.sequence));
+            inFlight.requeue(inFlight.indexOf(batch.sequence));
         }
         wake();
     }
@@ -205,31 +223,34 @@ public final class Pipeline {
     private void run() {
         long nowNs = loop.nowNs();
         deliver(nowNs);
-        pump(nowNs, false);
+        pump(nowNs);
     }
 
-    private void pump(long nowNs, boolean justServed) {
+    private void pump(long nowNs) {
         if (endedBy != null) {
             failUnsent(endedBy, nowNs);
             return;
         }
         for (Batch batch = next(nowNs); batch != null; batch = next(nowNs)) {
-            Link link = placement.choose(id(), window, batch.lastLink, nowNs);
+            // A batch that is sent again holds up all after it, so it goes first too.
+            boolean quiet = batch.sends > 0 || (inFlight.size() <= QUIET_BATCHES && outbox.isDrained());
+            Link link = chooser.choose(id(), inFlight, quiet, batch.lastLink, nowNs);
             if (link == null) {
                 links.stranded().add(this, false);
                 home.context().refresh();
                 resume.ringBy(nowNs + STRANDED_RETRY_NS);
                 break;
-            } else if (!link.isFree()) {
+            } else if (!link.isFree(quiet)) {
                 if (waitsIn == null || waitsIn == links.stranded()) {
-                    link.waiters().add(this, justServed);
+                    waitsFor = link;
+                    link.waiters().add(this, !quiet);
                 }
                 break;
             }
             send(batch, link, nowNs);
         }
-        if (window.size() > 0 && !reopening) {
-            deadline.ringBy(deadlines.nextNs());
+        if (inFlight.size() > 0 && !reopening) {
+            deadline.ringBy(deadlines.nextNs(nowNs));
         }
     }
 
@@ -239,24 +260,23 @@ public final class Pipeline {
             resume.ringBy(pausedUntilNs);
             return null;
         }
-        int firstQueued = window.firstQueued();
+        int firstQueued = inFlight.firstQueued();
         if (reopening || endedBy != null || firstQueued >= reach) {
             return null;
         }
-        return firstQueued < window.size() ? window.get(firstQueued) : take(nowNs);
+        return firstQueued < inFlight.size() ? inFlight.get(firstQueued) : take(nowNs);
     }
 
     /** An unfilled batch goes at once while little is on its way, and otherwise a fraction of a round trip later. */
     private @Nullable Batch take(long nowNs) {
-        Batch batch = outbox.take(
-                nowNs, window.size() < 2 ? nowNs : takenNs + home.latency().paceNs());
+        Batch batch = outbox.take(nowNs, inFlight.size() < 2 ? nowNs : takenNs + brokers.latency.paceNs());
         if (batch == null) {
             resume.ringBy(outbox.openDueNs());
             return null;
         }
         takenNs = nowNs;
-        window.add(batch);
-        if (window.size() == 1 && identity.mayExpire(loop, nowNs)) {
+        inFlight.add(batch);
+        if (inFlight.size() == 1 && identity.mayExpire(loop, nowNs)) {
             reopening = true;
             long deadlineNs = batch.createdNs + options.deliveryTimeoutNs();
             Identity.open(home.context(), options, deadlineNs, this::onReopened, this::onNotReopened);
@@ -275,7 +295,7 @@ public final class Pipeline {
         reopening = false;
         nextSequence = 0;
         deadlines.onRenumbered();
-        number(window.get(0));
+        number(inFlight.get(0));
         run();
     }
 
@@ -285,29 +305,19 @@ public final class Pipeline {
             return;
         }
         reopening = false;
-        window.get(0).givenUpFor = cause;
-        window.get(0).moveTo(State.LOST);
+        inFlight.get(0).givenUpFor = cause;
+        inFlight.get(0).moveTo(State.LOST);
         run();
     }
 
     private void number(Batch batch) {
-        stamp(batch, nextSequence);
+        batch.stamp(id(), nextSequence, home.checksums());
         nextSequence += batch.messages;
     }
 
-    private void stamp(Batch batch, long sequence) {
-        batch.sequence = sequence;
-        Batches.stamp(batch.bytes, 0, id(), batch.sequence);
-        batch.crc = home.crc(batch.bytes, batch.crc);
-    }
-
     private void send(Batch batch, Link link, long nowNs) {
-        home.counts().onSend(batch.sends++ > 0);
-        batch.state = State.SENT;
-        batch.sentNs = nowNs;
-        batch.actedNs = nowNs;
-        batch.asksSinceSend = 0;
-        batch.lastLink = link;
+        brokers.onSend(batch.sends > 0, batch.bufferedBytes, nowNs);
+        batch.onSend(link, nowNs);
         link.send(this, batch, nowNs);
     }
 
@@ -315,7 +325,7 @@ public final class Pipeline {
         deadlines.onMissing(missing);
         if (!batch.wasHeld) {
             batch.wasHeld = true;
-            home.counts().onHeld();
+            brokers.counts.onHeld();
         }
         if (isOwnAnswer) {
             batch.state = State.HELD;
@@ -326,63 +336,64 @@ public final class Pipeline {
     }
 
     private void onResend(int index, boolean isOwnAnswer, long nowNs) {
-        Batch batch = window.get(index);
+        Batch batch = inFlight.get(index);
         if (batch.splitFor != null && batch.givenUpFor == null) {
-            replace(index, new Splitter(home, options.compression(), batch, batch.splitFor).split(nowNs));
+            replace(index, new Splitter(loop.allocator(), options.compression(), batch, batch.splitFor).split(nowNs));
             return;
         }
-        if (batch.asksSinceSend > 0 && batch.link != null && batch.state == State.SENT) {
-            batch.link.onUndelivered(id(), batch, nowNs);
-        }
-        if (isOwnAnswer || batch.asksSinceSend > 0) {
-            window.requeue(index);
+        Link carrier = batch.state == State.SENT ? batch.link : null;
+        if (isOwnAnswer
+                || (batch.asksSinceSend > 0
+                        && (carrier == null || deadlines.mayResend(batch, carrier.health(), nowNs)))) {
+            inFlight.requeue(index);
         }
     }
 
-    private void onRefused(int index, Link link, Splitter.Refusal refusal, long nowNs) {
-        Batch batch = window.get(index);
+    private void onRefused(int index, Link link, Refusal refusal, long nowNs) {
+        Batch batch = inFlight.get(index);
         if (batch.doubtfulRefusals > 0) {
             batch.doubtfulRefusals--;
-            window.requeue(index);
-        } else if (batch.givenUpFor == null && new Splitter(home, options.compression(), batch, refusal).helps()) {
+            inFlight.requeue(index);
+        } else if (batch.givenUpFor == null
+                && new Splitter(loop.allocator(), options.compression(), batch, refusal).helps()) {
             batch.splitFor = refusal;
             link.question(Submissions.ASK, this, batch);
         } else {
-            window.giveUp(index, Causes.refusal(refusal.code(), refusal.value(), batch), nowNs);
+            inFlight.giveUp(index, Causes.refusal(refusal.code(), refusal.value(), batch), nowNs);
         }
     }
 
     private void replace(int index, List<Batch> parts) {
-        Batch whole = window.get(index);
+        Batch whole = inFlight.get(index);
         long sequence = whole.sequence;
         for (Batch part : parts) {
-            stamp(part, sequence);
+            part.stamp(id(), sequence, home.checksums());
             sequence += part.messages;
             outbox.charge(part.bufferedBytes);
         }
         whole.moveTo(State.QUEUED);
-        window.replace(index, parts);
+        inFlight.replace(index, parts);
         whole.bytes.release();
         outbox.delivered(0, whole.bufferedBytes);
     }
 
     /** A refused batch waits until those before it have been answered, or for a moment if it is the oldest. */
     private void backOff(int index, long nowNs) {
-        window.requeue(index);
+        inFlight.requeue(index);
         reach = Math.min(reach, Math.max(1, index * 3 / 4));
         if (index == 0) {
-            long pauseNs = MS << Math.min(window.get(0).sends, 6);
-            pausedUntilNs = nowNs + pauseNs / 2 + loop.random().nextLong(pauseNs);
+            long pauseNs = Backoff.pauseNs(MS, 100 * MS, inFlight.get(0).sends);
+            pausedUntilNs = nowNs + Backoff.jitterNs(pauseNs, loop.random());
         }
     }
 
     private void onDeadline() {
         long nowNs = loop.nowNs();
         deliver(nowNs);
-        if (window.size() > 0 && !reopening) {
-            Batch oldest = window.get(0);
+        if (inFlight.size() > 0 && !reopening) {
+            Batch oldest = inFlight.get(0);
             if (oldest.sends > 0 && deadlines.isHopeless(nowNs)) {
-                end(Causes.unanswered(home.trouble()));
+                end(Causes.unanswered(brokers.trouble()));
             } else {
                 deadlines.act(nowNs, batch -> ask(batch, nowNs));
                 if (oldest.sends == 0 && oldest.givenUpFor != null) {
@@ -390,7 +401,7 @@ public final class Pipeline {
                 }
             }
         }
-        pump(nowNs, false);
+        pump(nowNs);
     }
 
     /** No batch is taken while another waits to be sent. So one that never left is the last, and its number is free. */
@@ -401,7 +412,7 @@ public final class Pipeline {
     }
 
     private void ask(Batch batch, long nowNs) {
-        Link other = placement.choose(id(), window, batch.link, nowNs);
+        Link other = chooser.choose(id(), inFlight, true, batch.link, nowNs);
         if (other != null) {
             other.question(Submissions.ASK, this, batch);
         }
@@ -412,21 +423,18 @@ public final class Pipeline {
         long messages = 0;
         long bytes = 0;
         boolean stopped = false;
-        while (window.size() > 0 && window.get(0).isSettled() && !stopped) {
-            Batch batch = window.removeOldest();
+        while (inFlight.size() > 0 && inFlight.get(0).isSettled() && !stopped) {
+            Batch batch = inFlight.removeOldest();
             batches++;
             messages += batch.messages;
-            if (kept.length > 0) {
-                System.arraycopy(kept, 1, kept, 0, kept.length - 1);
-                kept[kept.length - 1] = batch.sequence;
-            }
+            inFlight.keepOutcome(batch);
             bytes += batch.bufferedBytes;
             if (batch.sends > 0) {
                 identity.usedAt(batch.createdNs);
             }
             stopped = batch.state == State.LOST && options.stopAtLoss();
             Failure cause = Objects.requireNonNullElse(batch.givenUpFor, Causes.STOPPED);
-            tell(batch, batch.state == State.ORDERED ? null : cause, true);
+            batch.tell(batch.state == State.ORDERED ? null : cause, true);
         }
         if (batches > 0) {
             deadlines.onProgress(nowNs);
@@ -443,11 +451,11 @@ public final class Pipeline {
             return;
         }
         endedBy = cause;
-        while (window.size() > 0) {
-            Batch batch = window.removeOldest();
+        while (inFlight.size() > 0) {
+            Batch batch = inFlight.removeOldest();
             boolean lost = cause.equals(Causes.STOPPED) || batch.sends == 0 || batch.state == State.LOST;
             batch.moveTo(State.LOST);
-            tell(batch, cause, lost);
+            batch.tell(cause, lost);
             outbox.delivered(batch.messages, batch.bufferedBytes);
         }
         failUnsent(cause, loop.nowNs());
@@ -455,23 +463,10 @@ public final class Pipeline {
 
     private void failUnsent(Failure cause, long nowNs) {
         for (Batch batch = outbox.take(nowNs, nowNs); batch != null; batch = outbox.take(nowNs, nowNs)) {
-            tell(batch, cause, true);
+            batch.tell(cause, true);
             outbox.delivered(batch.messages, batch.bufferedBytes);
         }
         resume.ringBy(outbox.openDueNs());
-    }
-
-    private static void tell(Batch batch, @Nullable Failure failure, boolean lost) {
-        batch.bytes.release();
-        try {
-            if (failure == null) {
-                batch.receipt.onOrdered(batch.position, batch.messages);
-            } else {
-                batch.receipt.onFailed(failure, lost, batch.messages);
-            }
-        } catch (RuntimeException e) {
-            LoggerFactory.getLogger(Pipeline.class).error("A publisher's callback threw an exception", e);
-        }
     }
 
     /** An ended publisher confirms nothing more, so the outcomes that it missed are kept for its name's next one. */

@@ -36,10 +36,10 @@ final class Prefetcher {
     void readForReports() {
         long sum = readPublishers();
         for (int i = 0; i < count; i++) {
-            Window window = pipeline(i).window();
-            int index = window.guessIndex(sequences[i]);
-            batches[2 * i] = window.peek(index);
-            batches[2 * i + 1] = window.peek(index + 1);
+            InFlight inFlight = pipeline(i).inFlight();
+            int index = inFlight.guessIndex(sequences[i]);
+            batches[2 * i] = inFlight.peek(index);
+            batches[2 * i + 1] = inFlight.peek(index + 1);
         }
         sink = sum + readBatches();
         count = 0;
@@ -53,7 +53,7 @@ final class Prefetcher {
         long sum = readPublishers();
         for (int i = 0; i < count; i++) {
             batches[2 * i] = pipeline(i).outbox().peek();
-            batches[2 * i + 1] = pipeline(i).window().peek(0);
+            batches[2 * i + 1] = pipeline(i).inFlight().peek(0);
         }
         sink = sum + readBatches();
         int read = count;

@@ -1,5 +1,6 @@
 package io.weft.client.publish;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Body;
@@ -17,17 +18,14 @@ import java.util.List;
  * once its shard has said that it has no copy.
  */
 final class Splitter {
-    /** A broker's lasting refusal, as in {@link Reports}. */
-    record Refusal(byte code, long value) {}
-
-    private final PublishLoop home;
+    private final ByteBufAllocator allocator;
     private final Compression compression;
     private final Batch whole;
     private final Refusal refusal;
     private final BatchReader reader;
 
-    Splitter(PublishLoop home, Compression compression, Batch whole, Refusal refusal) {
-        this.home = home;
+    Splitter(ByteBufAllocator allocator, Compression compression, Batch whole, Refusal refusal) {
+        this.allocator = allocator;
         this.compression = compression;
         this.whole = whole;
         this.refusal = refusal;
@@ -37,7 +35,7 @@ final class Splitter {
     /** Whether the batch may be cut, and has messages that the refusal may not be about. */
     boolean helps() {
         return whole.receipt.isDivisible()
-                && switch (refusal.code) {
+                && switch (refusal.code()) {
                     case Reports.DENIED, Reports.TOO_MANY_TOPICS -> reader.topicCount() > 1;
                     case Reports.TOO_LARGE -> whole.messages > 1;
                     default -> false;
@@ -49,7 +47,7 @@ final class Splitter {
         List<Batch> parts = new ArrayList<>();
         for (int next = 0; next < whole.messages; ) {
             boolean refused = hasRefusedTopic(next);
-            BatchBuilder builder = new BatchBuilder(home.loop().allocator(), 0);
+            BatchBuilder builder = new BatchBuilder(allocator, 0);
             do {
                 copy(next++, builder);
             } while (next < whole.messages && hasRefusedTopic(next) == refused && fits(next, builder));
@@ -57,7 +55,7 @@ final class Splitter {
             // Its messages have left this process, so only the shard can say that they are lost.
             part.sends = 1;
             if (refused) {
-                part.givenUpFor = Causes.refusal(refusal.code, refusal.value, whole);
+                part.givenUpFor = Causes.refusal(refusal.code(), refusal.value(), whole);
                 part.givenUpNs = nowNs;
             }
             parts.add(part);
@@ -67,12 +65,12 @@ final class Splitter {
     }
 
     private boolean hasRefusedTopic(int message) {
-        return refusal.code != Reports.TOO_LARGE
-                && reader.topicNumber(message) == Math.floorMod(refusal.value, reader.topicCount());
+        return refusal.code() != Reports.TOO_LARGE
+                && reader.topicNumber(message) == Math.floorMod(refusal.value(), reader.topicCount());
     }
 
     private boolean fits(int message, BatchBuilder builder) {
-        if (refusal.code != Reports.TOO_LARGE) {
+        if (refusal.code() != Reports.TOO_LARGE) {
             return true;
         }
         Body body = reader.body(message);
@@ -80,7 +78,7 @@ final class Splitter {
                 + BatchBuilder.overheadBytes(reader.topic(message))
                 + Math.max(0, body.keyLength())
                 + Math.max(0, body.valueLength());
-        return builder.bytes() + mostBytes <= refusal.value;
+        return builder.bytes() + mostBytes <= refusal.value();
     }
 
     private void copy(int message, BatchBuilder builder) {

@@ -8,8 +8,19 @@ import org.jspecify.annotations.Nullable;
  * publisher does not wait for a whole round of busy ones. A publisher waits in one place at a time.
  */
 final class Waiters {
-    private final ArrayDeque<Pipeline> fresh = new ArrayDeque<>(0);
-    private final ArrayDeque<Pipeline> backlogged = new ArrayDeque<>(0);
+    abstract static class Waiter {
+        @Nullable
+        Waiters waitsIn;
+
+        /** Something has changed, so it should look again. */
+        abstract void wake();
+
+        /** It may send one batch on the link that it waits for. */
+        abstract void onTurn();
+    }
+
+    private final ArrayDeque<Waiter> fresh = new ArrayDeque<>(0);
+    private final ArrayDeque<Waiter> backlogged = new ArrayDeque<>(0);
     private boolean freshIsNext;
 
     boolean isEmpty() {
@@ -20,30 +31,30 @@ final class Waiters {
         return fresh.size() + backlogged.size();
     }
 
-    void add(Pipeline pipeline, boolean hasBacklog) {
-        if (pipeline.waitsIn != this) {
-            pipeline.waitsIn = this;
-            (hasBacklog ? backlogged : fresh).add(pipeline);
+    void add(Waiter waiter, boolean hasBacklog) {
+        if (waiter.waitsIn != this) {
+            waiter.waitsIn = this;
+            (hasBacklog ? backlogged : fresh).add(waiter);
         }
     }
 
     /** The publisher whose turn it is, or null if that one has since gone to wait elsewhere. */
     @Nullable
-    Pipeline next() {
+    Waiter next() {
         freshIsNext = !freshIsNext;
-        Pipeline pipeline = (backlogged.isEmpty() || (freshIsNext && !fresh.isEmpty()) ? fresh : backlogged).remove();
-        if (pipeline.waitsIn != this) {
+        Waiter waiter = (backlogged.isEmpty() || (freshIsNext && !fresh.isEmpty()) ? fresh : backlogged).remove();
+        if (waiter.waitsIn != this) {
             return null;
         }
-        pipeline.waitsIn = null;
-        return pipeline;
+        waiter.waitsIn = null;
+        return waiter;
     }
 
     void wakeAll() {
         while (!isEmpty()) {
-            Pipeline pipeline = next();
-            if (pipeline != null) {
-                pipeline.wake();
+            Waiter waiter = next();
+            if (waiter != null) {
+                waiter.wake();
             }
         }
     }

@@ -121,6 +121,14 @@ public final class Assembler implements ChunkSource {
         pending.clear();
     }
 
+    /** A broker that pushes nothing may only be idle, since a light load gathers on few. */
+    private void probe(String address) {
+        workers.forEach(worker -> worker.loop().execute(() -> {
+            worker.fetcher().probe(address);
+            worker.index().shun(address);
+        }));
+    }
+
     private void tick() {
         boolean heard = entries.tick();
         boolean waiting = !pending.isEmpty() || !(heard || hasWork());
@@ -128,7 +136,7 @@ public final class Assembler implements ChunkSource {
         List<String> silent = pushes.takeSilent();
         if (!heard) {
             // The order has stalled. If a frozen broker is why, its last batches must not be fetched from it.
-            silent.forEach(this::shun);
+            silent.forEach(this::probe);
         }
         pushes.tick(heard && allCut && followsTail.getAsBoolean());
         if (++ticks % (Delays.PERIOD_NS / TICK_NS) == 0 && cutPosition > probedPosition && followsTail.getAsBoolean()) {

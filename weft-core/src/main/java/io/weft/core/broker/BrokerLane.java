@@ -50,6 +50,8 @@ final class BrokerLane {
     private final Loop loop;
     private final Ring ring;
     private final Share share;
+    private final LaneDelay delay = new LaneDelay();
+    private final Consolidation consolidation;
     private final SegmentWriter writer;
     private final ShardLinks shards;
     private final KnownTopics topics;
@@ -73,8 +75,10 @@ final class BrokerLane {
         this.ring = new Ring(
                 settings.get(BrokerSettings.RING_SLOTS),
                 settings.get(BrokerSettings.RING_BYTES),
-                settings.get(BrokerSettings.PARKED_SLOTS));
+                settings.get(BrokerSettings.PARKED_SLOTS),
+                delay);
         this.share = ring.share();
+        this.consolidation = new Consolidation(loop.nowNs());
         this.writer = new SegmentWriter(host, cluster, SegmentInfo.Kind.BATCHES, number, new SegmentWriter.Listener() {
             @Override
             public void onStored(long token, long segment, int offset, int length) {
@@ -144,10 +148,13 @@ final class BrokerLane {
         slot.describe(Descriptors.ORDER, sequence, batch.messages(), confirmed);
         slot.tag = tagging ? Tags.of(batch) : Tags.ANY;
         slot.note = recent.note(batch);
+        slot.admittedNs = nowNs;
+        consolidation.onBatch(batchBytes);
         if (nowNs >= nextSampleNs) {
             nextSampleNs = nowNs + SAMPLE_NS;
             slot.timed = true;
             slot.stageNs = nowNs;
+            delay.onAdmitted(nowNs);
         }
         metrics.batches++;
         metrics.messages += slot.messages;
@@ -204,7 +211,11 @@ final class BrokerLane {
         slot.offset = offset;
         slot.length = length;
         if (slot.timed) {
-            metrics.endStage(slot, Slot.State.WRITING, loop.nowNs());
+            long nowNs = loop.nowNs();
+            metrics.endStage(slot, Slot.State.WRITING, nowNs);
+            delay.onStored(nowNs - slot.admittedNs, nowNs);
+            share.onStored(nowNs - slot.admittedNs);
+            consolidation.onStored(nowNs - slot.admittedNs);
         }
         slot.shard().send(slot);
     }
@@ -218,20 +229,23 @@ final class BrokerLane {
         }
         if (code == Outcomes.HELD && ring.park(slot)) {
             metrics.held++;
-            slot.client().report(code, slot.publisher, slot.sequence, value);
+            slot.client().answer(slot, code, value);
             return;
         }
         if (code == Outcomes.RESEND && slot.kind == Descriptors.ORDER) {
             writer.leave(slot.segment);
         }
         metrics.lost += code == Outcomes.LOST ? 1 : 0;
-        slot.client().report(code == Outcomes.HELD ? Outcomes.RETRY : code, slot.publisher, slot.sequence, value);
+        slot.client().answer(slot, code == Outcomes.HELD ? Outcomes.RETRY : code, value);
         recent.onAnswered(slot.note, slot.released ? value : -1);
         ring.free(slot);
     }
 
-    private void writeReportsHeader(ByteBuf frame) {
+    private void writeReportsHeader(ByteBuf frame, boolean withLoad, int residenceUs, long nowNs) {
         Reports.writeHeader(frame, share.windowUnits(), ring.unitBytes(), brokersDigest);
+        if (withLoad) {
+            Reports.writeLoad(frame, Reports.micros(delay.currentNs(nowNs)), residenceUs, consolidation.weight(nowNs));
+        }
     }
 
     private void onView() {
@@ -251,7 +265,8 @@ final class BrokerLane {
 
     private void onTick() {
         ticking = false;
-        share.steer(shards.onTick(loop.nowNs()));
+        long nowNs = loop.nowNs();
+        share.steer(shards.onTick(nowNs), nowNs);
         if (!share.isAtRest()) {
             keepTicking();
         }

@@ -1,13 +1,14 @@
 package io.weft.core.broker;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.shard.Descriptors;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.publish.Reports;
-import java.util.function.Consumer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class Client {
     private static final long SIGN_OF_LIFE_NS = 20_000_000L;
 
+    /** What the lane says at the start of each frame. */
+    interface Header {
+        void write(ByteBuf frame, boolean withLoad, int residenceUs, long nowNs);
+    }
+
     private final Loop loop;
     private final Connection connection;
-    private final Consumer<ByteBuf> writeHeader;
+    private final Header header;
     private final OncePerTurn flush;
     private @Nullable ByteBuf frame;
     private int lastFrameBytes;
@@ -29,10 +35,10 @@ final class Client {
     /** What it has in the ring, which {@link Share} keeps count of. */
     int units;
 
-    Client(Loop loop, Connection connection, Consumer<ByteBuf> writeHeader) {
+    Client(Loop loop, Connection connection, Header header) {
         this.loop = loop;
         this.connection = connection;
-        this.writeHeader = writeHeader;
+        this.header = header;
         this.flush = new OncePerTurn(loop, this::flush);
     }
 
@@ -41,7 +47,15 @@ final class Client {
     }
 
     void report(byte code, long publisher, long sequence, long value) {
-        Reports.write(frame(), code, publisher, sequence, value);
+        Reports.write(frame(Reports.UNTIMED), code, publisher, sequence, value);
+    }
+
+    /** Passes on a shard's answer. The first of a frame says how long it was here, which tells the client the rest. */
+    void answer(Slot slot, byte code, long value) {
+        if (frame == null && slot.kind == Descriptors.ORDER) {
+            frame(Reports.micros(loop.nowNs() - slot.admittedNs));
+        }
+        report(code, slot.publisher, slot.sequence, value);
     }
 
     /**
@@ -50,23 +64,23 @@ final class Client {
      */
     void onHeard(boolean ping, long nowNs) {
         if (ping || (sentNs < nowNs - SIGN_OF_LIFE_NS && heardNs > sentNs)) {
-            frame();
+            frame(ping ? Reports.PONG : Reports.UNTIMED);
         }
         heardNs = nowNs;
     }
 
-    private ByteBuf frame() {
+    private ByteBuf frame(int residenceUs) {
         if (frame == null) {
             frame = connection.frame(
                     FrameType.OUTCOMES, Math.max(lastFrameBytes, Reports.HEADER_BYTES + Reports.BYTES));
-            writeHeader.accept(frame);
+            header.write(frame, Reports.hasLoad(connection.peerRelease()), residenceUs, loop.nowNs());
             flush.request();
         }
         return frame;
     }
 
     private void flush() {
-        ByteBuf ready = frame();
+        ByteBuf ready = Objects.requireNonNull(frame);
         frame = null;
         lastFrameBytes = ready.readableBytes();
         sentNs = loop.nowNs();

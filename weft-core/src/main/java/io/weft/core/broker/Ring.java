@@ -45,10 +45,10 @@ final class Ring {
     private int usedUnits;
     private int parked;
 
-    Ring(int capacity, long capacityBytes, int parkedCapacity) {
+    Ring(int capacity, long capacityBytes, int parkedCapacity, LaneDelay delay) {
         this.capacity = capacity;
         this.unitBytes = (int) Math.max(1, capacityBytes / capacity);
-        this.share = new Share(capacity);
+        this.share = new Share(capacity, unitBytes, delay);
         this.parkedCapacity = parkedCapacity;
         this.parkedForOne = Math.max(1, parkedCapacity / 32);
         this.byPublisher = new Long2LongOpenHashMap(Math.min(capacity, 4096));

@@ -3,7 +3,8 @@ package io.weft.core.broker;
 /**
  * The window that a lane offers each of its connections, so that clients wait before they would be refused.
  *
- * <p>It is one number for all of them, steered to keep the ring about three quarters full. A quiet connection never
+ * <p>It is one number for all of them, steered to keep the ring at most three quarters full, and held under the {@link
+ * DelayLimit}. A quiet connection never
  * reaches it, and the busy ones split the rest evenly. Units that wait for a stalled shard are left out of the reckoning,
  * so that they do not close the window for everyone else.
  */
@@ -11,6 +12,7 @@ final class Share {
     private static final double TARGET = 0.75;
 
     private final int capacity;
+    private final DelayLimit limit;
     private double window;
     private double carried;
     private int stalledUnits;
@@ -21,20 +23,25 @@ final class Share {
     private int peakClients;
     private int peakUnitsOfOne;
 
-    Share(int capacity) {
+    Share(int capacity, int unitBytes, LaneDelay delay) {
+        this.limit = new DelayLimit(delay, capacity, unitBytes);
         this.capacity = capacity;
         this.window = TARGET * capacity;
     }
 
     /** Fractions of a unit are carried over to the next offer, or small windows would all jump together. */
     int windowUnits() {
-        double exact = window + carried;
+        double exact = Math.min(window, limit.units()) + carried;
         carried = exact - (int) exact;
         return stalledUnits + Math.max(1, (int) exact);
     }
 
     boolean isAtRest() {
-        return units == 0 && window >= TARGET * capacity;
+        return units == 0 && window >= TARGET * capacity && limit.isOpen();
+    }
+
+    void onStored(long delayNs) {
+        limit.onStored(delayNs);
     }
 
     /** Notes a change in what a client has in the ring. */
@@ -42,12 +49,14 @@ final class Share {
         clients += Integer.signum(client.units + change) - Integer.signum(client.units);
         client.units += change;
         units += change;
+        limit.onLeft(Math.max(0, -change));
         peakUnits = Math.max(peakUnits, units);
         peakClients = Math.max(peakClients, clients);
         peakUnitsOfOne = Math.max(peakUnitsOfOne, client.units);
     }
 
-    void steer(int newStalledUnits) {
+    void steer(int newStalledUnits, long nowNs) {
+        limit.steer(peakUnitsOfOne, peakClients, nowNs);
         stalledUnits = Math.min(newStalledUnits, capacity - 1);
         int room = capacity - stalledUnits;
         double error = TARGET - Math.min(1, (double) Math.max(0, peakUnits - stalledUnits) / room);

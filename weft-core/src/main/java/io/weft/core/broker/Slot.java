@@ -42,6 +42,8 @@ final class Slot {
     /** Whether the last answer gave a position to this copy of the batch, and not to an earlier one. */
     boolean released;
 
+    long admittedNs;
+
     /** When its current stage began, if it is one of those that are timed. */
     long stageNs;
 

@@ -101,6 +101,11 @@ public final class Fetcher {
         source(address).shunnedUntilNs = loop.nowNs() + SHUN_NS;
     }
 
+    /** The same, but only until it shows that it is idle and not frozen. */
+    public void probe(String address) {
+        source(address).probe();
+    }
+
     /** Ends every fetch without a callback, and closes the connections. */
     public void close() {
         closed = true;
@@ -272,6 +277,7 @@ public final class Fetcher {
         private long heardNs = loop.nowNs();
         private long shunnedUntilNs = heardNs;
         private boolean wasLate;
+        private boolean probing;
 
         Source(Endpoint endpoint) {
             this.endpoint = endpoint;
@@ -280,14 +286,25 @@ public final class Fetcher {
         long cost(long nowNs) {
             // Bytes outstanding only break ties. The memory of slowness fades, so that the source is tried again.
             long slowness = Math.max(0, (latencyNs >> Math.min(63, (nowNs - heardNs) / FADE_NS)) - QUICK_NS);
-            return outstandingBytes / 64 + slowness + (wasLate || shunnedUntilNs - nowNs > 0 ? SHUNNED_COST : 0);
+            return outstandingBytes / 64
+                    + slowness
+                    + (wasLate || probing || shunnedUntilNs - nowNs > 0 ? SHUNNED_COST : 0);
         }
 
         boolean isAsked(Fetch fetch) {
             return attempts.values().stream().anyMatch(attempt -> attempt.fetch == fetch);
         }
 
-        void ask(Fetch fetch, int length) {
+        /** Asks for a segment that never exists. */
+        void probe() {
+            if (!probing) {
+                probing = true;
+                FetchMessages.fetch(connect().connection(), nextId++, 0, 0, Records.HEADER_BYTES, -1);
+                keepTicking();
+            }
+        }
+
+        private Session connect() {
             if (session == null) {
                 Routes routes = new Routes()
                         .onFrame(FrameType.BYTES, this::onBytes)
@@ -298,6 +315,11 @@ public final class Fetcher {
                 session = Session.connect(loop, endpoint, routes);
                 filters.clear();
             }
+            return session;
+        }
+
+        void ask(Fetch fetch, int length) {
+            Session open = connect();
             long nowNs = loop.nowNs();
             if (attempts.isEmpty()) {
                 heardNs = nowNs;
@@ -306,13 +328,14 @@ public final class Fetcher {
             allOutstandingBytes += length;
             attempts.put(id, new Attempt(fetch, length, nowNs, allOutstandingBytes * QUEUED_NS_A_BYTE));
             outstandingBytes += length;
-            int filter = fetch.filter == null ? -1 : filters.numberOf(fetch.filter, session);
-            FetchMessages.fetch(session.connection(), id, fetch.segment, fetch.offset, length, filter);
+            int filter = fetch.filter == null ? -1 : filters.numberOf(fetch.filter, open);
+            FetchMessages.fetch(open.connection(), id, fetch.segment, fetch.offset, length, filter);
             keepTicking();
         }
 
         private void onBytes(Session from, ByteBuf body) {
             MalformedException.require(body.readableBytes() >= Integer.BYTES, "truncated BYTES frame");
+            probing = false;
             Attempt attempt = attempts.remove(body.readInt());
             if (attempt == null) {
                 return;
@@ -410,6 +433,7 @@ public final class Fetcher {
         }
 
         void disconnect() {
+            probing = false;
             if (session != null) {
                 session.close();
                 session = null;

@@ -264,7 +264,7 @@ final class SimConnection implements Connection {
 
     @Override
     public int peerRelease() {
-        return RELEASE;
+        return Math.min(machine.release(), peer().machine.release());
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.weft.testing.sim;
 
 import io.weft.core.host.Settings;
 import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import java.time.Duration;
@@ -20,6 +21,7 @@ public final class SimMachine {
     private final Map<MemoryUse, Long> memoryLimits = new EnumMap<>(MemoryUse.class);
     private @Nullable SimHost host;
     private Principal principal = Principal.TRUSTED;
+    private int release = Connection.RELEASE;
     private boolean powered = true;
     private long clockStepMs;
     private long runningNs = 1;
@@ -124,6 +126,15 @@ public final class SimMachine {
     /** Sets who this machine is to the servers that it connects to. */
     public void actAs(Principal who) {
         principal = who;
+    }
+
+    /** Has both ends of its connections take the other for an earlier release, so that they use its formats. */
+    public void speakRelease(int earlier) {
+        release = earlier;
+    }
+
+    int release() {
+        return release;
     }
 
     Principal principal() {

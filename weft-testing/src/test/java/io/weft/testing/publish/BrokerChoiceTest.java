@@ -13,6 +13,8 @@ import io.weft.testing.sim.SimNetwork.Frame;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +34,8 @@ class BrokerChoiceTest {
     private final Map<SimMachine, Integer> payloads = new LinkedHashMap<>();
 
     @Test
-    void aPublisherTakesThreeBrokersInTurnAndMoreForALargeBacklog() {
+    void withNoWeightsAPublisherTakesThreeBrokersInTurnAndMoreForALargeBacklog() {
+        app.speakRelease(1);
         Sender sender = Sender.open(cluster, weft.publisher());
         countPayloads(frame -> Verdict.DELIVER);
 
@@ -45,6 +48,30 @@ class BrokerChoiceTest {
         }
         Sender.assertAllOrdered(cluster, List.of(sender));
         assertThat(payloads).hasSize(5);
+    }
+
+    @Test
+    void separateClientsPutALightLoadOnOneBrokerAndEachBrokerHasItsTurn() {
+        List<Sender> senders = IntStream.range(0, 10)
+                .mapToObj(i -> Sender.open(
+                        cluster, cluster.client("app" + i).publisher().ownConnections(i % 2 == 0)))
+                .toList();
+        countPayloads(frame -> Verdict.DELIVER);
+        Set<SimMachine> busiest = new HashSet<>();
+
+        for (int turn = 0; turn < 5; turn++) {
+            senders.forEach(sender -> sender.sendFor(ofSeconds(12), 50));
+            cluster.world().run(ofSeconds(11));
+            payloads.clear();
+            Sender.assertAllOrdered(afterRunning(1), senders);
+
+            SimMachine first = Collections.max(payloads.keySet(), Comparator.comparing(payloads::get));
+            assertThat(payloads.get(first)).as("%s", payloads).isGreaterThan(430);
+            busiest.add(first);
+            IntStream.range(0, 10).forEach(i -> cluster.clientMachine("app" + i).stepClock(ofSeconds(48)));
+        }
+
+        assertThat(busiest).hasSize(5);
     }
 
     @Test
@@ -256,7 +283,8 @@ class BrokerChoiceTest {
     }
 
     @Test
-    void aNewBrokerIsUsedAtOnce() {
+    void withNoWeightsANewBrokerIsUsedAtOnce() {
+        app.speakRelease(1);
         List<Sender> senders = warmSenders();
         int added = cluster.addNode("broker");
         countPayloads(frame -> Verdict.DELIVER);

@@ -95,6 +95,13 @@ final class Sender implements BatchCallback {
         return all.get(all.size() * 99 / 100);
     }
 
+    static long longestNs(List<Sender> senders) {
+        return senders.stream()
+                .flatMap(sender -> sender.latenciesNs.stream())
+                .max(Long::compare)
+                .orElseThrow();
+    }
+
     void send() {
         send(100);
     }

@@ -111,6 +111,8 @@ class MemorySharesTest {
         cluster.addNode("relay");
         uses.forEach(use -> limit(use, use == MemoryUse.APPENDS ? 1 << 10 : 4 << 10));
         cluster.set("relay.cache.bytes", "16KiB");
+        // With no weights the load stays spread, so that the appends of several writers meet.
+        cluster.clientMachine("publishers").speakRelease(1);
         scene.valueBytes(1_000).start().publish(1_000);
         cluster.machines().forEach(machine -> machine.kill());
         cluster.ids().forEach(cluster::start);

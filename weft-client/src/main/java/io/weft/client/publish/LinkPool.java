@@ -8,27 +8,27 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The links of all of a loop's publishers, or of one that has its own. A link is made when it is first wanted. */
-final class Links {
-    private final PublishLoop home;
+final class LinkPool {
+    private final Brokers brokers;
+    private final Link.Dispatcher dispatcher;
     private final int lane;
     private final Map<String, Link> byAddress = new LinkedHashMap<>();
     private final Waiters stranded = new Waiters();
-    private List<String> brokers = List.of();
+    private List<String> addresses = List.of();
     private @Nullable Link[] byIndex = new Link[0];
-    private long progressNs = Long.MIN_VALUE;
-    private long answeredSentNs = Long.MIN_VALUE;
 
-    Links(PublishLoop home, int lane) {
-        this.home = home;
+    LinkPool(Brokers brokers, Link.Dispatcher dispatcher, int lane) {
+        this.brokers = brokers;
+        this.dispatcher = dispatcher;
         this.lane = lane;
     }
 
     /** How many brokers there are now. Indexes hold until the next call. */
     @SuppressWarnings("ReferenceEquality")
     int count() {
-        if (brokers != home.brokers()) {
-            brokers = home.brokers();
-            byIndex = new Link[brokers.size()];
+        if (addresses != brokers.addresses()) {
+            addresses = brokers.addresses();
+            byIndex = new Link[addresses.size()];
         }
         return byIndex.length;
     }
@@ -36,38 +36,17 @@ final class Links {
     Link want(int index, long nowNs) {
         Link link = byIndex[index];
         if (link == null) {
-            link = to(brokers.get(index));
+            link = byAddress.computeIfAbsent(
+                    addresses.get(index),
+                    address -> new Link(brokers, dispatcher, stranded, new Endpoint(address, Service.BROKER, lane)));
             byIndex[index] = link;
         }
         return link.want(nowNs);
     }
 
-    Link to(String address) {
-        return byAddress.computeIfAbsent(address, key -> new Link(home, this, new Endpoint(key, Service.BROKER, lane)));
-    }
-
     /** The publishers that have no link that is up. */
     Waiters stranded() {
         return stranded;
-    }
-
-    /** When any link last brought an outcome. */
-    long progressNs() {
-        return progressNs;
-    }
-
-    /** When the newest batch that is known to have got an outcome was sent. */
-    long answeredSentNs() {
-        return answeredSentNs;
-    }
-
-    void onProgress(long sentNs, long nowNs) {
-        progressNs = nowNs;
-        answeredSentNs = Math.max(answeredSentNs, sentNs);
-    }
-
-    void onLinkChange() {
-        stranded.wakeAll();
     }
 
     void close() {

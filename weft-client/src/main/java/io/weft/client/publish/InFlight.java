@@ -7,9 +7,13 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A publisher's numbered batches whose outcomes are not delivered yet, oldest first. It shrinks when it empties. */
-final class Window {
+final class InFlight {
     private static final int SMALL = 4;
     private static final int KEPT = 256;
+    private static final long[] NO_OUTCOMES = {};
+
+    /** The sequences of the delivered batches whose outcomes the shard is to keep, oldest first, with 0 for none yet. */
+    private final long[] keptOutcomes;
 
     private @Nullable Batch[] batches = new Batch[SMALL];
     private int head;
@@ -17,6 +21,22 @@ final class Window {
     private long bytes;
     /** No batch before this index is queued. */
     private int firstQueued;
+
+    InFlight(int outcomesToKeep) {
+        this.keptOutcomes = outcomesToKeep == 0 ? NO_OUTCOMES : new long[outcomesToKeep];
+    }
+
+    /** The sequence below which the shard may forget outcomes. */
+    long confirmed(long nextSequence) {
+        return keptOutcomes.length > 0 ? keptOutcomes[0] : size == 0 ? nextSequence : get(0).sequence;
+    }
+
+    void keepOutcome(Batch delivered) {
+        if (keptOutcomes.length > 0) {
+            System.arraycopy(keptOutcomes, 1, keptOutcomes, 0, keptOutcomes.length - 1);
+            keptOutcomes[keptOutcomes.length - 1] = delivered.sequence;
+        }
+    }
 
     int size() {
         return size;

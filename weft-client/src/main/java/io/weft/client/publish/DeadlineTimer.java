@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A timer that is only ever moved earlier. Its task works out what is due and sets it again, so a deadline that keeps
  * moving away costs one comparison each time, and an owner with nothing to wait for has no timer at all.
  */
-final class Alarm implements Runnable {
+final class DeadlineTimer implements Runnable {
     static final long NEVER = Long.MAX_VALUE;
 
     private static final long LATE_NS = 20_000_000L;
@@ -19,7 +19,7 @@ final class Alarm implements Runnable {
     private Loop.@Nullable Timer timer;
     private boolean catchingUp;
 
-    Alarm(Timers timers, Runnable task) {
+    DeadlineTimer(Timers timers, Runnable task) {
         this.timers = timers;
         this.task = task;
     }

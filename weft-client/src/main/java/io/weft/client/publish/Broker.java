@@ -1,0 +1,85 @@
+package io.weft.client.publish;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.protocol.net.Connection;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Receiver;
+import io.weft.protocol.wire.Failure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a loop's links to one broker share: its health, and a connection that carries only pings. A link's own ping waits
+ * behind its batches, so on a full link only that connection can show that the broker is there.
+ */
+final class Broker implements Receiver {
+    private static final long PROBE_IDLE_NS = 10_000_000_000L;
+
+    final BrokerHealth health;
+    /** When anything last came from it, on any connection. */
+    long heardNs = Long.MIN_VALUE;
+
+    /** When it was last pinged only to learn its delay. */
+    long askedNs = Long.MIN_VALUE;
+
+    boolean leftForSilence;
+
+    private final Loop loop;
+    private final Latency latency;
+    private final Endpoint endpoint;
+    private final DeadlineTimer idle;
+    private @Nullable Connection probe;
+    private long probedNs = Long.MIN_VALUE;
+
+    Broker(Loop loop, Timers timers, Latency latency, Endpoint endpoint, BrokerHealth health) {
+        this.loop = loop;
+        this.latency = latency;
+        this.endpoint = endpoint;
+        this.health = health;
+        this.idle = new DeadlineTimer(timers, this::closeProbe);
+    }
+
+    void onHeard(long nowNs) {
+        heardNs = nowNs;
+        if (leftForSilence) {
+            leftForSilence = false;
+            latency.onFalseAlarm(nowNs);
+        }
+    }
+
+    void probe(long nowNs) {
+        if (probedNs <= nowNs - latency.pingNs() / 2) {
+            probedNs = nowNs;
+            probe = probe == null ? loop.connect(endpoint, this) : probe;
+            probe.send(probe.frame(FrameType.BATCHES, 0));
+            idle.ringBy(nowNs + PROBE_IDLE_NS);
+        }
+    }
+
+    void close() {
+        idle.cancel();
+        if (probe != null) {
+            probe.close();
+            probe = null;
+        }
+    }
+
+    @Override
+    public void onFrame(FrameType type, ByteBuf body) {
+        onHeard(loop.nowNs());
+    }
+
+    @Override
+    public void onClose(Failure cause) {
+        close();
+    }
+
+    private void closeProbe() {
+        if (loop.nowNs() >= probedNs + PROBE_IDLE_NS || heardNs < probedNs - PROBE_IDLE_NS / 2) {
+            close();
+        } else {
+            idle.ringBy(probedNs + PROBE_IDLE_NS);
+        }
+    }
+}

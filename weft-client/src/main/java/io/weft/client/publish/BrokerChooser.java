@@ -1,0 +1,166 @@
+package io.weft.client.publish;
+
+import io.weft.client.publish.BrokerHealth.State;
+import io.weft.protocol.front.Buckets;
+import io.weft.protocol.publish.Reports;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the broker for each of one publisher's batches. Nothing but speed depends on it. It looks in three places:
+ *
+ * <ol>
+ *   <li>The preferred brokers, in the order of the {@link Preference}. Each takes the part that its weight asks for.
+ *   <li>The publisher's own few, in turn, and more as its unanswered batches grow. They are among the {@link #NEIGHBOURS}
+ *       that follow its bucket, so a shard hears from few brokers. A late one gives its turn to the one with least delay.
+ *   <li>Far brokers, when its own are unhealthy or overloaded. Neighbours keep each other's copies and fill up together,
+ *       so overflow must leave the neighbourhood.
+ * </ol>
+ *
+ * <p>A batch that overtakes an earlier one is held, which costs about as much again as a small batch itself. So on a
+ * crowded link, a publisher with batches on their way stays for a run of {@link #RUN_BYTES} before it chooses again.
+ */
+final class BrokerChooser {
+    private static final int NEIGHBOURS = 8;
+    private static final int FAR_FOR_OVERFLOW = 2;
+    private static final int MOST_FAR = 16;
+    private static final int BYTES_FOR_A_BROKER = 1 << 20;
+    private static final int BATCHES_FOR_A_BROKER = 256;
+    private static final int RUN_BYTES = 64 << 10;
+    private static final long UNUSABLE = Long.MAX_VALUE;
+
+    private final Brokers brokers;
+    private final LinkPool links;
+    private final int leastSpread;
+    private final boolean ownConnections;
+    private int turn;
+    private @Nullable Link current;
+    private long runBytes;
+
+    BrokerChooser(Brokers brokers, LinkPool links, Options options) {
+        this.brokers = brokers;
+        this.links = links;
+        this.leastSpread = options.spread();
+        this.ownConnections = options.ownConnections();
+    }
+
+    long touch() {
+        return turn;
+    }
+
+    /** Connects to a publisher's first few brokers. */
+    void connect(long publisher, long nowNs) {
+        int count = links.count();
+        for (int rank = 0; rank < Math.min(count, leastSpread); rank++) {
+            links.want(brokerAt(publisher, rank, count), nowNs);
+        }
+    }
+
+    /** A link that is up: a free and quick one if possible, else the one to wait for. Null if none is up. */
+    @Nullable
+    Link choose(long publisher, InFlight inFlight, boolean quiet, @Nullable Link avoid, long nowNs) {
+        runBytes += inFlight.bytes() / Math.max(1, inFlight.size());
+        boolean mayStay = avoid == null && inFlight.size() > 1 && runBytes < RUN_BYTES;
+        if (!mayStay || current == null || !current.isCrowded() || !isGood(current, nowNs)) {
+            Link preferred = avoid == null && brokers.underused ? preferred(publisher, nowNs) : null;
+            current = preferred != null ? preferred : quickest(publisher, inFlight, quiet, avoid, nowNs);
+            runBytes = 0;
+        }
+        return current;
+    }
+
+    private @Nullable Link preferred(long publisher, long nowNs) {
+        int count = links.count();
+        int ranks = Math.min(count - 1, ownConnections ? Preference.RANKS / 2 : Preference.RANKS);
+        for (int rank = 0; rank < ranks; rank++) {
+            int index = Preference.brokerAt(brokers.turn(nowNs), rank, brokerAt(publisher, 0, count), count);
+            Link link = links.want(index, nowNs);
+            if (!isGood(link, nowNs)) {
+                link.refreshDelay(nowNs);
+            } else if (brokers.loop.random().nextInt(Reports.FULL_WEIGHT) < link.weight()) {
+                return link;
+            } else {
+                link.refreshWeight(nowNs);
+            }
+        }
+        return null;
+    }
+
+    private boolean isGood(Link link, long nowNs) {
+        return link.isFree(false)
+                && link.health().state(nowNs) == State.HEALTHY
+                && link.health().delayNs(nowNs) <= brokers.latency.queuedNs();
+    }
+
+    private @Nullable Link quickest(
+            long publisher, InFlight inFlight, boolean quiet, @Nullable Link avoid, long nowNs) {
+        int count = links.count();
+        long needed = inFlight.bytes() / BYTES_FOR_A_BROKER + inFlight.size() / BATCHES_FOR_A_BROKER;
+        int spread = (int) Math.min(count, leastSpread + needed);
+        int limit = Math.min(count, spread + MOST_FAR);
+        turn = turn + 1 >= spread ? 0 : turn + 1;
+        Link best = null;
+        long bestCost = UNUSABLE;
+        for (int i = 0, standIns = 0; i < limit && bestCost > 0; i++) {
+            boolean overflows = best != null && overflows(best, bestCost, nowNs);
+            if (i >= spread + standIns + (overflows ? FAR_FOR_OVERFLOW : 0)) {
+                break;
+            }
+            int index = i < spread ? brokerAt(publisher, (turn + i) % spread, count) : farBrokerAt(publisher, i, count);
+            Link link = links.want(index, nowNs);
+            State state = link.isDown() ? State.DOWN : link.health().state(nowNs);
+            standIns += link == avoid || state != State.HEALTHY ? 1 : 0;
+            long cost = link.isUp() ? cost(link, state, link == avoid, quiet, nowNs) : UNUSABLE;
+            if (cost < bestCost) {
+                best = link;
+                bestCost = cost;
+            }
+            if (cost > 0) {
+                link.refreshDelay(nowNs);
+            }
+        }
+        return best;
+    }
+
+    /** A publisher that fills windows by itself is one of the heaviest, and more connections would get round its share. */
+    private boolean overflows(Link best, long cost, long nowNs) {
+        return (ownConnections ? best.health().delayNs(nowNs) : cost) > brokers.latency.queuedNs();
+    }
+
+    /** 0 for a link that is as good as any, and otherwise about how long a batch would take through it. */
+    private long cost(Link link, State state, boolean avoided, boolean quiet, long nowNs) {
+        Latency latency = brokers.latency;
+        long delayNs = Math.max(link.health().delayNs(nowNs), state == State.HEALTHY ? 0 : 2 * latency.queuedNs());
+        boolean free = link.isFree(quiet);
+        if (free && !avoided && keepsTurn(state, delayNs)) {
+            return 0;
+        }
+        long waitNs = free ? 0 : latency.queuedNs() + link.waitNs(delayNs + latency.usualRoundTripNs());
+        long lastResort = avoided ? 1L << 62 : state.compareTo(State.STUCK) >= 0 ? 1L << 61 : 0;
+        return 1 + link.weigh(delayNs) + waitNs + lastResort;
+    }
+
+    /** All clients see a broker's delay at once, and late. If they all left it they would swamp the next, so some stay. */
+    private boolean keepsTurn(State state, long delayNs) {
+        double ratio = (double) brokers.latency.lateNs() / Math.max(1, delayNs);
+        return ratio >= 1 || (state == State.HEALTHY && brokers.loop.random().nextDouble() < ratio * ratio);
+    }
+
+    /** The index of a publisher's broker of some rank. Ranks below the number of brokers give each broker once. */
+    static int brokerAt(long publisher, int rank, int brokers) {
+        return inRun(Buckets.ofPublisher(publisher), publisher, rank, brokers);
+    }
+
+    /** Where there is room for it, each further rank has a run of its own, and neighbouring buckets' lie far apart. */
+    static int farBrokerAt(long publisher, int rank, int brokers) {
+        int bucket = Buckets.ofPublisher(publisher);
+        int scattered = (bucket * 633 + rank * 317) % Buckets.COUNT;
+        return inRun(brokers > 2 * NEIGHBOURS ? scattered : bucket, publisher, rank, brokers);
+    }
+
+    private static int inRun(int bucket, long publisher, int rank, int brokers) {
+        int neighbours = Math.min(NEIGHBOURS, brokers);
+        int first = bucket * brokers / Buckets.COUNT;
+        int offset = (int) (publisher * 0x9E3779B97F4A7C15L >>> 40);
+        return (first + (rank < neighbours ? (offset + rank) % neighbours : rank)) % brokers;
+    }
+}

@@ -1,0 +1,112 @@
+package io.weft.client.publish;
+
+import io.weft.client.context.ClientContext;
+import io.weft.protocol.front.Describe.Server;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.HedgeBudget;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.publish.Reports;
+import io.weft.protocol.wire.Failure;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What one loop knows of the cluster's brokers, whichever of its connections it learnt that on. */
+final class Brokers {
+    private static final Logger LOG = LoggerFactory.getLogger(Brokers.class);
+    private static final long TROUBLE_NS = 10_000_000_000L;
+
+    final Loop loop;
+    final Timers timers;
+    final Latency latency = new Latency();
+    final HedgeBudget hedges;
+    final Counts counts = new Counts();
+    /** How many links owe answers. */
+    int busyLinks;
+    /** Whether the broker that was heard last has room to spare, so that fewer brokers might do. */
+    boolean underused;
+
+    private final ClientContext context;
+    private final int lane;
+    /** Kept as long as the links that share them, also while a broker is away. */
+    private final Map<String, Broker> known = new LinkedHashMap<>();
+
+    private List<String> addresses = List.of();
+    private int digest;
+    private String trouble = "";
+    private long troubleNs;
+    private long turn;
+    private long turnReadNs = Long.MIN_VALUE;
+
+    Brokers(ClientContext context, int lane) {
+        this.context = context;
+        this.loop = context.loop();
+        this.timers = new Timers(loop);
+        this.hedges = new HedgeBudget(loop.nowNs());
+        this.lane = lane;
+    }
+
+    /** The same list until the brokers change. */
+    List<String> addresses() {
+        return addresses;
+    }
+
+    Broker at(String address) {
+        return known.computeIfAbsent(address, unused -> {
+            BrokerHealth health = new BrokerHealth(latency, (from, to) -> {
+                LOG.debug("Broker {} was {} and is {}", address, from, to);
+                if (from == BrokerHealth.State.HEALTHY) {
+                    counts.onBrokerLeft();
+                }
+            });
+            return new Broker(loop, timers, latency, new Endpoint(address, Service.BROKER, lane), health);
+        });
+    }
+
+    /** The current turn of the {@link Preference}. */
+    long turn(long nowNs) {
+        if (turnReadNs < nowNs - Preference.CLOCK_READ_NS) {
+            turnReadNs = nowNs;
+            turn = Preference.turn(loop.wallMs());
+        }
+        return turn;
+    }
+
+    void onTopology() {
+        List<Server> servers =
+                context.topology().servers().stream().filter(Server::broker).toList();
+        addresses = servers.stream().map(Server::address).toList();
+        digest = Reports.digest(servers.stream().mapToInt(Server::id));
+    }
+
+    void onSend(boolean again, int bytes, long nowNs) {
+        counts.onSend(again);
+        if (!again) {
+            hedges.onFirstSend(bytes, nowNs);
+        }
+    }
+
+    void compare(int theirDigest) {
+        if (theirDigest != digest) {
+            context.dispute();
+        }
+    }
+
+    void onLinkDown(String address, Failure cause) {
+        trouble = " (broker " + address + ": " + cause.message() + ")";
+        troubleNs = loop.nowNs();
+        context.refresh();
+    }
+
+    /** The latest failure of a link, to be put into a sentence, or nothing. */
+    String trouble() {
+        return loop.nowNs() - troubleNs < TROUBLE_NS ? trouble : "";
+    }
+
+    void close() {
+        known.values().forEach(Broker::close);
+    }
+}

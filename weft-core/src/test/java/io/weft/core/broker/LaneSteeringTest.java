@@ -1,0 +1,79 @@
+package io.weft.core.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.protocol.publish.Reports;
+import java.util.function.DoubleUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A lane's two controllers, each against a model of what its delay depends on. */
+class LaneSteeringTest {
+    private static final long MS = 1_000_000;
+    private static final int MOST_UNITS = 16_384;
+
+    private final LaneDelay delay = new LaneDelay();
+    private final DelayLimit limit = new DelayLimit(delay, MOST_UNITS, 1024);
+    private long nowNs;
+
+    @Test
+    void aQueueIsHeldNearTheTargetForGood() {
+        delay.raiseFloor(MS);
+
+        assertThat(overload(60_000, units -> 1 + units / 100)).isBetween(5.0, 15.0);
+    }
+
+    @Test
+    void aDiskThatHasBecomeSlowIsNotTakenForAQueue() {
+        overload(500, units -> 1);
+        overload(1_000, units -> 30);
+
+        assertThat(limit.isOpen()).isTrue();
+    }
+
+    @Test
+    void oneSlowSyncClosesNothing() {
+        overload(100, units -> 1);
+        overload(3, units -> 200);
+
+        assertThat(limit.isOpen()).isTrue();
+    }
+
+    /** The lane is the first of twelve. Its delay is a fixed part, divided by what is left of its capacity. */
+    @ParameterizedTest
+    @CsvSource({
+        "5, 1, 1000, 1.0, 1.0",
+        "5, 9, 1000, 1.0, 1.0",
+        "128, 1, 1000, 0.4, 0.5",
+        "1000, 1, 1000, 0, 0",
+        "20, 4, 10, 0.01, 0.3"
+    })
+    void theWeightTakesWhatTheLaneHasRoomFor(
+            int clusterMbPerS, int fixedMs, int laneMbPerS, double least, double most) {
+        Consolidation consolidation = new Consolidation(0);
+        for (int ms = 0; ms < 30_000; ms++) {
+            double weight = (double) consolidation.weight(ms * MS) / Reports.FULL_WEIGHT;
+            double mbPerS = clusterMbPerS * (weight + (1 - weight) / 12);
+            consolidation.onBatch((int) (mbPerS * 1000));
+            consolidation.onStored((long) (fixedMs * MS / Math.max(0.01, 1 - mbPerS / laneMbPerS)));
+
+            assertThat(ms < 20_000 ? least : weight).isBetween(least, most);
+        }
+    }
+
+    /** Keeps the limit full, and returns the last delay in milliseconds. */
+    private double overload(int ms, DoubleUnaryOperator delayMsAtUnits) {
+        double delayMs = 0;
+        for (int i = 0; i < ms; i++) {
+            nowNs += MS;
+            delayMs = delayMsAtUnits.applyAsDouble(limit.units());
+            delay.onAdmitted(nowNs);
+            delay.onStored((long) (delayMs * MS), nowNs);
+            limit.onStored((long) (delayMs * MS));
+            limit.onLeft((int) (limit.units() / delayMs));
+            limit.steer((int) limit.units(), 1, nowNs);
+        }
+        return delayMs;
+    }
+}
