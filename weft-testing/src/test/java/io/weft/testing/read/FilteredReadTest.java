@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Routing;
 import io.weft.protocol.net.FrameType;
-import io.weft.protocol.net.Service;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,18 +48,19 @@ class FilteredReadTest {
         scene.topics(batch -> "topic-" + batch % 50).start();
         App app = scene.app("app", reader -> reader.topics("topic-7"));
         scene.run(1_000);
-        int[] fetches = {0};
+        Map<FrameType, Integer> frames = new EnumMap<>(FrameType.class);
         scene.cluster.world().network().intercept(frame -> {
-            fetches[0] += frame.type() == FrameType.BYTES && frame.to() == app.machine ? 1 : 0;
+            if (frame.to() == app.machine) {
+                frames.merge(frame.type(), 1, Integer::sum);
+            }
             return Verdict.DELIVER;
         });
-        long before = app.machine.traffic().frames(Service.INDEX);
 
         scene.publish(11_000);
 
         scene.assertRead(app, 0, sent -> sent.topic().equals("topic-7"));
-        assertThat(fetches[0]).isZero();
-        assertThat(app.machine.traffic().frames(Service.INDEX) - before)
+        assertThat(frames).doesNotContainKey(FrameType.BYTES);
+        assertThat(frames.get(FrameType.EPOCHS))
                 .as("frames for 2,000 batches in two seconds, of which it wants 40")
                 .isLessThan(100);
     }
