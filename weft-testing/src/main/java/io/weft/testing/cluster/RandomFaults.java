@@ -121,7 +121,10 @@ final class RandomFaults {
                 forAWhile(
                         () -> machine.disk().setSyncTime(upToMs(300)),
                         () -> machine.disk().setSyncTime(USUAL_SYNC));
-            case FAILED_SYNC -> machine.disk().failNextSyncs(1);
+            case FAILED_SYNC -> {
+                machine.disk().forgetFailedWrites();
+                machine.disk().failNextSyncs(1);
+            }
             case EMPTY_DISK -> replaceDisk(machine, machine.disk()::wipe);
             case OLD_DISK -> restoreOldCopy(id);
             case BIT_FLIP -> machine.disk().flipBit(path -> true);
