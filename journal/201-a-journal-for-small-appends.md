@@ -3,7 +3,7 @@
 ## The problem
 
 At 5,000 single messages a second, five nodes made 15 streams that each synced about 1 KiB. A trace of the disk
-(`bench/disk-trace`) showed 9,900 small writes, 8,500 inode and extent blocks and 5,700 flushes a second. Each append also woke
+(`bench/disk-trace`) showed 9,900 small writes, about 8,500 blocks of metadata and 5,700 flushes a second. Each append also woke
 three threads in a row. [200](200-the-write-paths-roofline.md) has the counts.
 
 [24](24-one-journal-for-each-disk.md) had turned a journal down because it made the journal the stored format. That needs an
@@ -43,7 +43,37 @@ the others, now waits. After a commit of over 20 ms the lane goes back to disk l
 
 ## What each part gains
 
-RESULTS
+Five nodes, 5,000 single messages a second, JDK 25. One cluster switched between the designs while it ran
+([patch](alternatives/switched-write-path.patch)). "Few writers" is an early form of putting a light load on few brokers.
+
+On an idle 32-core machine, two trials of 3 s each. Cells are ack p50 / p99 in ms, and the wake-ups of all nodes in the second trial.
+
+| Design | Five writers | Few writers |
+| --- | --- | --- |
+| Files, disk loops (as before) | 3.8 / 8.0, 3.7 / 6.0; 109,000/s | 3.3 / 6.1, 3.8 / 6.7; 53,000/s |
+| Files, one thread | 7.3 / 19, 4.7 / 7.7; 73,000/s | 3.1 / 5.3, 3.6 / 5.9; 49,000/s |
+| Journal, disk loops | 3.8 / 27, 3.5 / 15; 90,000/s | Not run |
+| **Journal, one thread** | 3.2 / 7.0, 3.2 / 6.1; 75,000/s | 3.0 / 9.5, 2.8 / 18; 54,000/s |
+
+Such short trials say little about a p99, and three of the journal's were bad. So two busy 8-core machines switched every 900 ms for 110 s,
+with about 90,000 messages in each cell. The shards ran beside the root's leader by then.
+
+| Design | Five writers | Few writers |
+| --- | --- | --- |
+| Files, disk loops | 9.25 / 23.9 | 4.9 / 13.7 |
+| Files, one thread | 10.4 / 28.2 | 5.05 / 14.9 |
+| Journal, disk loops | 7.85 / 21.1 | 4.6 / 13.5 |
+| **Journal, one thread** | 7.5 / 21.6 | 4.55 / 12.4 |
+
+**One thread by itself loses**, since a lane's three syncs then come one after another. The journal by itself takes 6% to 15% off the
+median, and both together 7% to 19%. The 40% fewer wake-ups that we expected came to 31% with five writers and to none with few,
+because a quicker stage starts more rounds. Metadata writes fell from 8,500 a second to 1,500.
+
+## Power cuts
+
+Five machines of two cores, ext4 with its journal, under a checked load. All five lost power at once six times, five of them at
+4,000 messages a second and one with 60,000 offered, and one machine once more. Of 1,880,000 acknowledged messages, a final replay read
+all, with no violation. As a control, the journal files were deleted after a seventh cut: five segments then had no whole copy, and the log stopped and said so.
 
 ## Not built
 
