@@ -38,8 +38,8 @@ was written again. That showed how long bytes depended on a file which nothing s
 
 The lane waits for the commit itself, which saves two of three wake-ups. It then cannot answer a writer's probes, so a sudden
 stall looks like a frozen replica. Both are left after 90 ms, and membership, reads and system segments have other loops. But when
-a disk that all replicas share stalled, five writers moved seven times for nothing. So a writer whose own copy is silent, like all
-the others, now waits. After a commit of over 20 ms the lane goes back to disk loops for 2 s, so a disk that stays slow is judged as before.
+a disk that all replicas share stalled, five writers moved seven times for nothing. So a writer must wait when its own copy is as late as
+all the others, which `JournalTest` checks. After a commit of over 20 ms the lane goes back to disk loops for 2 s, so a disk that stays slow is judged as before.
 
 ## What each part gains
 
@@ -87,4 +87,4 @@ cannot be the same one. Only different messages could share, at the price of tyi
 
 - Up to 16 MiB of disk for each lane, and each byte of a light load is written twice and cached on all its replicas.
 - A replay may need new blocks. If a disk both loses power and is filled by another program, its open copies count as missing
-  until a start with room.
+  until there is room again. Writing zeros ahead in each file would prevent that, and write a light load three times.

@@ -220,7 +220,7 @@ final class FetchLane {
                     read.run();
                 }
             } else if (filter != null || range.length < LEAST_ZERO_COPY_BYTES) {
-                new Read(range, filter, copy, 0).runHere();
+                DiskLoops.runHere(new Read(range, filter, copy, 0));
             } else {
                 servedBytes.increment(range.length);
                 FileRange bytes = new FileRange(file, range.fileOffset(), range.length);
@@ -258,16 +258,6 @@ final class FetchLane {
                 this.range = range;
                 this.copy = copy;
                 this.frame = frame(range, filter == null ? range.length : likelyBytes(filter));
-            }
-
-            void runHere() {
-                try {
-                    run();
-                } catch (IOException e) {
-                    onDone(e);
-                    return;
-                }
-                onDone(null);
             }
 
             @Override

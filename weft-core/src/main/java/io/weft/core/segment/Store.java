@@ -16,6 +16,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.wire.Done;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,7 @@ public final class Store {
     private static final int FETCH_LOOPS_FOR_A_LANE = 4;
 
     private static final long RETRY_NS = 50_000_000;
+    private static final long REPLAY_AGAIN_NS = 2_000_000_000L;
 
     private final Host host;
     private final Agent agent;
@@ -70,15 +72,28 @@ public final class Store {
         });
     }
 
-    /** A node must start on a full disk. The copies that it could not complete count as missing until a later start does. */
+    /** A node must start on a full disk. The copies that it could not complete count as missing until there is room. */
     private static boolean replayJournals(Shelf shelf) {
         try {
             new JournalFiles().replay(shelf);
             return true;
         } catch (IOException e) {
-            LOG.warn("Cannot replay the journal, which is kept for the next start: {}", e.getMessage());
+            LOG.warn("Cannot replay the journal, so its copies count as missing until that works: {}", e.getMessage());
             return false;
         }
+    }
+
+    /** The keeper's disk loop does it, so no copy is sealed or replaced meanwhile. */
+    private void replayLater(Loop loop, DiskLoops keeperDisk) {
+        loop.schedule(
+                REPLAY_AGAIN_NS,
+                () -> keeperDisk.submit(
+                        () -> {
+                            new JournalFiles().replay(shelf);
+                            return new Done();
+                        },
+                        done -> LOG.info("The journal has been replayed"),
+                        failure -> replayLater(loop, keeperDisk)));
     }
 
     private void startSystem(Cluster cluster) {
@@ -115,6 +130,9 @@ public final class Store {
                                 () -> new Intact(checker.intactEnd(ask.segment(), ask.offset(), ask.length())),
                                 reply::send,
                                 failure -> reply.fail(AppendLane.failure(failure))));
+        if (!replayed) {
+            replayLater(loop, keeperDisk);
+        }
         serveFetches(segment -> loop.execute(() -> scrubber.suspect(segment)));
         for (int i = 0; i < lanes; i++) {
             startAppendLane(i, new Host.Lane(loop, routes));

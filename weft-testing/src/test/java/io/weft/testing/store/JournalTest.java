@@ -93,6 +93,24 @@ class JournalTest {
     }
 
     @Test
+    void aReplayThatFindsTheDiskFullIsFinishedOnceThereIsRoom() {
+        StoreRig rig = new StoreRig(1, 0, 1, "segment.bytes", "128MiB");
+        rig.new Load(1);
+        rig.run(1300);
+        rig.machine(1).cutPower();
+        rig.machine(1).disk().takeAllFreeSpace(true);
+        rig.start(1);
+        rig.run(5000);
+        assertThat(rig.root.catalog().underReplicatedSegments()).isPositive();
+
+        rig.machine(1).disk().takeAllFreeSpace(false);
+        rig.machine(1).disk().setCapacity(Long.MAX_VALUE);
+        rig.awaitWhole();
+        restart(rig);
+        rig.verify();
+    }
+
+    @Test
     void disksThatAllStallForAMomentAreNotLeft() {
         StoreRig rig = new StoreRig(1, 2, 5, "segment.bytes", "128MiB");
         List<StoreRig.Load> loads = loads(rig);
