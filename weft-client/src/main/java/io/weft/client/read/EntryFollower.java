@@ -1,5 +1,6 @@
 package io.weft.client.read;
 
+import io.weft.protocol.index.PackedEntries;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.protocol.feed.Filter;
@@ -211,9 +212,11 @@ final class EntryFollower {
         }
     }
 
-    private void onEntries(Session sender, ByteBuf body) {
-        MalformedException.require(body.readableBytes() % Entries.BYTES == Long.BYTES, "truncated entries");
-        long position = body.readLong();
+    private void onEntries(Session sender, ByteBuf frame) {
+        MalformedException.require(frame.readableBytes() >= Long.BYTES, "truncated entries");
+        long position = frame.readLong();
+        ByteBuf body = filter == null ? frame : PackedEntries.unpack(frame);
+        MalformedException.require(body.readableBytes() % Entries.BYTES == 0, "truncated entries");
         MalformedException.require(!body.isReadable() || position <= nextPosition, "a gap in the entries");
         if (left != null && left.session == sender) {
             closeSession();

@@ -1,5 +1,6 @@
 package io.weft.core.index;
 
+import io.weft.protocol.index.PackedEntries;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
@@ -110,13 +111,12 @@ final class EntryFollower {
             return false;
         }
         int messages = Entries.messages(bytes, at);
-        Entries.write(
+        writeSelected(
                 holesUpTo(first),
                 Entries.segment(bytes, at),
                 Entries.offset(bytes, at),
                 Entries.length(bytes, at),
                 messages);
-        creditBytes -= Entries.BYTES;
         position = first + messages;
         sentPosition = position;
         inPass = creditBytes > 0;
@@ -162,11 +162,20 @@ final class EntryFollower {
         selected = frame;
         while (sentPosition < end) {
             int skipped = (int) Math.min(Integer.MAX_VALUE, end - sentPosition);
-            Entries.write(frame, Entries.HOLE, 0, 0, skipped);
-            creditBytes -= Entries.BYTES;
+            writeSelected(frame, Entries.HOLE, 0, 0, skipped);
             sentPosition += skipped;
         }
         return frame;
+    }
+
+    /** Credit counts whole entries, which is what the reader keeps. */
+    private void writeSelected(ByteBuf frame, long segment, int offset, int length, int messages) {
+        if (session.connection().peerRelease() < 2) {
+            Entries.write(frame, segment, offset, length, messages);
+        } else {
+            PackedEntries.write(frame, segment, offset, length, messages);
+        }
+        creditBytes -= Entries.BYTES;
     }
 
     private void send(List<Epoch> run) {

@@ -10,13 +10,13 @@ public final class RelaySettings {
             "256MiB",
             1024,
             1L << 40,
-            "Memory for ordered chunks that other readers may want, on relays and, for filtered reads, on brokers");
+            "Memory for ordered chunks that other readers may want, on relays and on brokers that stand in for them");
     public static final Setting<Integer> THREADS = Setting.number(
             "relay.threads",
             Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 2)),
             1,
             256,
-            "Threads that serve readers on a relay. A broker uses up to four for filtered reads");
+            "Threads that serve readers on a relay. A broker that stands in for relays uses up to four");
     public static final Setting<Integer> STRIPE_POSITIONS = Setting.number(
             "relay.stripe.positions",
             4096,

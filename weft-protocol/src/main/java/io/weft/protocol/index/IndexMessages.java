@@ -17,7 +17,7 @@ public final class IndexMessages {
     public record FollowEntries(long position, int creditBytes) {}
 
     /**
-     * The same for the entries whose tags may match a filter, with holes in place of the others and no tags. A hole at the
+     * The same for the entries whose tags may match a filter, {@link PackedEntries packed}, with holes in place of the others. A hole at the
      * end of the log waits for the next heartbeat. It needs an upgraded cluster, and the right to read the named topics.
      */
     public record FollowSelected(long position, int creditBytes, Filter filter) {}

@@ -39,8 +39,7 @@ class FeedTest {
         scene.assertRead(topic, 0, sent -> sent.topic().equals("topic-7"));
         scene.assertRead(keys, 0, sent -> Slots.ofRouting(Routing.ofKey(sent.key())) % 100 == 3);
         assertThat(topic.bytesReceived() / (double) all.bytesReceived()).isBetween(0.007, 0.015);
-        // No tag rules out a batch of several keys, so without relays it gets an entry for each.
-        assertThat(keys.bytesReceived() / (double) all.bytesReceived()).isBetween(0.007, relays == 0 ? 0.02 : 0.017);
+        assertThat(keys.bytesReceived() / (double) all.bytesReceived()).isBetween(0.007, 0.017);
     }
 
     @Test
