@@ -1,6 +1,5 @@
 package io.weft.core.index;
 
-import io.weft.protocol.index.PackedEntries;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
@@ -9,6 +8,7 @@ import io.weft.core.epoch.Slice;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.Entries;
 import io.weft.protocol.index.IndexMessages.FollowFailed;
+import io.weft.protocol.index.PackedEntries;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Session;
