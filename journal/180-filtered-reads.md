@@ -65,6 +65,7 @@ was served and relayed, over what was published.
 | A key share of mixed batches | No tag helps, so it gets every entry: 1.8% for a share of 1.2%. Varints brought it under 1.7%. The replica still reads each batch once for each such reader |
 | A replay of a rare topic | Tags alone skip its neighbours' bytes. Summaries could skip their entries too, and are not used: for a log of single messages of 1 KiB the index alone is over 2% of the bytes |
 | A slow member of a shared tail | Copying each member's batches would bound its memory exactly, at 4.7 copies of the log. Members share buffers instead, and one that is behind gives them back |
+| Who may join? | At first a reader within 100 ms of the end. Thirty groups of four members, on an overloaded machine, were sent 12 times the log in a run of 5 s. With a limit of a second it was 9 times on cold nodes, and 1.7 over 13 s, against 1.04 for exclusive groups. A member reads alone for a moment after each rebalance, which is the likely rest |
 
 The reader of very large batches now makes brokers serve 452 MB of a 452 MB log. Through relays, and for clients of 2a076a4, a
 batch is still fetched once for each stripe that it crosses.

@@ -16,8 +16,13 @@ import org.jspecify.annotations.Nullable;
  * application falls behind. Wherever chunks come from, each one in the inbox begins exactly where the last one ended.
  */
 public final class Subscription implements ChunkSource.Listener {
-    /** It is at the tail if the application gets to where the log ended within this time. */
-    private static final long LOOK_NS = 100_000_000;
+    private static final long LOOK_NS = 50_000_000;
+
+    /**
+     * It is at the tail if the application gets to where the log ended within so many looks. Reading alone costs more, so
+     * under a strict limit the readers of a busy client would keep each other from joining.
+     */
+    private static final int MOST_LOOKS = 20;
 
     private static final long LONGEST_REJOIN_NS = 3_000_000_000L;
 
@@ -28,7 +33,7 @@ public final class Subscription implements ChunkSource.Listener {
     private final Inbox inbox;
     private final int round;
     private final @Nullable SharedTail tail;
-    private final Backoff rejoin = new Backoff(LOOK_NS, LONGEST_REJOIN_NS);
+    private final Backoff rejoin = new Backoff(2 * LOOK_NS, LONGEST_REJOIN_NS);
 
     /** Parts of the shared tail that wait until its own source has reached them. */
     private final ArrayDeque<Chunk> early = new ArrayDeque<>();
@@ -189,23 +194,28 @@ public final class Subscription implements ChunkSource.Listener {
 
     /** Runs again and again while it reads from that source of its own. */
     private void lookForTail(SharedTail shared, PlannedSource own) {
-        Runnable again = () -> lookForTail(shared, own);
         if (source != own || closed) {
             return;
-        } else if (!shared.hasCompany()) {
-            home.loop().schedule(PlannedSource.WATCH_NS, again);
+        }
+        if (shared.hasCompany()) {
+            askBounds(bounds -> joinAt(shared, own, bounds.end(), MOST_LOOKS));
+        } else {
+            home.loop().schedule(PlannedSource.WATCH_NS, () -> lookForTail(shared, own));
+        }
+    }
+
+    private void joinAt(SharedTail shared, PlannedSource own, long end, int looksLeft) {
+        if (source != own || closed) {
             return;
         }
-        askBounds(bounds -> home.loop().schedule(LOOK_NS, () -> {
-            if (source != own || closed) {
-                return;
-            } else if (inbox.firstPosition(nextPosition) >= bounds.end()) {
-                joined = true;
-                shared.join(home, this, bounds.end());
-            } else {
-                home.loop().schedule(PlannedSource.WATCH_NS, again);
-            }
-        }));
+        if (inbox.firstPosition(nextPosition) >= end) {
+            joined = true;
+            shared.join(home, this, end);
+        } else if (looksLeft > 0) {
+            home.loop().schedule(LOOK_NS, () -> joinAt(shared, own, end, looksLeft - 1));
+        } else {
+            lookForTail(shared, own);
+        }
     }
 
     private void leaveTail() {
