@@ -10,8 +10,8 @@ import java.util.Objects;
  * call it.
  */
 public final class BackgroundBudget {
-    /** The floor is this, and a sixteenth of what is appended. */
-    private static final long LEAST_BYTES_PER_S = 384 << 10;
+    /** The floor is this, and a share of what is appended. */
+    public static final long LEAST_BYTES_PER_S = 384 << 10;
 
     private static final double MOST_BYTES_PER_S = 1e11;
     private static final long INTERVAL_NS = 50_000_000;
@@ -21,7 +21,7 @@ public final class BackgroundBudget {
     private static final long STEP_NS = 5_000_000;
 
     private final Map<Work, Account> accounts = new EnumMap<>(Work.class);
-    private double floorBytesPerS = LEAST_BYTES_PER_S;
+    private double appendedBytesPerS;
     private long appendedBytes;
     private boolean started;
     private boolean delayed;
@@ -31,14 +31,21 @@ public final class BackgroundBudget {
 
     /** Each kind starts from the floor, since a disk that bears the scrub says nothing of a link that repair needs. */
     public enum Work {
-        REPAIR,
-        SCRUB,
-        CATCHING_UP
+        REPAIR(1.0 / 32),
+        SCRUB(1.0 / 32),
+        /** With three copies this is half as much again as a reader at the tail takes, so one that is behind gains on it. */
+        CATCHING_UP(0.5);
+
+        private final double floorShare;
+
+        Work(double floorShare) {
+            this.floorShare = floorShare;
+        }
     }
 
     public BackgroundBudget() {
         for (Work work : Work.values()) {
-            accounts.put(work, new Account());
+            accounts.put(work, new Account(work));
         }
     }
 
@@ -56,9 +63,9 @@ public final class BackgroundBudget {
         account(work).owedBytes += bytes;
     }
 
-    /** How much to do at once, for work that can choose. */
-    public synchronized long stepBytes(Work work) {
-        return (long) (account(work).bytesPerS * STEP_NS / 1e9);
+    /** How much to do at once, for work that takes one step at a time, the last of which took so long. */
+    public synchronized long stepBytes(Work work, long lastStepNs) {
+        return (long) (account(work).bytesPerS * Math.max(STEP_NS, Math.min(lastStepNs, INTERVAL_NS)) / 1e9);
     }
 
     /** A new source of delays, for one loop. */
@@ -70,13 +77,13 @@ public final class BackgroundBudget {
         return Objects.requireNonNull(accounts.get(work));
     }
 
-    /** Returns whether background work is too little to explain a delay. */
+    /** Returns whether background work is too little to explain a delay. The scrub never ends, so it counts as usual. */
     private synchronized boolean onInterval(boolean overTarget, long bytes, long nowNs) {
         advance(nowNs);
         appendedBytes += bytes;
         appendedNs = nowNs;
         delayed |= overTarget;
-        return accounts.values().stream().allMatch(account -> account.usedBytesPerS < 1.5 * floorBytesPerS);
+        return accounts.values().stream().allMatch(account -> account.work == Work.SCRUB || account.usedBytesPerS < 1.5 * account(Work.REPAIR).floorBytesPerS());
     }
 
     private void advance(long nowNs) {
@@ -94,7 +101,7 @@ public final class BackgroundBudget {
         }
         long elapsedNs = nowNs - intervalNs;
         if (elapsedNs >= INTERVAL_NS) {
-            floorBytesPerS += (LEAST_BYTES_PER_S + appendedBytes * 1e9 / elapsedNs / 16 - floorBytesPerS) / 4;
+            appendedBytesPerS += (appendedBytes * 1e9 / elapsedNs - appendedBytesPerS) / 4;
             for (Account account : accounts.values()) {
                 account.steer(elapsedNs, nowNs - appendedNs >= QUIET_NS);
             }
@@ -105,10 +112,19 @@ public final class BackgroundBudget {
     }
 
     private final class Account {
+        final Work work;
         double bytesPerS = MOST_BYTES_PER_S;
         double usedBytesPerS;
         double owedBytes;
         double paidBytes;
+
+        Account(Work work) {
+            this.work = work;
+        }
+
+        double floorBytesPerS() {
+            return LEAST_BYTES_PER_S + work.floorShare * appendedBytesPerS;
+        }
 
         void pay(long elapsedNs) {
             double bytes = Math.min(owedBytes, bytesPerS * elapsedNs / 1e9);
@@ -120,23 +136,25 @@ public final class BackgroundBudget {
         void steer(long elapsedNs, boolean quiet) {
             usedBytesPerS += (paidBytes * 1e9 / elapsedNs - usedBytesPerS) / 4;
             paidBytes = 0;
-            double next = Math.min(bytesPerS, 16 * usedBytesPerS) * (delayed ? 0.5 : 1.125);
-            bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(floorBytesPerS, next);
+            double next = delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) / 2 : Math.min(bytesPerS * 1.0625 + LEAST_BYTES_PER_S / 4.0, 16 * usedBytesPerS);
+            bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(floorBytesPerS(), next);
         }
     }
 
     /** Judges one loop's delays, an interval at a time, against what they are with next to no background work. */
     public final class Signal {
         private static final int LEAST_SAMPLES = 8;
+        private static final long MEMORY_NS = 800_000_000;
         private static final long JITTER_NS = 250_000;
 
         private long usualNs;
+        private long deviationNs;
         private long sinceNs;
         private long sumNs;
         private long bytes;
         private int samples;
 
-        /** So many bytes were appended, and took this long to be synced. */
+        /** An append took this long to be synced. Its bytes are given where they reach this node's disk. */
         public void onDelay(long delayNs, long appended, long nowNs) {
             sinceNs = samples == 0 ? nowNs : sinceNs;
             sumNs += delayNs;
@@ -145,8 +163,12 @@ public final class BackgroundBudget {
             if (nowNs - sinceNs >= (samples < LEAST_SAMPLES ? QUIET_NS / 2 : INTERVAL_NS)) {
                 long meanNs = sumNs / samples;
                 usualNs = usualNs == 0 ? meanNs : usualNs;
-                boolean blameless = onInterval(meanNs > usualNs + usualNs / 2 + JITTER_NS, bytes, nowNs);
-                usualNs += (meanNs - usualNs) / (meanNs < usualNs ? 16 : blameless ? 64 : 512);
+                long errorNs = meanNs - usualNs;
+                boolean blameless = onInterval(errorNs > Math.max(usualNs / 4, 2 * deviationNs) + JITTER_NS, bytes, nowNs);
+                // What background work adds becomes usual too, but slowly. So readers that need more than is spare get it.
+                double gain = Math.min(1, (double) (nowNs - sinceNs) / MEMORY_NS);
+                usualNs += (long) (errorNs * (blameless ? Math.min(1, 2 * gain) : gain / 32));
+                deviationNs += blameless ? (long) ((Math.min(Math.abs(errorNs), usualNs) - deviationNs) * gain) : 0;
                 sumNs = 0;
                 bytes = 0;
                 samples = 0;

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
+import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.segment.FreeFiles.Use;
@@ -68,6 +69,7 @@ final class AppendLane {
     private final Disk folder;
     private final DiskLoops disks;
     private final Timer syncTime;
+    private final BackgroundBudget.Signal delays;
     private final OncePerTurn commit;
     private final Long2ObjectLinkedOpenHashMap<Appender> appenders = new Long2ObjectLinkedOpenHashMap<>();
     private final List<Appender> due = new ArrayList<>();
@@ -87,6 +89,7 @@ final class AppendLane {
         this.folder = host.disk();
         this.disks = new DiskLoops(host, cluster.loop(), name + "-disk", DISK_LOOPS);
         this.syncTime = host.metrics().timer("weft.store.sync", "use", use == Use.BATCHES ? "batches" : "system");
+        this.delays = host.background().signal();
         this.commit = new OncePerTurn(cluster.loop(), this::commit);
         this.group = journalLane == NO_JOURNAL
                 ? null
@@ -343,6 +346,11 @@ final class AppendLane {
                 hasFailed |= !(failure instanceof FreeFiles.FullException);
                 end(failure(failure));
             } else {
+                long nowNs = cluster.loop().nowNs();
+                if (use == Use.BATCHES) {
+                    copy.onBatches(nowNs);
+                    delays.onDelay(nowNs - startedNs, writingBytes, nowNs);
+                }
                 Connection connection = session.connection();
                 ByteBuf frame = connection.frame(FrameType.SYNCED, StoreMessages.SYNCED_BYTES);
                 connection.send(frame.writeLong(segment).writeInt(writingEnd));

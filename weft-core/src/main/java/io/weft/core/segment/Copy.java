@@ -36,6 +36,11 @@ final class Copy {
     /** Whether a sync has failed, so that bytes from before may be missing on the medium whatever a later one says. */
     boolean syncFailed;
 
+    /** Whether it is known to hold batches, and if so when it was last written, or else when this process found it. */
+    volatile boolean batches;
+
+    volatile long writtenNs;
+
     boolean sealed;
     int pins;
 
@@ -43,5 +48,10 @@ final class Copy {
         this.segment = segment;
         this.name = name;
         this.readableBytes = readableBytes;
+    }
+
+    void onBatches(long nowNs) {
+        writtenNs = nowNs;
+        batches = true;
     }
 }

@@ -61,6 +61,13 @@ final class CopyWriter {
         }
     }
 
+    /** Notes when batches were last stored, which tells readers at the tail from those that are behind. */
+    void onBatches(long nowNs) {
+        if (copy != null) {
+            copy.onBatches(nowNs);
+        }
+    }
+
     void close() throws IOException {
         Copy written = copy;
         if (written != null) {

@@ -2,6 +2,7 @@ package io.weft.core.segment;
 
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
+import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.protocol.feed.Filter;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * a filtered reader it checks them itself, and sends what that wants and may read.
  *
  * <p>Recent bytes go from the page cache to the socket without a copy. Older ones are read by disk loops, so neither
- * appends nor readers at the tail wait behind them. Those wait their turn for the node's memory. A reader that stops
+ * appends nor readers at the tail wait behind them. Those wait their turn for the node's memory. A reader that is
+ * behind is paced by a {@link CatchUpQueue}. A reader that stops
  * reading holds a few MiB and a queue of requests.
  */
 final class FetchLane {
@@ -53,6 +55,7 @@ final class FetchLane {
 
     private final Shelf shelf;
     private final Loop loop;
+    private final BackgroundBudget background;
     private final MemoryShare memory;
     private final MemoryShare filterMemory;
     private final MessageSelector selector = new MessageSelector();
@@ -76,6 +79,7 @@ final class FetchLane {
     FetchLane(Host host, Loop loop, Shelf shelf, String name, LongConsumer onSuspect) {
         this.shelf = shelf;
         this.loop = loop;
+        this.background = host.background();
         this.memory = host.memory().share(MemoryUse.DISK_READS);
         this.filterMemory = host.memory().share(MemoryUse.FILTERS);
         this.disks = new DiskLoops(host, loop, name + "-disk", DISK_LOOPS);
@@ -112,6 +116,7 @@ final class FetchLane {
         private final ArrayDeque<Record> queued = new ArrayDeque<>();
 
         private final @Nullable Filter[] filters = new Filter[FetchMessages.FILTERS];
+        private final CatchUpQueue catchingUp = new CatchUpQueue(background, loop, this::serve);
         private long filterBytes;
         private long busyBytes;
         private boolean paused;
@@ -183,26 +188,37 @@ final class FetchLane {
                 return;
             }
             serving = true;
-            while (!queued.isEmpty() && busyBytes < MAX_BUSY_BYTES && session.isOpen() && connection.isWritable()) {
-                Record next = queued.removeFirst();
+            while (busyBytes < MAX_BUSY_BYTES && session.isOpen() && connection.isWritable()) {
+                // A filter is not replaced while fetches are held, since its memory is counted only until then.
+                Record next = queued.peekFirst() instanceof DefineFilter define && filters[define.number()] != null && catchingUp.size() > 0 ? null : queued.pollFirst();
                 if (next instanceof Range range) {
-                    serve(range);
-                } else {
+                    serve(range, range.filter < 0 ? null : filters[range.filter], true);
+                } else if (next != null) {
                     define((DefineFilter) next);
+                } else {
+                    Runnable held = catchingUp.poll();
+                    if (held == null) {
+                        break;
+                    }
+                    held.run();
                 }
             }
             serving = false;
-            if (paused != queued.size() >= MAX_QUEUED) {
+            if (paused != queued.size() + catchingUp.size() >= MAX_QUEUED) {
                 paused = !paused;
                 connection.setReading(!paused);
             }
         }
 
-        private void serve(Range range) {
-            Filter filter = range.filter < 0 ? null : filters[range.filter];
+        private void serve(Range range, @Nullable Filter filter, boolean mayWait) {
             Copy copy = range.filter >= 0 && filter == null ? null : shelf.pin(range.segment);
             if (copy == null) {
                 sendNotHere(range);
+                return;
+            }
+            if (mayWait && catchingUp.isBehind(copy, range.offset + (long) range.length)) {
+                shelf.unpin(copy);
+                catchingUp.add(() -> serve(range, filter, false), range.length);
                 return;
             }
             busyBytes += range.cost();

@@ -1,6 +1,7 @@
 package io.weft.core.segment;
 
 import io.weft.core.segment.ReplicaHealth.State;
+import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.protocol.net.Backoff;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +43,7 @@ final class Lateness {
         for (int i = 0; i < copies; i++) {
             long rivalNs = i == replica ? least(least(tookNs, segment.othersNs), segment.detourNs) : tookNs;
             if (segment.peers[i].health.onSynced(tookNs, rivalNs, toleranceNs)) {
-                avoid(segment.peers[i], nowNs);
+                avoid(segment.peers[i], false, nowNs);
             }
         }
         if (detour) {
@@ -126,7 +127,7 @@ final class Lateness {
                 if (waitNs > 0
                         && segment.detourNs > 0
                         && peer.health.isOutrun(nowNs - segment.detourSinceNs, segment.detourNs, toleranceNs(lateNs))) {
-                    avoid(peer, nowNs);
+                    avoid(peer, isOverdue(peer, waitNs, nowNs), nowNs);
                 }
             }
         }
@@ -143,8 +144,9 @@ final class Lateness {
         return otherOrZeroNs == 0 ? tookNs : Math.min(tookNs, otherOrZeroNs);
     }
 
-    private void avoid(Peer peer, long nowNs) {
-        if (peers.choose(List.of(peer.replica)) != null) {
+    private void avoid(Peer peer, boolean stalled, long nowNs) {
+        List<Replica> others = peers.choose(List.of(peer.replica));
+        if (others != null && (stalled || peers.keepsRacks(others))) {
             peer.health.avoid(nowNs);
         }
     }

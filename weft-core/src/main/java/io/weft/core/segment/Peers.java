@@ -39,6 +39,7 @@ final class Peers {
     private int from;
 
     private int avoided;
+    private long racks;
     private boolean changed = true;
 
     Peers(Cluster cluster, MeterRegistry metrics, Routes routes, int lane, int copies) {
@@ -73,6 +74,8 @@ final class Peers {
         }
         makeRoom(List.of());
         avoided = inState(State.AVOIDED).size();
+        List<Replica> best = choose(List.of());
+        racks = best == null ? 0 : racks(best);
         changed = false;
         return true;
     }
@@ -150,10 +153,12 @@ final class Peers {
 
     /** Whether a segment that was registered earlier is on as many machines as the cluster now calls for. */
     boolean isSpread(SegmentInfo segment) {
-        return placement.isSpread(segment.replicas().stream()
-                .map(replica -> members.get(replica.node()))
-                .filter(Objects::nonNull)
-                .toList());
+        return placement.isSpread(members(segment.replicas()));
+    }
+
+    /** Whether some replicas are in as many racks as the best ones. Slowness alone is no reason to have fewer. */
+    boolean keepsRacks(List<Replica> replicas) {
+        return racks(replicas) >= racks;
     }
 
     /** Connects ahead of need, so that a hedge waits for no handshake. */
@@ -177,6 +182,17 @@ final class Peers {
     private @Nullable List<Replica> place(Predicate<Replica> usable) {
         List<Member> chosen = placement.complete(List.of(), from, member -> usable.test(replica(member)));
         return chosen == null ? null : chosen.stream().map(Peers::replica).toList();
+    }
+
+    private long racks(List<Replica> replicas) {
+        return members(replicas).stream().map(Member::rack).distinct().count();
+    }
+
+    private List<Member> members(List<Replica> replicas) {
+        return replicas.stream()
+                .map(replica -> members.get(replica.node()))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private boolean isUp(Replica replica) {

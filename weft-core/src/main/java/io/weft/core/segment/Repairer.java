@@ -84,6 +84,9 @@ final class Repairer {
         /** The new file, until the shelf has it. */
         private @Nullable Copy making;
 
+        /** How long the last step took to write and sync. */
+        private long syncNs;
+
         private boolean whole;
 
         Task(Closed segment, Reply<Done> reply) {
@@ -128,7 +131,7 @@ final class Repairer {
             fetch[0] = fetcher.fetchSome(
                     segment.id(),
                     offset,
-                    (int) Math.max(LEAST_STEP_BYTES, Math.min(budget.stepBytes(Work.REPAIR), MOST_STEP_BYTES)),
+                    (int) Math.max(LEAST_STEP_BYTES, Math.min(budget.stepBytes(Work.REPAIR, syncNs), MOST_STEP_BYTES)),
                     segment.length(),
                     records -> {
                         timeout.cancel();
@@ -144,6 +147,7 @@ final class Repairer {
         private void write(Copy copy, int offset, ByteBuf records) {
             int end = offset + records.readableBytes();
             budget.spend(Work.REPAIR, records.readableBytes(), loop.nowNs());
+            long sinceNs = loop.nowNs();
             repairedBytes.increment(records.readableBytes());
             onDisk(
                     bulkDisk,
@@ -158,6 +162,7 @@ final class Repairer {
                         return new Done();
                     },
                     done -> {
+                        syncNs = loop.nowNs() - sinceNs;
                         long dueNs = startedNs + end * 1_000_000_000L / bytesPerSecond;
                         loop.schedule(Math.max(0, dueNs - loop.nowNs()), () -> fetch(copy, end));
                     });

@@ -117,7 +117,7 @@ final class ReplicaHealth {
     }
 
     private static long excessNs(long tookNs, long rivalNs) {
-        return tookNs - 2 * rivalNs - Patience.MARGIN_NS / 2;
+        return tookNs - 2 * rivalNs - Patience.MARGIN_NS / 4;
     }
 
     private void pause(long nowNs) {

@@ -70,6 +70,7 @@ public final class SegmentWriter {
     private final OncePerTurn flush;
     private final Pacer pacer;
     private final Loop.Timer reviews;
+    private final boolean batches;
     private final Counter moves;
     private final Counter hedgedBytes;
     private final Counter wonBytes;
@@ -112,7 +113,7 @@ public final class SegmentWriter {
     /** A writer of batches registers its segments at once, and any other at its first append. */
     public SegmentWriter(Host host, Cluster cluster, Kind kind, int lane, Listener listener) {
         Settings settings = host.settings();
-        boolean batches = kind == Kind.BATCHES;
+        this.batches = kind == Kind.BATCHES;
         int segmentLane = Records.lane(lane);
         this.cluster = cluster;
         this.loop = cluster.loop();
@@ -274,7 +275,7 @@ public final class SegmentWriter {
         if (oldest.hedges > 0 && !overdue) {
             return;
         }
-        if (segments.detourFor(oldest, segmentBytes) == null) {
+        if (segments.detourFor(oldest, segmentBytes, overdue) == null) {
             if (overdue) {
                 segments.needDetour();
             }
@@ -287,7 +288,7 @@ public final class SegmentWriter {
             return;
         }
         for (Chunk chunk : held) {
-            OpenSegment detour = segments.detourFor(chunk, segmentBytes);
+            OpenSegment detour = segments.detourFor(chunk, segmentBytes, overdue);
             if (detour != null) {
                 chunk.hedge(Objects.requireNonNull(chunk.segment), loop.allocator());
                 hedgedBytes.increment(chunk.length());
@@ -359,7 +360,9 @@ public final class SegmentWriter {
             }
             backlog.removeFirst();
             backlogBytes -= chunk.length();
-            delays.onDelay(nowNs - chunk.sentNs, chunk.length(), nowNs);
+            if (batches) {
+delays.onDelay(nowNs - chunk.sentNs, 0, nowNs);
+}
             if (chunk.hedges > 0 && segment == chunk.segment) {
                 wonBytes.increment(chunk.length());
             } else if (chunk.hedges > 0) {

@@ -161,6 +161,13 @@ final class Shelf {
         }
     }
 
+    synchronized void onClosed(long segment, SegmentInfo.Kind kind, long nowNs) {
+        Copy copy = copies.get(segment);
+        if (copy != null && !copy.batches && kind == SegmentInfo.Kind.BATCHES) {
+            copy.onBatches(nowNs);
+        }
+    }
+
     /** Whether reading a copy is unlikely to wait for the disk. */
     boolean isWarm(Copy copy) {
         return copy.cached && cachedBytes - copy.cachedAt < RECENT_BYTES;

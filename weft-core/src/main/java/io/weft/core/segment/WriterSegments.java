@@ -74,27 +74,26 @@ final class WriterSegments {
     OpenSegment placeFor(Chunk chunk, int segmentBytes) {
         if (current == null || !takes(current, chunk, segmentBytes)) {
             current = open(spares.take(spares::isBest));
-            current = current != null ? current : detourFor(chunk, segmentBytes);
+            current = current != null ? current : detourFor(chunk, segmentBytes, false);
             current = current != null ? current : open(spares.take(spare -> true));
             sparesChanged |= current != null;
             if (current != null) {
                 peers.wander();
             }
         }
-        OpenSegment detour = current != null && current.hasLateReplica() ? detourFor(chunk, segmentBytes) : null;
+        OpenSegment detour = current != null && current.hasLateReplica() ? detourFor(chunk, segmentBytes, false) : null;
         return detour != null ? detour : current;
     }
 
-    /** A segment with no late replica that does not have the chunk yet, or null. */
+    /** A segment with no late replica that does not have the chunk yet, or null. Only a stall justifies fewer racks. */
     @Nullable
-    OpenSegment detourFor(Chunk chunk, int segmentBytes) {
+    OpenSegment detourFor(Chunk chunk, int segmentBytes, boolean stalled) {
         for (OpenSegment segment : all) {
-            if (!segment.hasLateReplica() && !chunk.isIn(segment) && takes(segment, chunk, segmentBytes)) {
+            if (!chunk.isIn(segment) && takes(segment, chunk, segmentBytes) && isDetour(segment.info, stalled)) {
                 return segment;
             }
         }
-        return open(spares.take(
-                spare -> spare.replicas().stream().noneMatch(replica -> peers.is(replica, State.LATE))));
+        return open(spares.take(spare -> isDetour(spare, stalled)));
     }
 
     /** Asks the root for a segment that avoids all the replicas that are late now. */
@@ -153,6 +152,11 @@ final class WriterSegments {
 
     void close() {
         spares.close();
+    }
+
+    private boolean isDetour(SegmentInfo segment, boolean stalled) {
+        return segment.replicas().stream().noneMatch(replica -> peers.is(replica, State.LATE))
+                && (stalled || peers.keepsRacks(segment.replicas()));
     }
 
     private boolean takes(OpenSegment segment, Chunk chunk, int segmentBytes) {

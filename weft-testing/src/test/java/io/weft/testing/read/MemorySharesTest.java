@@ -23,6 +23,7 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.testing.cluster.SimCluster;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -109,7 +110,9 @@ class MemorySharesTest {
     void readsAndCopiesTakeTurnsAndGiveAllBack() {
         List<MemoryUse> uses = List.of(MemoryUse.FEED_READS, MemoryUse.DISK_READS, MemoryUse.APPENDS);
         cluster.addNode("relay");
-        uses.forEach(use -> limit(use, use == MemoryUse.APPENDS ? 1 << 10 : 4 << 10));
+        uses.forEach(use -> limit(use, 4 << 10));
+        // Appends must meet at a replica, or none of them waits.
+        cluster.machines().forEach(machine -> machine.disk().setSyncTime(Duration.ofMillis(2)));
         cluster.set("relay.cache.bytes", "16KiB");
         // With no weights the load stays spread, so that the appends of several writers meet.
         cluster.clientMachine("publishers").speakRelease(1);

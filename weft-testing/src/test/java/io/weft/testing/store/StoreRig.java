@@ -174,6 +174,7 @@ final class StoreRig {
         private final Loop loop;
         SegmentWriter writer;
         boolean sending = true;
+        final List<Long> waitsNs = new ArrayList<>();
         long longestWaitMs;
         long lastWaitMs;
 
@@ -200,7 +201,9 @@ final class StoreRig {
             RecordRef ref = new RecordRef(segment, offset, length);
             if (root.order(ref)) {
                 log.add(new Ordered(token, ref));
-                lastWaitMs = (loop.nowNs() - sentNs.remove(token)) / 1_000_000;
+                long waitNs = loop.nowNs() - sentNs.remove(token);
+                waitsNs.add(waitNs);
+                lastWaitMs = waitNs / 1_000_000;
                 longestWaitMs = Math.max(longestWaitMs, lastWaitMs);
             } else {
                 writer.leave(segment);

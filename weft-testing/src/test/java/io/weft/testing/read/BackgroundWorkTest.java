@@ -1,0 +1,91 @@
+package io.weft.testing.read;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.testing.cluster.SimCluster;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Work that can wait, on brokers whose links it could fill. It must end, and raise the p99 of acknowledgements by half at
+ * most. Times are simulated. {@code -Dweft.seeds=30} runs more seeds.
+ */
+class BackgroundWorkTest {
+    private static final long LINK_BYTES_PER_S = 125_000_000;
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("weft.seeds", 1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aReaderTwentySecondsBehind(long seed) {
+        Scene scene = loaded(seed, 20_000);
+        double usualMs = p99Ms(scene);
+        App app = scene.app("late", reader -> reader.from(0));
+        assertHarmless("A reader 20 s behind", scene, usualMs, () -> app.reader.position() >= scene.end());
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void tenReplays(long seed) {
+        Scene scene = loaded(seed, 3000);
+        long end = scene.end();
+        scene.run(4000);
+        double usualMs = p99Ms(scene);
+        List<App> apps = IntStream.range(0, 10)
+                .mapToObj(i -> scene.app("replay" + i, reader -> reader.from(0)))
+                .toList();
+        assertHarmless("Ten replays", scene, usualMs, () -> {
+            apps.forEach(app -> app.messages.clear());
+            return apps.stream().allMatch(app -> app.reader.position() >= end);
+        });
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theRepairOfAWholeBroker(long seed) {
+        Scene scene = loaded(seed, 15_000);
+        SimCluster cluster = scene.cluster;
+        cluster.machine(cluster.status().rootLeader() % 3 + 1).kill();
+        scene.run(1500);
+        scene.ackLatenciesNs.clear();
+        scene.run(3000);
+        double usualMs = p99Ms(scene);
+        scene.runUntil("repair begins", () -> cluster.metric("weft.store.repaired.bytes") > 0);
+        assertHarmless("Repair", scene, usualMs, () -> cluster.status().underReplicatedSegments() == 0);
+    }
+
+    private static Scene loaded(long seed, long millis) {
+        Scene scene = new Scene(seed, 0).valueBytes(1000);
+        scene.cluster.set("segment.bytes", "512KiB").set("repair.delay", "5s");
+        scene.start();
+        scene.cluster.machines().forEach(broker -> scene.cluster.world().network().cap(broker, LINK_BYTES_PER_S));
+        scene.cluster.machines().forEach(broker -> broker.disk().setSyncTime(ofMillis(1)));
+        scene.startLoad(ofMillis(2));
+        scene.run(millis);
+        return scene;
+    }
+
+    private static void assertHarmless(String work, Scene scene, double usualMs, BooleanSupplier done) {
+        scene.ackLatenciesNs.clear();
+        int tenths = 0;
+        for (; !done.getAsBoolean(); tenths++) {
+            assertThat(tenths).as("tenths of a second").isLessThan(600);
+            scene.run(100);
+        }
+        double duringMs = p99Ms(scene);
+        System.out.printf("%s: p99 %.1f ms and then %.1f, for %.1f s (simulated)%n", work, usualMs, duringMs, tenths / 10.0);
+        assertThat(duringMs).isLessThan(1.5 * usualMs);
+    }
+
+    private static double p99Ms(Scene scene) {
+        List<Long> sorted = scene.ackLatenciesNs.stream().sorted().toList();
+        return sorted.get(sorted.size() * 99 / 100) / 1e6;
+    }
+}
