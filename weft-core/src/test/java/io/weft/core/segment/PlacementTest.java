@@ -52,6 +52,17 @@ class PlacementTest {
                 .isNull();
     }
 
+    @Test
+    void standInsComeFromAllOverTheRingAndKeepTheRacks() {
+        Placement placement = new Placement(brokers(300, id -> "m" + (1000 + id), id -> "r" + id % 3), 3);
+        List<List<Member>> groups = IntStream.rangeClosed(1, 30)
+                .mapToObj(writer -> placement.complete(List.of(), writer, member -> member.id() == writer || member.id() > 33))
+                .toList();
+        assertThat(groups).allMatch(group -> group.stream().map(Member::rack).distinct().count() == 3);
+        assertThat(groups.stream().flatMap(List::stream).collect(Collectors.groupingBy(Member::id, Collectors.counting())).values())
+                .allMatch(copies -> copies <= 3);
+    }
+
     private static List<Member> brokers(int count, IntFunction<String> machine, IntFunction<String> rack) {
         return IntStream.rangeClosed(1, count)
                 .mapToObj(id -> new Member(

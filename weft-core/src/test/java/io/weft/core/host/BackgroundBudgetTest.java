@@ -1,0 +1,59 @@
+package io.weft.core.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.core.host.BackgroundBudget.Work;
+import java.util.function.DoubleUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class BackgroundBudgetTest {
+    private static final long MS = 1_000_000;
+
+    private final BackgroundBudget budget = new BackgroundBudget();
+    private final BackgroundBudget.Signal signal = budget.signal();
+    private long nowNs;
+
+    @Test
+    void withNoAppendsThereIsNoLimit() {
+        budget.spend(Work.REPAIR, 100 << 20, 0);
+        assertThat(budget.waitNs(Work.REPAIR, 0)).isZero();
+    }
+
+    @Test
+    void itSettlesBelowTheRateThatDelaysAppends() {
+        appendAloneForAWhile();
+        assertThat(repairedMbPerS(mbPerS -> mbPerS > 50 ? 10 : 1)).isBetween(20.0, 50.0);
+    }
+
+    @Test
+    void itGrowsWhereTheDelayHasAnotherCause() {
+        appendAloneForAWhile();
+        assertThat(repairedMbPerS(mbPerS -> 10)).isGreaterThan(50);
+    }
+
+    @Test
+    void itKeepsItsFloorWhileTheDelayKeepsRising() {
+        appendAloneForAWhile();
+        assertThat(repairedMbPerS(mbPerS -> Math.pow(10, nowNs / 1e9 - 1))).isBetween(0.35, 1.0);
+    }
+
+    private void appendAloneForAWhile() {
+        for (; nowNs < 1000 * MS; nowNs += MS) {
+            signal.onDelay(MS, 0, nowNs);
+        }
+    }
+
+    /** Repairs all that it may for eight seconds, beside appends whose delay in ms follows the rate of repair. */
+    private double repairedMbPerS(DoubleUnaryOperator delayMs) {
+        double recentMbPerS = 0;
+        double totalMb = 0;
+        for (int ms = 0; ms < 8000; ms++, nowNs += MS) {
+            long bytes = budget.waitNs(Work.REPAIR, nowNs) == 0 ? budget.stepBytes(Work.REPAIR, 0) : 0;
+            budget.spend(Work.REPAIR, bytes, nowNs);
+            recentMbPerS += (bytes / 1e3 - recentMbPerS) / 20;
+            totalMb += bytes / 1e6;
+            signal.onDelay((long) (delayMs.applyAsDouble(recentMbPerS) * MS), 0, nowNs);
+        }
+        return totalMb / 8;
+    }
+}
