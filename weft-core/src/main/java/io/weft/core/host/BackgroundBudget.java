@@ -83,7 +83,9 @@ public final class BackgroundBudget {
         appendedBytes += bytes;
         appendedNs = nowNs;
         delayed |= overTarget;
-        return accounts.values().stream().allMatch(account -> account.work == Work.SCRUB || account.usedBytesPerS < 1.5 * account(Work.REPAIR).floorBytesPerS());
+        return accounts.values().stream()
+                .allMatch(account -> account.work == Work.SCRUB
+                        || account.usedBytesPerS < 1.5 * account(Work.REPAIR).floorBytesPerS());
     }
 
     private void advance(long nowNs) {
@@ -136,7 +138,9 @@ public final class BackgroundBudget {
         void steer(long elapsedNs, boolean quiet) {
             usedBytesPerS += (paidBytes * 1e9 / elapsedNs - usedBytesPerS) / 4;
             paidBytes = 0;
-            double next = delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) / 2 : Math.min(bytesPerS * 1.0625 + LEAST_BYTES_PER_S / 4.0, 16 * usedBytesPerS);
+            double next = delayed
+                    ? Math.min(bytesPerS, 2 * usedBytesPerS) / 2
+                    : Math.min(bytesPerS * 1.0625 + LEAST_BYTES_PER_S / 4.0, 16 * usedBytesPerS);
             bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(floorBytesPerS(), next);
         }
     }
@@ -164,8 +168,10 @@ public final class BackgroundBudget {
                 long meanNs = sumNs / samples;
                 usualNs = usualNs == 0 ? meanNs : usualNs;
                 long errorNs = meanNs - usualNs;
-                boolean blameless = onInterval(errorNs > Math.max(usualNs / 4, 2 * deviationNs) + JITTER_NS, bytes, nowNs);
-                // What background work adds becomes usual too, but slowly. So readers that need more than is spare get it.
+                boolean blameless =
+                        onInterval(errorNs > Math.max(usualNs / 4, 2 * deviationNs) + JITTER_NS, bytes, nowNs);
+                // What background work adds becomes usual too, but slowly. So readers that need more than is spare get
+                // it.
                 double gain = Math.min(1, (double) (nowNs - sinceNs) / MEMORY_NS);
                 usualNs += (long) (errorNs * (blameless ? Math.min(1, 2 * gain) : gain / 32));
                 deviationNs += blameless ? (long) ((Math.min(Math.abs(errorNs), usualNs) - deviationNs) * gain) : 0;

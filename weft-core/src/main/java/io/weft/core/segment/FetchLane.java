@@ -190,7 +190,11 @@ final class FetchLane {
             serving = true;
             while (busyBytes < MAX_BUSY_BYTES && session.isOpen() && connection.isWritable()) {
                 // A filter is not replaced while fetches are held, since its memory is counted only until then.
-                Record next = queued.peekFirst() instanceof DefineFilter define && filters[define.number()] != null && catchingUp.size() > 0 ? null : queued.pollFirst();
+                Record next = queued.peekFirst() instanceof DefineFilter define
+                                && filters[define.number()] != null
+                                && catchingUp.size() > 0
+                        ? null
+                        : queued.pollFirst();
                 if (next instanceof Range range) {
                     serve(range, range.filter < 0 ? null : filters[range.filter], true);
                 } else if (next != null) {

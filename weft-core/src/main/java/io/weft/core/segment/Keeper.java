@@ -241,7 +241,8 @@ final class Keeper {
                         unsettled.remove(segment.id());
                         if (whole[i]) {
                             listed.add(segment);
-                            shelf.onClosed(segment.id(), segment.kind(), cluster.loop().nowNs());
+                            shelf.onClosed(
+                                    segment.id(), segment.kind(), cluster.loop().nowNs());
                         } else {
                             missing.add(segment.id());
                         }

@@ -361,8 +361,8 @@ public final class SegmentWriter {
             backlog.removeFirst();
             backlogBytes -= chunk.length();
             if (batches) {
-delays.onDelay(nowNs - chunk.sentNs, 0, nowNs);
-}
+                delays.onDelay(nowNs - chunk.sentNs, 0, nowNs);
+            }
             if (chunk.hedges > 0 && segment == chunk.segment) {
                 wonBytes.increment(chunk.length());
             } else if (chunk.hedges > 0) {

@@ -14,7 +14,7 @@ public final class StoreSettings {
             "128MiB",
             256,
             1 << 30,
-            "The size of a segment. It is less if open segments would exceed an eighth of retention.bytes");
+            "The size of a segment. It is less if open segments would exceed a fifth of retention.bytes");
     public static final Setting<Long> RETENTION_BYTES = Setting.bytes(
             "retention.bytes",
             "unlimited",
@@ -31,8 +31,8 @@ public final class StoreSettings {
             "Batches are refused below this much free space, which is kept for the index and for repair");
     public static final Setting<Long> REPAIR_DELAY = Setting.duration(
             "repair.delay", "5s", "How long a broker may be down or draining before its copies are made again");
-    public static final Setting<Long> REPAIR_RATE =
-            Setting.bytes("repair.rate", "200MiB", 1024, 1L << 40, "The bytes a second that a broker copies in repair");
+    public static final Setting<Long> REPAIR_RATE = Setting.bytes(
+            "repair.rate", "200MiB", 1024, 1L << 40, "The bytes a second that a broker copies in repair at most");
     public static final Setting<Long> SCRUB_RATE = Setting.bytes(
             "scrub.rate", "16MiB", 1024, 1L << 40, "The bytes a second that a broker reads back to look for damage");
     public static final Setting<Integer> PUSH_READERS = Setting.number(

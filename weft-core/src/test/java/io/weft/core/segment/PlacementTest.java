@@ -56,10 +56,15 @@ class PlacementTest {
     void standInsComeFromAllOverTheRingAndKeepTheRacks() {
         Placement placement = new Placement(brokers(300, id -> "m" + (1000 + id), id -> "r" + id % 3), 3);
         List<List<Member>> groups = IntStream.rangeClosed(1, 30)
-                .mapToObj(writer -> placement.complete(List.of(), writer, member -> member.id() == writer || member.id() > 33))
+                .mapToObj(writer ->
+                        placement.complete(List.of(), writer, member -> member.id() == writer || member.id() > 33))
                 .toList();
-        assertThat(groups).allMatch(group -> group.stream().map(Member::rack).distinct().count() == 3);
-        assertThat(groups.stream().flatMap(List::stream).collect(Collectors.groupingBy(Member::id, Collectors.counting())).values())
+        assertThat(groups)
+                .allMatch(group -> group.stream().map(Member::rack).distinct().count() == 3);
+        assertThat(groups.stream()
+                        .flatMap(List::stream)
+                        .collect(Collectors.groupingBy(Member::id, Collectors.counting()))
+                        .values())
                 .allMatch(copies -> copies <= 3);
     }
 

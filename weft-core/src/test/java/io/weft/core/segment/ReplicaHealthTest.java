@@ -51,7 +51,15 @@ class ReplicaHealthTest {
 
     /** Every so many appends are slow, and the others are as quick as the rival. 0 means never within 1,000. */
     @ParameterizedTest
-    @CsvSource({"1, 1, 1, 0", "100, 50, 1, 0", "3, 1, 1, 201", "30, 1, 1, 4", "5000, 1, 1, 3", "5000, 1, 50, 0", "9, 1, 10, 0"})
+    @CsvSource({
+        "1, 1, 1, 0",
+        "100, 50, 1, 0",
+        "3, 1, 1, 201",
+        "30, 1, 1, 4",
+        "5000, 1, 1, 3",
+        "5000, 1, 50, 0",
+        "9, 1, 10, 0"
+    })
     void appendsUntilItShouldBeAvoided(long slowMs, long rivalMs, int every, int expected) {
         int found = 0;
         for (int append = 1; append <= 1000 && found == 0; append++) {

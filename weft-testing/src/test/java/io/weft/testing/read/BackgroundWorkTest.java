@@ -65,7 +65,9 @@ class BackgroundWorkTest {
         Scene scene = new Scene(seed, 0).valueBytes(1000);
         scene.cluster.set("segment.bytes", "512KiB").set("repair.delay", "5s");
         scene.start();
-        scene.cluster.machines().forEach(broker -> scene.cluster.world().network().cap(broker, LINK_BYTES_PER_S));
+        scene.cluster
+                .machines()
+                .forEach(broker -> scene.cluster.world().network().cap(broker, LINK_BYTES_PER_S));
         scene.cluster.machines().forEach(broker -> broker.disk().setSyncTime(ofMillis(1)));
         scene.startLoad(ofMillis(2));
         scene.run(millis);
@@ -80,7 +82,8 @@ class BackgroundWorkTest {
             scene.run(100);
         }
         double duringMs = p99Ms(scene);
-        System.out.printf("%s: p99 %.1f ms and then %.1f, for %.1f s (simulated)%n", work, usualMs, duringMs, tenths / 10.0);
+        System.out.printf(
+                "%s: p99 %.1f ms and then %.1f, for %.1f s (simulated)%n", work, usualMs, duringMs, tenths / 10.0);
         assertThat(duringMs).isLessThan(1.5 * usualMs);
     }
 
