@@ -121,11 +121,12 @@ public final class Assembler implements ChunkSource {
         pending.clear();
     }
 
-    /** A broker that pushes nothing may only be idle, since a light load gathers on few. */
-    private void probe(String address) {
+    /** A light load gathers on few brokers, so one that pushes nothing may only be idle, and a frozen one may silence all. */
+    private void probe(List<String> silent) {
+        List<String> brokers = pushes.brokers();
         workers.forEach(worker -> worker.loop().execute(() -> {
-            worker.fetcher().probe(address);
-            worker.index().shun(address);
+            brokers.forEach(worker.fetcher()::probe);
+            silent.forEach(worker.index()::shun);
         }));
     }
 
@@ -136,7 +137,7 @@ public final class Assembler implements ChunkSource {
         List<String> silent = pushes.takeSilent();
         if (!heard) {
             // The order has stalled. If a frozen broker is why, its last batches must not be fetched from it.
-            silent.forEach(this::probe);
+            probe(silent);
         }
         pushes.tick(heard && allCut && followsTail.getAsBoolean());
         if (++ticks % (Delays.PERIOD_NS / TICK_NS) == 0 && cutPosition > probedPosition && followsTail.getAsBoolean()) {

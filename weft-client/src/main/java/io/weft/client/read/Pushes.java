@@ -61,6 +61,10 @@ final class Pushes {
         }
     }
 
+    List<String> brokers() {
+        return List.copyOf(links.keySet());
+    }
+
     /** The brokers that have pushed nothing since the last call, if any other has. Under a filter that means nothing. */
     List<String> takeSilent() {
         List<String> silent = new ArrayList<>();
