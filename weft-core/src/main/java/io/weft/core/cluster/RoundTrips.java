@@ -123,6 +123,9 @@ public final class RoundTrips {
         }
 
         private void onPong() {
+            if (!waiting) {
+                return;
+            }
             countWait();
             waiting = false;
             hasAnswered = true;
@@ -142,6 +145,9 @@ public final class RoundTrips {
                     session.close();
                     session = connect();
                     send(loop.nowNs());
+                } else if (!hasAnswered) {
+                    // This reveals a lost packet to TCP, so that a lossy link is not taken for a broken one.
+                    session.tell(new Ping(member.incarnation()));
                 }
             }
             long delayNs = (long) (squaredNs / Math.max(1, loop.nowNs() - windowStartNs));

@@ -108,6 +108,13 @@ final class Coroner {
         return new Heard(loop.nowNs(), counted || report.silent().isEmpty());
     }
 
+    /** Whether a watcher misses a member that answers this node, so that some link between followers may be broken. */
+    boolean hasDispute() {
+        return reports.values().stream()
+                .flatMap(report -> report.silent().stream())
+                .anyMatch(pinger::hasAnswered);
+    }
+
     private boolean isFresh(Accuse report) {
         long ageNs = loop.nowNs() - report.ticket();
         return ageNs >= 0 && ageNs < timeoutNs;

@@ -1,6 +1,5 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.RoundTrips.Delay;
 import io.weft.core.cluster.RoundTrips.Measured;
 import io.weft.core.cluster.RoundTrips.Window;
 import java.util.ArrayList;
@@ -39,34 +38,40 @@ final class DelayReports {
 
     /** Whether a majority found it slow in every window, which a single pause does not bring about. */
     boolean isSlow(long member) {
-        return isMajority(report -> report.windows().stream().allMatch(window -> standsOut(window, member)));
+        return isMajority(report -> report.windows().stream().allMatch(window -> standsOut(report, window, member)));
     }
 
     /** Whether a majority found it slow in no window, and none of its links is broken. */
     boolean isQuick(long member) {
-        return isMajority(report -> report.windows().stream().noneMatch(window -> standsOut(window, member)))
+        return isMajority(report -> report.windows().stream().noneMatch(window -> standsOut(report, window, member)))
                 && brokenLinks().stream().noneMatch(link -> link.contains(member));
     }
 
     /**
      * A few members without which the others all reach each other, those with the most broken links first. Of two with as
-     * many it spares the leader.
+     * many it takes the leader, unless one link is all that is broken.
      */
     List<Long> badlyConnected(Collection<Long> members, long leader) {
         Set<Set<Long>> links = brokenLinks();
-        links.removeIf(link -> !members.containsAll(link));
+        links.removeIf(link -> !members.containsAll(link) || link.stream().anyMatch(this::answersNobody));
         List<Long> chosen = new ArrayList<>();
         while (!links.isEmpty()) {
             long worst = members.stream()
                     .max(Comparator.<Long>comparingLong(member -> links.stream()
                                     .filter(link -> link.contains(member))
                                     .count())
-                            .thenComparing(member -> member != leader))
+                            .thenComparing(member -> (member == leader) == (links.size() > 1)))
                     .orElseThrow();
             chosen.add(worst);
             links.removeIf(link -> link.contains(worst));
         }
         return chosen;
+    }
+
+    /** It is dead or starting, which is for the {@link Coroner} to tell. */
+    private boolean answersNobody(long member) {
+        return !reports.containsKey(member)
+                && reports.values().stream().allMatch(report -> report.silent().contains(member));
     }
 
     Set<Set<Long>> brokenLinks() {
@@ -79,10 +84,14 @@ final class DelayReports {
         return reports.values().stream().filter(finding).count() > faults;
     }
 
-    private boolean standsOut(Window window, long member) {
-        return window.delays().stream()
+    /** The others count with their worse window, so that luck among equally noisy links makes nobody stand out. */
+    private boolean standsOut(Measured report, Window window, long member) {
+        Map<Long, Long> othersNs = new TreeMap<>();
+        report.windows().stream()
+                .flatMap(each -> each.delays().stream())
                 .filter(other -> other.incarnation() != member && voters.contains(other.incarnation()))
-                .mapToLong(Delay::delayNs)
+                .forEach(other -> othersNs.merge(other.incarnation(), other.delayNs(), Math::max));
+        return othersNs.values().stream()
                 .sorted()
                 .skip(Math.max(0, faults - 1))
                 .limit(1)

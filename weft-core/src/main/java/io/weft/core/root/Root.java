@@ -346,7 +346,8 @@ public final class Root implements Requests, LocalRoot {
                 leading, machine, consensus, timeoutNs, host.metrics().counter("weft.root.deaths"));
         coroner = detector;
         detector.start();
-        agent.onJoined(loop, cluster -> new SlowNodeDetector(leading, cluster, machine, consensus, host).start());
+        agent.onJoined(
+                loop, cluster -> new SlowNodeDetector(leading, cluster, machine, consensus, detector, host).start());
         GatherPolicy policy = new GatherPolicy(
                 settings.get(ClusterSettings.GATHER_BATCHES),
                 host.memory(),

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,9 +40,14 @@ import org.slf4j.LoggerFactory;
  */
 final class SlowNodeDetector {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
+    private static final long FIRST_PAUSE_NS = 1_000_000_000L;
     private static final long FIRST_WAIT_NS = 10_000_000_000L;
     private static final long LONGEST_WAIT_NS = 640_000_000_000L;
     private static final int WINDOW_TICKS = 3;
+
+    /** A listed node that wins an election first ends the stall. */
+    private static final int SETTLE_TICKS = Pinger.TICKS;
+
     private static final int PINGS_IN_TICK = 25;
     private static final int AVERAGED_TICKS = 64;
 
@@ -53,10 +59,12 @@ final class SlowNodeDetector {
     private final Cluster cluster;
     private final RootState state;
     private final Consensus consensus;
+    private final Coroner coroner;
     private final Counter findings;
     private final SettingsInForce.Follower settings;
     private final RoundTrips trips;
-    private final Backoff handOvers = new Backoff(FIRST_WAIT_NS / 10, LONGEST_WAIT_NS);
+    private final Backoff handOvers = new Backoff(FIRST_PAUSE_NS, LONGEST_WAIT_NS);
+    private final Backoff disputes = new Backoff(FIRST_PAUSE_NS, FIRST_WAIT_NS);
     private Map<Long, Trend> trends = Map.of();
     private long tickNs;
     private long noiseNs;
@@ -69,12 +77,14 @@ final class SlowNodeDetector {
     /** The leader's own delay to a member: its moving average, and for how many ticks it has been far above that. */
     private record Trend(long usualNs, int lateTicks) {}
 
-    SlowNodeDetector(Leadership leadership, Cluster cluster, RootState state, Consensus consensus, Host host) {
+    SlowNodeDetector(
+            Leadership leadership, Cluster cluster, RootState state, Consensus consensus, Coroner coroner, Host host) {
         this.leadership = leadership;
         this.loop = leadership.loop();
         this.cluster = cluster;
         this.state = state;
         this.consensus = consensus;
+        this.coroner = coroner;
         this.findings = host.metrics().counter("weft.root.slow.nodes");
         this.settings = new SettingsInForce.Follower(host.settings(), inForce -> {
             long timeoutNs = inForce.get(ClusterSettings.FAILURE_TIMEOUT);
@@ -105,16 +115,32 @@ final class SlowNodeDetector {
         SlowNodes slow = SlowNodes.in(view);
         updateTrends();
         ping(view, slow);
-        handOverIfListed(slow);
+        if (loop.nowNs() - listedNs > SETTLE_TICKS * tickNs) {
+            handOverIfListed(slow, member -> true);
+        }
         boolean isRoutineDue = loop.nowNs() - measuredNs > FIRST_WAIT_NS;
         List<Long> suspects = trends.entrySet().stream()
                 .filter(trend ->
                         trend.getValue().lateTicks >= 2 || (isRoutineDue && trend.getValue().usualNs > noiseNs))
                 .map(Map.Entry::getKey)
                 .toList();
-        if (!measuring && (!suspects.isEmpty() || (isRoutineDue && slow.findings() > 0 && hasWaited(slow)))) {
+        boolean isReviewDue = isRoutineDue && slow.findings() > 0 && hasWaited(slow);
+        if (!measuring && (!suspects.isEmpty() || isReviewDue || isDisputeDue())) {
             measure(slow, suspects);
         }
+    }
+
+    /** One that a round does not settle is measured less and less often. */
+    private boolean isDisputeDue() {
+        if (!coroner.hasDispute()) {
+            disputes.reset();
+            return false;
+        }
+        boolean due = loop.nowNs() - measuredNs >= disputes.peekNs() - FIRST_PAUSE_NS;
+        if (due) {
+            disputes.nextNs();
+        }
+        return due;
     }
 
     private void updateTrends() {
@@ -198,7 +224,10 @@ final class SlowNodeDetector {
             judge();
         }
 
-        /** A finding does not wait for the last answers. Slowness needs a suspicion first, or one pause could make it. */
+        /**
+         * A finding does not wait for the last answers. Slowness counts only where it does harm, since any node that has just
+         * started is slow. It needs a suspicion first, or one pause could make it.
+         */
         private void judge() {
             if (ended || !leadership.isActive()) {
                 return;
@@ -210,8 +239,10 @@ final class SlowNodeDetector {
                     .filter(member -> !before.includes(member))
                     .forEach(member -> unlisted.put(member.incarnation(), member));
             List<Long> cutOff = due || unanswered == 0 ? reports.badlyConnected(unlisted.keySet(), self) : List.of();
-            List<Member> found = Stream.concat(
-                            Stream.concat(suspects.stream(), Stream.of(self)).filter(reports::isSlow), cutOff.stream())
+            Stream<Long> inCharge = Stream.concat(
+                    Stream.of(self),
+                    state.view().shards().stream().map(ShardInfo::incarnation).filter(suspects::contains));
+            List<Member> found = Stream.concat(inCharge.filter(reports::isSlow), cutOff.stream())
                     .distinct()
                     .map(unlisted::get)
                     .filter(member -> member != null && (member.has(Role.ROOT) || member.has(Role.SEQUENCER)))
@@ -238,26 +269,27 @@ final class SlowNodeDetector {
                 measuring = false;
                 return;
             }
-            declare(after, added);
+            declare(after, added, reports);
         }
     }
 
     /** A commit through a slow leader can take long, so that one hands over first, and its successor commits the list. */
-    private void declare(SlowNodes slow, List<Member> added) {
+    private void declare(SlowNodes slow, List<Member> added, DelayReports reports) {
         listedNs = loop.nowNs();
         findings.increment(added.size());
         added.forEach(member -> LOG.warn(
                 "Node {} at {} is far slower than its peers or cannot reach some, and gets no shards and no lead until that ends. Check its links and processor",
                 member.id(),
                 member.address()));
-        handOverIfListed(slow);
+        handOverIfListed(slow, member -> !reports.isSlow(member.incarnation()));
         cluster.askRoot(new SlowNodes.DeclareSlow(slow), done -> measuring = false, failure -> measuring = false);
     }
 
-    private void handOverIfListed(SlowNodes slow) {
+    private void handOverIfListed(SlowNodes slow, Predicate<Member> isFit) {
         if (slow.includes(cluster.self()) && loop.nowNs() - nextHandOverNs >= 0) {
             nextHandOverNs = loop.nowNs() + handOvers.nextNs();
-            consensus.handOver(node -> up(Stream.of(node)).anyMatch(member -> !slow.includes(member)), done -> {});
+            consensus.handOver(
+                    node -> up(Stream.of(node)).anyMatch(isFit.and(member -> !slow.includes(member))), done -> {});
         }
     }
 

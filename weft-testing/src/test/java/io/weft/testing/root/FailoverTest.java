@@ -89,6 +89,10 @@ class FailoverTest {
         return cases(Split.values());
     }
 
+    static IntStream evenSeeds() {
+        return IntStream.rangeClosed(1, Integer.getInteger("weft.seeds", 2)).map(i -> 2 * i);
+    }
+
     /** Odd seeds have f = 1 and even ones f = 2. */
     private static Stream<Arguments> cases(Object[] kinds) {
         return Arrays.stream(kinds)
@@ -301,7 +305,7 @@ class FailoverTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 4})
+    @MethodSource("evenSeeds")
     void aLeaderThatCannotReachHalfOfTheNodesHandsOver(int seed) {
         start(seed);
         int leader = cluster.status().rootLeader();

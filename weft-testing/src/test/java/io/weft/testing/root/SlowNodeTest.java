@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Fault row 26, for the root's leader and a shard's owner. The voters are no brokers here. Times are simulated. */
+/** Fault row 26, for the root's leader and a shard's owner. Unless a test says so, the voters are no brokers. Times are simulated. */
 class SlowNodeTest {
     private static final String FOUND = "weft.root.slow.nodes";
 
@@ -48,7 +48,10 @@ class SlowNodeTest {
     @ParameterizedTest
     @MethodSource("cases")
     void theTailIsBackWithinASecond(Slowness slowness, Victim victim, int seed) {
-        SimMachine slow = start(victim, seed, 1_000);
+        assertTailReturns(slowness, start(victim, seed, 1_000), victim + ", seed " + seed);
+    }
+
+    private void assertTailReturns(Slowness slowness, SimMachine slow, String name) {
         load.takeWaitP99();
         world.run(ofSeconds(2));
         Duration usual = load.takeWaitP99();
@@ -60,11 +63,19 @@ class SlowNodeTest {
 
         Duration during = load.takeWaitP99();
         System.out.printf(
-                "p99 in simulated ms, %s of %s, seed %d: %.1f, usually %.1f%n",
-                slowness, victim, seed, during.toNanos() / 1e6, usual.toNanos() / 1e6);
+                "p99 in simulated ms, %s of %s: %.1f, usually %.1f%n",
+                slowness, name, during.toNanos() / 1e6, usual.toNanos() / 1e6);
         assertThat(during).isLessThan(usual.multipliedBy(3).dividedBy(2));
         heal();
         load.finish();
+    }
+
+    /** Publishers and writers must leave the node too. */
+    @ParameterizedTest
+    @EnumSource
+    void soItIsIfTheLeaderIsABrokerToo(Slowness slowness) {
+        cluster = Stage.shape(Victim.LEADER_WITH_ALL_SHARDS, 2 * slowness.ordinal());
+        assertTailReturns(slowness, run(Victim.LEADER_WITH_ALL_SHARDS, 1_000), "a leader that is a broker");
     }
 
     @ParameterizedTest
@@ -135,6 +146,10 @@ class SlowNodeTest {
         cluster = Stage.shape(victim, seed);
         cluster.ids().forEach(id -> cluster.set(id, "roles", "sequencer,root"));
         IntStream.rangeClosed(0, cluster.faults()).forEach(i -> cluster.addNode("broker"));
+        return run(victim, batchesPerS);
+    }
+
+    private SimMachine run(Victim victim, int batchesPerS) {
         Stage stage = Stage.run(cluster, victim, batchesPerS);
         world = stage.world();
         load = stage.load();
