@@ -86,7 +86,8 @@ def stalls(step, result, faults, struck):
     for fault, hit in zip(faults, struck):
         end = min([each.second for each in faults if each.second > fault.second] + [last + 1])
         normal = max([fault.second] + [to for first, to in spells if first < fault.second + CALM_SECONDS and first < end])
-        yield (f"  at {fault.second} s, {fault.action} {fault.victims[:30]} ({len(hit)} struck): {waits(fault.second, end)},"
+        yield (f"  at {fault.second} s, {fault.action} {fault.victims[:30]} ({len(hit)} struck by {max(hit.values(), default=0):.1f} s):"
+               f" {waits(fault.second, end)},"
                + (" NOT back to normal" if normal >= min(end, step.seconds) else f" normal after {normal - fault.second} s"))
     if step.seconds > 30:
         yield f"  a usual second has an ack p99 of {usual['ack_p99_ms']:.0f} ms and a slowest delivery of {usual['delivery_max_ms']:.0f} ms"
