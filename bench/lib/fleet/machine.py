@@ -61,9 +61,9 @@ class Machine(Servers):
 
     def watch(self, number, start):
         sleep_until(start + self.plan.warmup)
-        usage = probes.Usage(self.processes[0].pid)
+        usage = probes.Usage(self.processes[0].pid, self.folder, self.racks)
         sleep_until(start + self.plan.warmup + self.plan.steps[number].seconds)
-        self.link.hand_in(f"usage-{number}", usage.since(self.racks))
+        self.link.hand_in(f"usage-{number}", usage.since())
 
 
 class Server(Machine):

@@ -112,35 +112,38 @@ def keep_paths_awake(plan):
 
 
 class Usage:
-    """What the machine and one process use, from now until since(). A connection that closes meanwhile is not counted."""
+    """What the machine, a process and a folder's disk use until since(). A connection that closes meanwhile is not counted."""
 
-    def __init__(self, pid):
-        self.pid = pid
+    def __init__(self, pid, folder, rack_of_address):
+        self.subjects = pid, folder, rack_of_address
         self.time = time.time()
         self.ticks = [int(each) for each in Path("/proc/stat").read_text().split()[1:9]]
         self.threads, self.written = {}, 0
         with contextlib.suppress(OSError):
-            self.written = int(re.search(r"^write_bytes: (\d+)", Path(f"/proc/{pid}/io").read_text(), re.M)[1])
+            device = folder.stat().st_dev
+            self.written = 512 * int(Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()[6])
+        with contextlib.suppress(OSError):
             for task in Path(f"/proc/{pid}/task").iterdir():
                 with contextlib.suppress(OSError):
                     name, fields = re.match(r"\d+ \((.*)\) (.*)", (task / "stat").read_text()).groups()
                     self.threads[task.name, re.sub(r"[-#\d]+$|-\d+", "", name)] = sum(map(int, fields.split()[11:13]))
         self.sent, self.received = Counter(), Counter()
         for line in subprocess.check_output(["ss", "-tinOH"], text=True).splitlines():
-            ends = tuple(re.sub(r"\[::ffff:|]", "", end) for end in line.split()[3:5])
-            for counts, field in (self.sent, "bytes_acked"), (self.received, "bytes_received"):
-                counts[ends] = sum(map(int, re.findall(rf" {field}:(\d+)", line)))
+            here, peer = (re.sub(r"\[::ffff:|]", "", end) for end in line.split()[3:5])
+            # Other connections may be those of a tunnel, which carries the same bytes again.
+            if (rack := rack_of_address.get(peer.rsplit(":", 1)[0])) is not None:
+                for counts, field in (self.sent, "bytes_acked"), (self.received, "bytes_received"):
+                    counts[rack, here, peer] = sum(map(int, re.findall(rf" {field}:(\d+)", line)))
 
-    def since(self, rack_of_address):
-        now = Usage(self.pid)
+    def since(self):
+        now = Usage(*self.subjects)
         seconds = now.time - self.time
         ticks = [after - before for before, after in zip(self.ticks, now.ticks)]
         cores, from_racks = Counter(), Counter()
         for thread, used in now.threads.items():
             cores[thread[1]] += (used - self.threads.get(thread, 0)) / os.sysconf("SC_CLK_TCK") / seconds
-        for (_, peer), count in (now.received - self.received).items():
-            if (rack := rack_of_address.get(peer.rsplit(":", 1)[0])) is not None:
-                from_racks[rack] += count / seconds / 1e6
+        for (rack, *_), count in (now.received - self.received).items():
+            from_racks[rack] += count / seconds / 1e6
         return {"busy": 100 - 100 * (ticks[3] + ticks[4]) / sum(ticks), "cores": cores.total(), "threads": cores,
                 "in_mb_s": from_racks.total(), "out_mb_s": (now.sent - self.sent).total() / seconds / 1e6,
-                "disk_mb_s": max(0, now.written - self.written) / seconds / 1e6, "from_racks": from_racks}
+                "disk_mb_s": (now.written - self.written) / seconds / 1e6, "from_racks": from_racks}
