@@ -107,6 +107,7 @@ public final class OrderingCommand implements Callable<Integer> {
                 .nodes(nodes)
                 .faults(faults)
                 .set(ClusterSettings.SHARDS.key(), String.valueOf(shards))
+                .set(ClusterSettings.GATHER_BATCHES.key(), "0")
                 .set(ShardSettings.LOOPS.key(), String.valueOf(Math.min(shards, 64)));
         settings.forEach(layout::set);
         System.err.println("Starting " + nodes + " nodes");
