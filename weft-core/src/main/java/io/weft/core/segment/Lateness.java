@@ -47,7 +47,7 @@ final class Lateness {
             }
         }
         if (detour) {
-            patience.onDetour(tookNs, nowNs);
+            patience.onUnavoidable(tookNs, nowNs);
         }
         for (int i = 0; i < segments.size(); i++) {
             OpenSegment other = segments.get(i);
@@ -107,11 +107,20 @@ final class Lateness {
         return nextNs == Long.MAX_VALUE ? 0 : nextNs;
     }
 
-    /** Whether a chunk has waited so long since it was last sent that it is hedged at any price. That doubles each time. */
+    /** Whether a chunk has waited so long since it was last sent that it may be hedged again. That doubles each time. */
     boolean isOverdue(Chunk chunk, long nowNs) {
         boolean silent = chunk.segment != null && chunk.segment.hasSilentReplica();
         long overdueNs = Patience.overdueNs(silent ? 0 : patience.lateNs(nowNs));
         return nowNs - chunk.sentNs > Backoff.pauseNs(overdueNs, HUNG_NS, Math.max(0, chunk.hedges - 1));
+    }
+
+    /** Whether a chunk that is overdue is hedged with no budget left: its replica is frozen, outrun, or very late. */
+    boolean isStalled(Chunk chunk, long nowNs) {
+        OpenSegment segment = chunk.segment;
+        return segment != null
+                && (segment.hasSilentReplica()
+                        || segment.detourNs > 0
+                        || nowNs - chunk.sentNs > 4 * Patience.overdueNs(patience.lateNs(nowNs)));
     }
 
     /** Returns for how long the peer has owed a sync if that makes it late, and otherwise 0. */

@@ -30,7 +30,8 @@ final class Patience {
         timed = true;
     }
 
-    void onDetour(long tookNs, long nowNs) {
+    /** A wait that hurrying would not have shortened, such as a detour's own. */
+    void onUnavoidable(long tookNs, long nowNs) {
         detourNs = Math.max(recentDetourNs(nowNs), tookNs);
         detourAtNs = nowNs;
     }
@@ -40,7 +41,7 @@ final class Patience {
         return Math.max(meanNs + 4 * deviationNs, 2 * recentDetourNs(nowNs)) + MARGIN_NS;
     }
 
-    /** After this, a replica is late whatever the others do, and a hedge needs no budget. */
+    /** After this, a replica is late whatever the others do. */
     static long overdueNs(long lateNs) {
         return 2 * lateNs + OVERDUE_NS;
     }

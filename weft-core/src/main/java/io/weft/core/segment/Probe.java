@@ -24,7 +24,7 @@ final class Probe {
         this.endpoint = endpoint;
     }
 
-    /** Asks unless a question is open, and returns for how long that has been. The time of the answer is a usual one. */
+    /** Asks unless a question is open, and returns for how long that has been. An answer after a false alarm delays the next. */
     long ask(Patience answers) {
         if (!asking) {
             asking = true;
@@ -35,7 +35,11 @@ final class Probe {
                     new StoreMessages.AskRoom(),
                     TIMEOUT_NS,
                     done -> {
-                        answers.onUsual(loop.nowNs() - askedNs);
+                        long nowNs = loop.nowNs();
+                        if (nowNs - askedNs > Patience.overdueNs(answers.lateNs(nowNs))) {
+                            answers.onUnavoidable((nowNs - askedNs) / 2, nowNs);
+                        }
+                        answers.onUsual(nowNs - askedNs);
                         asking = false;
                     },
                     failure -> asking &= session != on);
