@@ -284,7 +284,8 @@ public final class SegmentWriter {
         List<Chunk> held = backlog.stream()
                 .filter(chunk -> chunk.segment != null && chunk.segment.hasLateReplica() && chunk.storedIn() == null)
                 .toList();
-        if (!hedgeBudget.trySpend(held.stream().mapToInt(Chunk::length).sum(), nowNs) && !(overdue && lateness.isStalled(oldest, nowNs))) {
+        if (!hedgeBudget.trySpend(held.stream().mapToInt(Chunk::length).sum(), nowNs)
+                && !(overdue && lateness.isStalled(oldest, nowNs))) {
             return;
         }
         for (Chunk chunk : held) {
