@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Tells a slow server from a slow client or a busy cluster, by timing echoes on the connections that carry the data. A
+ * Tells a slow server from a slow client or a busy cluster, by timing echoes. A
  * server is slow if most of its last echoes took much longer than those of the others do.
  */
 final class Delays {

@@ -39,7 +39,7 @@ public final class FeedClient {
                 .onNotice(PullFailed.class, (session, notice) -> fail(link(session), notice.pull(), notice.failure()))
                 .onClose((session, cause) -> failAll(link(session), cause));
         this.sessions = new Sessions(loop, routes);
-        this.slow = new SlowRelays(loop, server -> linkTo(server).session);
+        this.slow = new SlowRelays(loop);
     }
 
     /** False for a few seconds after a server has failed or been slow. */

@@ -1,15 +1,17 @@
 package io.weft.client.read;
 
 import io.weft.protocol.net.Backoff;
+import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.Session;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Sessions;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * The feed servers that one loop has left for being slow. A server comes back once its echoes are quick again and it has
@@ -24,7 +26,10 @@ final class SlowRelays {
     private static final long LONGEST_REST_NS = 60_000_000_000L;
 
     private final Loop loop;
-    private final Function<String, Session> sessions;
+
+    /** Connections for echoes alone. Behind a stripe of its own, any relay at work would seem slow. */
+    private final Sessions sessions;
+
     private final Delays delays;
     private final Set<String> suspects = new LinkedHashSet<>();
     private final Map<String, Long> restingUntilNs = new LinkedHashMap<>();
@@ -36,9 +41,9 @@ final class SlowRelays {
     private boolean probing;
     private int turn;
 
-    SlowRelays(Loop loop, Function<String, Session> sessions) {
+    SlowRelays(Loop loop) {
         this.loop = loop;
-        this.sessions = sessions;
+        this.sessions = new Sessions(loop, new Routes());
         this.delays = new Delays(loop);
     }
 
@@ -55,29 +60,35 @@ final class SlowRelays {
 
     void close() {
         ring = List.of();
+        sessions.close();
     }
 
     /** Probes the server that is waited for, the next of the ring, and any that were late. */
     private void probe() {
-        rests.keySet().removeIf(server -> !ring.contains(server));
-        restingUntilNs.keySet().retainAll(rests.keySet());
         probing = ring.size() > 1 && loop.nowNs() - watchedNs < WATCH_NS;
         if (!probing) {
             return;
         }
-        loop.schedule(Backoff.jitterNs(Delays.PERIOD_NS, loop.random()), this::probe);
-        suspects.removeIf(server -> !ring.contains(server) || !judge(server));
+        suspects.removeIf(server -> !judge(server));
         restingUntilNs.keySet().forEach(onSlow);
+        // One that the cluster has given up may still have pulls, so it is forgotten only once it has been left.
+        suspects.removeIf(server -> restingUntilNs.containsKey(server) && !ring.contains(server));
+        rests.keySet().retainAll(ring);
+        restingUntilNs.keySet().retainAll(ring);
+        // A reader may be stalled while a suspect is undecided.
+        long periodNs = restingUntilNs.keySet().containsAll(suspects) ? Delays.PERIOD_NS : Delays.PERIOD_NS / 2;
+        loop.schedule(Backoff.jitterNs(periodNs, loop.random()), this::probe);
         suspects.add(awaited);
         turn += suspects.contains(ring.get(Math.floorMod(turn, ring.size()))) ? 1 : 0;
         suspects.add(ring.get(Math.floorMod(turn++, ring.size())));
-        suspects.forEach(server -> delays.probe(server, sessions.apply(server)));
+        suspects.forEach(server -> delays.probe(server, sessions.to(new Endpoint(server, Service.INDEX))));
     }
 
     /** Returns whether it must be watched further. */
     private boolean judge(String server) {
         Long untilNs = restingUntilNs.get(server);
-        if (untilNs == null && delays.isSlow(server) && restingUntilNs.size() < Math.max(1, ring.size() / 3)) {
+        boolean mayLeave = restingUntilNs.size() < Math.max(1, ring.size() / 3) || !ring.contains(server);
+        if (untilNs == null && mayLeave && delays.isSlow(server)) {
             Backoff rest = rests.computeIfAbsent(server, unused -> new Backoff(FIRST_REST_NS, LONGEST_REST_NS));
             restingUntilNs.put(server, loop.nowNs() + rest.nextNs());
         } else if (untilNs != null && untilNs - loop.nowNs() <= 0 && delays.lateEchoes(server) == 0) {

@@ -57,7 +57,7 @@ public final class FeedMessages {
 
     public record CancelPull(int pull) {}
 
-    /** Is answered at once by a feed or an index server, so that a reader can time the way there and back. */
+    /** Is answered at once by an index server, which every node has, so that a reader can time the way there and back. */
     public record Echo() implements Request<Done> {
         @Override
         public int release() {

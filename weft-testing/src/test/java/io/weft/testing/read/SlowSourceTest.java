@@ -14,7 +14,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A relay, or the node that gives a reader its entries, turns slow and stays alive. Neither holds a copy or a vote. */
 class SlowSourceTest {
     @ParameterizedTest
-    @CsvSource({"relay, delay", "relay, processor", "index, delay", "index, loss", "index, link", "index, processor"})
+    @CsvSource({
+        "relay, delay",
+        "relay, link",
+        "relay, processor",
+        "index, delay",
+        "index, loss",
+        "index, link",
+        "index, processor"
+    })
     void theReaderLeavesWithinASecondAndStaysAway(String source, String fault) {
         boolean relayed = source.equals("relay");
         Service service = relayed ? Service.FEED : Service.INDEX;
@@ -35,7 +43,7 @@ class SlowSourceTest {
         switch (fault) {
             case "delay" -> scene.cluster.world().network().slow(slow, Duration.ofMillis(30));
             case "loss" -> scene.cluster.world().network().lose(slow, 2);
-            case "link" -> scene.cluster.world().network().cap(slow, 20_000);
+            case "link" -> scene.cluster.world().network().cap(slow, relayed ? 200_000 : 20_000);
             default -> slow.starve(Duration.ofMillis(10), Duration.ofMillis(50));
         }
         scene.run(1_000);
