@@ -158,7 +158,7 @@ public final class BackgroundBudget {
         private long bytes;
         private int samples;
 
-        /** An append took this long to be synced. Its bytes are given where they reach this node's disk. */
+        /** An append or a commit of messages took this long. Its bytes are given where they reach this node's disk. */
         public void onDelay(long delayNs, long appended, long nowNs) {
             sinceNs = samples == 0 ? nowNs : sinceNs;
             sumNs += delayNs;

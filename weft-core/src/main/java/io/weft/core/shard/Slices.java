@@ -9,6 +9,7 @@ import io.weft.core.cluster.ShardInfo;
 import io.weft.core.epoch.LocalRoot;
 import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.Slice;
+import io.weft.core.host.BackgroundBudget;
 import io.weft.core.segment.Shortage;
 import io.weft.protocol.index.Entries;
 import io.weft.protocol.net.Loop;
@@ -43,6 +44,7 @@ final class Slices {
     private final Loop loop;
     private final Cluster cluster;
     private final ShardMetrics metrics;
+    private final BackgroundBudget.Signal delays;
     private final OpenSegments segments;
     private final Proposer proposer;
     private final OncePerTurn sealIfRoom;
@@ -67,6 +69,7 @@ final class Slices {
         this.cluster = context.cluster();
         this.shortage = Shortage.in(cluster.view()).level();
         this.metrics = context.metrics();
+        this.delays = context.host().background().signal();
         this.answers = new AnswerFrames(context.brokers());
         this.segments = segments;
         this.proposer = new Proposer(context, shard, this::onGranted);
@@ -214,7 +217,11 @@ final class Slices {
         slice.answers().sendCommitted(grants);
         sentAnswers.push(slice.answers());
         slice.waiters().forEach(waiter -> waiter.onGranted().accept(grant));
-        metrics.commit().record(loop.nowNs() - slice.sealedNs(), NANOSECONDS);
+        long nowNs = loop.nowNs();
+        metrics.commit().record(nowNs - slice.sealedNs(), NANOSECONDS);
+        if (slice.messages() > 0) {
+            delays.onDelay(nowNs - slice.sealedNs(), 0, nowNs);
+        }
         if (wanted) {
             sealIfRoom.request();
         }
