@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.Callable;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import picocli.CommandLine;
@@ -33,7 +35,7 @@ public final class Limits implements Callable<Integer> {
     private static final int KILL_AT = 5;
     private static final int RESTART_AT = 7;
 
-    /** Memory is level if the nodes' least in the last quarter is at most this much above that of the quarter before. */
+    /** Memory is level if the last quarter's least and mean are each at most this much above the quarter before. */
     private static final double LEVEL = 1.1;
 
     @Option(names = "--minutes")
@@ -144,17 +146,24 @@ public final class Limits implements Callable<Integer> {
         return peak <= MACHINE_BYTES && heapGrowth <= LEVEL && residentGrowth <= LEVEL;
     }
 
+    /** Batches in flight add up to 100 MiB to a sample, which blurs the mean. The least misses growth that begins late. */
     private double growth(ToLongFunction<Footprint> measure) {
-        return least(SAMPLES * 3 / 4, SAMPLES, measure) / least(SAMPLES / 2, SAMPLES * 3 / 4, measure);
+        return Math.max(
+                growth(measure, LongSummaryStatistics::getMin), growth(measure, LongSummaryStatistics::getAverage));
     }
 
-    /** The sum of each node's least. Batches in flight add up to 100 MiB to a sample, and what leaks raises the least. */
-    private double least(int from, int to, ToLongFunction<Footprint> measure) {
+    private double growth(ToLongFunction<Footprint> measure, ToDoubleFunction<LongSummaryStatistics> statistic) {
+        return sumOfNodes(SAMPLES * 3 / 4, SAMPLES, measure, statistic)
+                / sumOfNodes(SAMPLES / 2, SAMPLES * 3 / 4, measure, statistic);
+    }
+
+    private double sumOfNodes(
+            int from, int to, ToLongFunction<Footprint> measure, ToDoubleFunction<LongSummaryStatistics> statistic) {
         return IntStream.range(0, NODES)
-                .mapToDouble(node -> samples.subList(from, to).stream()
-                        .mapToDouble(sample -> (double) measure.applyAsLong(sample.get(node)))
-                        .min()
-                        .orElseThrow())
+                .mapToObj(node -> samples.subList(from, to).stream()
+                        .mapToLong(sample -> measure.applyAsLong(sample.get(node)))
+                        .summaryStatistics())
+                .mapToDouble(statistic)
                 .sum();
     }
 }
