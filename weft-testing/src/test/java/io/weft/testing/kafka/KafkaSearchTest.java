@@ -67,14 +67,14 @@ class KafkaSearchTest {
             IntStream.range(0, 300_000).forEach(i -> filler.publish("filler", new byte[0]));
             filler.flush();
             long soon = System.currentTimeMillis() + 60_000;
-            double served = cluster.metric("weft_store_served_bytes_total");
+            double read = cluster.metric("weft_store_read_bytes_total");
 
             assertThat(search(line, "first", soon + 1)).isEqualTo(new ListOffsetsPartitionResponse());
             assertThat(search(line, soon)).isEqualTo(new ListOffsetsPartitionResponse());
-            assertThat(cluster.metric("weft_store_served_bytes_total")).isEqualTo(served);
+            assertThat(cluster.metric("weft_store_read_bytes_total")).isEqualTo(read);
 
             assertThat(finish(line, "sought", 0).offset()).isZero();
-            assertThat(cluster.metric("weft_store_served_bytes_total")).isGreaterThan(served);
+            assertThat(cluster.metric("weft_store_read_bytes_total")).isGreaterThan(read);
         }
     }
 
