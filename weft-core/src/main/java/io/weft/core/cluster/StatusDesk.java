@@ -6,13 +6,16 @@ import io.weft.core.cluster.MemberMessages.Waiting;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
+import io.weft.core.segment.StoreMessages;
 import io.weft.core.segment.StoreMessages.AskRoom;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.SharedQuestion;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -85,7 +88,7 @@ final class StatusDesk {
     /** Only a broker knows whether it can store. Asking f+1 is enough, unless one of them cannot. */
     private void addBarredBrokers(Status.Report report, Consumer<Status.Report> onReport) {
         if (!report.ready()) {
-            onReport.accept(report);
+            addUnreplayedJournals(report, onReport);
             return;
         }
         List<Member> brokers = cluster.view().members().values().stream()
@@ -95,12 +98,30 @@ final class StatusDesk {
                 barred.isEmpty() || brokers.size() - barred.size() > report.faults()
                         ? report
                         : report.notReady(describe(barred)));
-        findBarred(brokers.subList(0, Math.min(brokers.size(), report.faults() + 1)), barred -> {
+        findBarred(brokers.subList(0, Math.min(brokers.size(), report.faults() + 1)), 0, new AskRoom(), barred -> {
             if (barred.isEmpty()) {
                 judge.accept(barred);
             } else {
-                findBarred(brokers, judge);
+                findBarred(brokers, 0, new AskRoom(), judge);
             }
+        });
+    }
+
+    /** To the root, a copy whose end is still in a journal is missing. Giving it up would be the wrong advice. */
+    private void addUnreplayedJournals(Status.Report report, Consumer<Status.Report> onReport) {
+        if (!report.waitingFor().contains("`weft admin recover`") || !cluster.view().upgraded()) {
+            onReport.accept(report);
+            return;
+        }
+        List<Member> brokers = cluster.view().members().values().stream()
+                .filter(member -> member.up() && member.has(Role.BROKER))
+                .toList();
+        findBarred(brokers, StoreMessages.SYSTEM_LANE, new StoreMessages.AskReplayed(), barred -> {
+            barred.values().removeIf(failure -> failure.code() != Failure.Code.FULL);
+            onReport.accept(barred.isEmpty()
+                    ? report
+                    : report.notReady("brokers " + barred.keySet() + " to complete their copies. Node "
+                            + barred.firstKey() + " says: " + barred.values().iterator().next().message()));
         });
     }
 
@@ -115,7 +136,7 @@ final class StatusDesk {
     }
 
     /** A broker that does not answer this node is left to the root, which declares it dead if it is. */
-    private void findBarred(List<Member> brokers, Consumer<SortedMap<Integer, Failure>> onDone) {
+    private void findBarred(List<Member> brokers, int lane, Request<Done> question, Consumer<SortedMap<Integer, Failure>> onDone) {
         SortedMap<Integer, Failure> barred = new TreeMap<>();
         Set<Member> unanswered = new HashSet<>(brokers);
         for (Member broker : brokers) {
@@ -124,8 +145,8 @@ final class StatusDesk {
                     onDone.accept(barred);
                 }
             };
-            Endpoint store = new Endpoint(broker.address(), Service.STORE);
-            OneCall.send(cluster.loop(), store, new AskRoom(), VOTERS_NS, room -> onEnded.run(), failure -> {
+            Endpoint store = new Endpoint(broker.address(), Service.STORE, lane);
+            OneCall.send(cluster.loop(), store, question, VOTERS_NS, done -> onEnded.run(), failure -> {
                 if (failure.code() != Failure.Code.UNREACHABLE) {
                     barred.put(broker.id(), failure);
                 }

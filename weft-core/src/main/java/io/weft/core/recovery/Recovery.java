@@ -4,12 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.cluster.Agent;
+import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.host.Host;
+import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Steps;
 import io.weft.core.index.EpochLog;
 import io.weft.core.index.EpochSalvage;
@@ -42,11 +44,12 @@ import org.slf4j.LoggerFactory;
  * The way on after segments have lost all their copies. The leader makes an {@link Inquiry}, and if the operator accepts
  * its plan, one command gives up what is lost and begins a new history.
  *
- * <p>It keeps true that nothing is given up which the plan did not name: the command is refused if a holder has come
+ * <p>It keeps true that nothing is given up which the plan did not name: the command is refused if a broker has come
  * back, or a checkpoint or the directory has changed under it. No position is given out again.
  */
 public final class Recovery implements RootPart {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+    private static final Failure CHANGED = new Failure(Failure.Code.FENCED, "the cluster has changed since the plan was made");
     private static final long TIDY_NS = 10_000_000_000L;
 
     /** An inquiry that nobody has asked about for this long makes way for another. */
@@ -181,7 +184,7 @@ public final class Recovery implements RootPart {
                 && log.canMend(command.epochs)
                 && checkpoints.canReplace(command.buckets);
         if (!current) {
-            throw new Refusal(Failure.Code.FENCED, "the cluster has changed since the plan was made");
+            throw new Refusal(CHANGED.code(), CHANGED.message());
         }
         catalog.losses().cut(command.cuts);
         log.mend(command.epochs);
@@ -204,6 +207,7 @@ public final class Recovery implements RootPart {
         final long ticket;
         long askedNs;
         private final Loop loop;
+        private final ClusterView studied = state.view();
         private final CompletableFuture<Inquiry> inquiry;
         private final CompletableFuture<RecoveryPlan> plan;
         private @Nullable CompletableFuture<Done> applied;
@@ -255,6 +259,10 @@ public final class Recovery implements RootPart {
         }
 
         private CompletableFuture<Done> submit(GiveUp command, RecoveryPlan made) {
+            if (hasUnaskedBroker()) {
+                close();
+                throw new Steps.Stopped(CHANGED);
+            }
             CompletableFuture<Done> done = new CompletableFuture<>();
             Objects.requireNonNull(leadership).submit(command, done::complete, Steps.failing(done));
             done.thenRun(() -> LOG.warn(
@@ -263,6 +271,13 @@ public final class Recovery implements RootPart {
                     made.groups().size(),
                     made.names().size()));
             return done.whenComplete((reply, thrown) -> close());
+        }
+
+        /** One that has started since may have records that the catalog does not list, as in its journal. */
+        private boolean hasUnaskedBroker() {
+            return state.view().members().values().stream()
+                    .anyMatch(member ->
+                            member.up() && member.has(Role.BROKER) && !studied.isUp(member.id(), member.incarnation()));
         }
 
         /** Whatever went wrong, this inquiry is over, and a new one may do better. */

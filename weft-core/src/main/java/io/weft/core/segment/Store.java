@@ -11,17 +11,20 @@ import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.segment.FreeFiles.Use;
 import io.weft.core.segment.StoreMessages.AskIntact;
+import io.weft.core.segment.StoreMessages.AskReplayed;
 import io.weft.core.segment.StoreMessages.Intact;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,14 +47,17 @@ public final class Store {
     private final Pusher pusher;
     private final int lanes;
     private final boolean replayed;
+    /** Why the journals have not been replayed yet. It belongs to the system loop. */
+    private @Nullable Failure unreplayed;
+
     private final List<Host.Lane> appendLanes = new ArrayList<>();
 
     private Store(Host host, Agent agent, Shelf shelf, Pusher pusher) {
-        this.replayed = replayJournals(shelf);
         this.host = host;
         this.agent = agent;
         this.shelf = shelf;
         this.pusher = pusher;
+        this.replayed = replayJournals();
         this.lanes = host.settings().get(NodeSettings.LANES);
         Gauge.builder("weft.store.segments", shelf, Shelf::size).register(host.metrics());
         FunctionCounter.builder("weft.store.written.bytes", shelf, Shelf::writtenBytes)
@@ -73,14 +79,22 @@ public final class Store {
     }
 
     /** A node must start on a full disk. The copies that it could not complete count as missing until there is room. */
-    private static boolean replayJournals(Shelf shelf) {
+    private boolean replayJournals() {
         try {
             new JournalFiles().replay(shelf);
             return true;
         } catch (IOException e) {
             LOG.warn("Cannot replay the journal, so its copies count as missing until that works: {}", e.getMessage());
+            onReplayFailed(e);
             return false;
         }
+    }
+
+    private void onReplayFailed(IOException cause) {
+        unreplayed = new Failure(
+                Failure.Code.FULL,
+                "its journal still holds data, and cannot be replayed (" + cause.getMessage()
+                        + "). Free 16 MiB for each lane or mend its disk, and it goes on by itself");
     }
 
     /** The keeper's disk loop does it, so no copy is sealed or replaced meanwhile. */
@@ -92,8 +106,14 @@ public final class Store {
                             new JournalFiles().replay(shelf);
                             return new Done();
                         },
-                        done -> LOG.info("The journal has been replayed"),
-                        failure -> replayLater(loop, keeperDisk)));
+                        done -> {
+                            unreplayed = null;
+                            LOG.info("The journal has been replayed");
+                        },
+                        failure -> {
+                            onReplayFailed(failure);
+                            replayLater(loop, keeperDisk);
+                        }));
     }
 
     private void startSystem(Cluster cluster) {
@@ -124,12 +144,27 @@ public final class Store {
         Routes routes = new AppendLane(host, cluster, shelf, Use.SYSTEM, "store-system", AppendLane.NO_JOURNAL)
                 .routes()
                 .onRequest(StoreMessages.Repair.class, repairer::onOrder)
-                .onRequest(
-                        AskIntact.class,
-                        (AskIntact ask, Reply<Intact> reply) -> bulkDisk.submit(
-                                () -> new Intact(checker.intactEnd(ask.segment(), ask.offset(), ask.length())),
-                                reply::send,
-                                failure -> reply.fail(AppendLane.failure(failure))));
+                .onRequest(AskReplayed.class, (AskReplayed ask, Reply<Done> reply) -> {
+                    if (unreplayed == null) {
+                        reply.send(new Done());
+                    } else {
+                        reply.fail(unreplayed);
+                    }
+                })
+                .onRequest(AskIntact.class, (AskIntact ask, Reply<Intact> reply) -> {
+                    if (unreplayed != null && shelf.has(ask.segment())) {
+                        // A recovery would cut the segment where the copy ends, and the journal may have the rest.
+                        reply.fail(
+                                Failure.Code.INVALID,
+                                "nothing is given up while node " + cluster.self().id() + " runs: "
+                                        + unreplayed.message());
+                        return;
+                    }
+                    bulkDisk.submit(
+                            () -> new Intact(checker.intactEnd(ask.segment(), ask.offset(), ask.length())),
+                            reply::send,
+                            failure -> reply.fail(AppendLane.failure(failure)));
+                });
         if (!replayed) {
             replayLater(loop, keeperDisk);
         }

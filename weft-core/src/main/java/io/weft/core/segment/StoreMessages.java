@@ -27,7 +27,10 @@ public final class StoreMessages {
     /** Asks a replica that was full whether it takes appends on this lane again. It fails as full if not. */
     public record AskRoom() implements Request<Done> {}
 
-    /** Asks how far the records of a broker's copy are undamaged, from one that starts at an offset up to a length. */
+    /** It fails, with the cause, while a broker's journal holds records that it has not been able to put in its copies. */
+    public record AskReplayed() implements Request<Done> {}
+
+    /** Asks how far the records of a broker's copy are undamaged, from one that starts at an offset up to a length. It fails if the journal may have more. */
     public record AskIntact(long segment, int offset, int length) implements Request<Intact> {}
 
     /** {@code end} is the offset that was asked about if there is no good record there. */

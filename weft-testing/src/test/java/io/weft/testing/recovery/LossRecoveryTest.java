@@ -18,6 +18,7 @@ import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -97,6 +98,39 @@ class LossRecoveryTest {
         assertThatThrownBy(() -> cluster.await(recovery.accept())).hasMessageContaining("has changed since");
         assertThat(recover(cluster).lostSegments()).isZero();
         load.finish();
+    }
+
+    /** The first plan is made while the brokers that have the journals are down. */
+    @Test
+    void whatIsStillInAJournalIsNotGivenUp() {
+        SimCluster cluster = cluster(1).set("segment.bytes", "128MiB").start();
+        Ledger ledger = new Ledger(cluster);
+        cluster.world().run(Duration.ofMillis(3300));
+        ledger.stop();
+        for (int id : BROKERS) {
+            cluster.machine(id).cutPower();
+            cluster.machine(id).disk().takeAllFreeSpace(true);
+        }
+        cluster.start(cluster.addNode("broker"));
+        cluster.start(cluster.addNode("broker"));
+        cluster.world().run(ofSeconds(5));
+        Admin admin = cluster.client("operator").admin();
+        PlannedRecovery early = cluster.await(admin.planRecovery(work -> {}));
+        BROKERS.forEach(cluster::start);
+        cluster.world().run(ofSeconds(5));
+
+        assertThat(cluster.status().waitingFor()).contains("journal").doesNotContain("admin recover");
+        assertThatThrownBy(() -> cluster.await(early.accept())).hasMessageContaining("has changed since");
+        assertThatThrownBy(() -> recover(cluster)).hasMessageContaining("journal");
+
+        for (int id : BROKERS) {
+            cluster.machine(id).disk().takeAllFreeSpace(false);
+            cluster.machine(id).disk().setCapacity(Long.MAX_VALUE);
+        }
+        cluster.awaitHealthy();
+        assertThat(recover(cluster).lostSegments()).isZero();
+        assertThat(Ledger.read(cluster, ledger.weft.reader().from(0), cluster.status().end()))
+                .containsAllEntriesOf(ledger.acknowledged);
     }
 
     @Test
