@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
         name = "trim",
         description = {
             "Deletes every message below a position, for good, and prints the first position kept.",
-            "It first names the groups that have not read that far."
+            "It first names the groups that lose unread messages of their own."
         })
 final class TrimCommand implements Runnable {
     private static final int GROUPS_AT_ONCE = 64;
@@ -100,7 +100,8 @@ final class TrimCommand implements Runnable {
                     .stream()
                     .flatMap(group -> Stream.ofNullable(unlessDeleted(group)))
                     .toList();
-            Map<String, Lag> lags = weft.groups().lagsAsync(groups, false).join();
+            Map<String, Lag> lags =
+                    weft.groups().lagsAsync(groups, false, position).join();
             groups.forEach(group -> name(group, start, lags.get(group.name())));
         }
     }
@@ -117,16 +118,16 @@ final class TrimCommand implements Runnable {
     }
 
     private void name(GroupInfo group, long start, @Nullable Lag lag) {
-        long unread = lag != null && lag.exact() ? lag.messages() : Long.MAX_VALUE;
-        if (unread > 0) {
+        Long exact = lag != null && lag.exact() ? lag.messages() : null;
+        if (exact == null || exact > 0) {
             lowestCommit(group).stream()
                     .filter(committed -> committed < position)
                     .forEach(committed -> System.err.printf(
-                            "Group %s is at %d, and %s up to %d unread messages%n",
+                            "Group %s is at %d, and %s %s unread messages%n",
                             group.name(),
                             committed,
                             dryRun ? "would lose" : "loses",
-                            Math.min(unread, position - Math.max(start, committed))));
+                            exact != null ? exact : "up to " + (position - Math.max(start, committed))));
         }
     }
 

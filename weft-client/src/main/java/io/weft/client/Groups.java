@@ -75,15 +75,20 @@ public final class Groups {
      * @param withShares whether to count for each member and Kafka partition too
      */
     public CompletableFuture<Map<String, Lag>> lagsAsync(List<GroupInfo> groups, boolean withShares) {
+        return lagsAsync(groups, withShares, Long.MAX_VALUE);
+    }
+
+    /** The same, but once the cluster is upgraded only messages below a position count: those that a trim there would cost. */
+    public CompletableFuture<Map<String, Lag>> lagsAsync(List<GroupInfo> groups, boolean withShares, long below) {
         if (groups.isEmpty()) {
             return CompletableFuture.completedFuture(new TreeMap<>());
         }
         List<GroupInfo> first =
                 groups.subList(0, Math.min(groups.size(), withShares ? 32 : SummaryMessages.MAX_GROUPS_ASKED));
-        AskLags question = new AskLags(first.stream().map(GroupInfo::name).toList(), withShares);
+        AskLags question = new AskLags(first.stream().map(GroupInfo::name).toList(), withShares, below);
         return log.askIfUpgraded(question)
                 .thenApply(answer -> answer.map(Lag::counted).orElseGet(() -> Lag.bounded(first)))
-                .thenCompose(lags -> lagsAsync(groups.subList(first.size(), groups.size()), withShares)
+                .thenCompose(lags -> lagsAsync(groups.subList(first.size(), groups.size()), withShares, below)
                         .thenApply(rest -> {
                             rest.putAll(lags);
                             return rest;

@@ -109,7 +109,8 @@ final class StatusDesk {
 
     /** To the root, a copy whose end is still in a journal is missing. Giving it up would be the wrong advice. */
     private void addUnreplayedJournals(Status.Report report, Consumer<Status.Report> onReport) {
-        if (!report.waitingFor().contains("`weft admin recover`") || !cluster.view().upgraded()) {
+        if (!report.waitingFor().contains("`weft admin recover`")
+                || !cluster.view().upgraded()) {
             onReport.accept(report);
             return;
         }
@@ -118,10 +119,12 @@ final class StatusDesk {
                 .toList();
         findBarred(brokers, StoreMessages.SYSTEM_LANE, new StoreMessages.AskReplayed(), barred -> {
             barred.values().removeIf(failure -> failure.code() != Failure.Code.FULL);
-            onReport.accept(barred.isEmpty()
-                    ? report
-                    : report.notReady("brokers " + barred.keySet() + " to complete their copies. Node "
-                            + barred.firstKey() + " says: " + barred.values().iterator().next().message()));
+            onReport.accept(
+                    barred.isEmpty()
+                            ? report
+                            : report.notReady("brokers " + barred.keySet() + " to complete their copies. Node "
+                                    + barred.firstKey() + " says: "
+                                    + barred.values().iterator().next().message()));
         });
     }
 
@@ -136,7 +139,8 @@ final class StatusDesk {
     }
 
     /** A broker that does not answer this node is left to the root, which declares it dead if it is. */
-    private void findBarred(List<Member> brokers, int lane, Request<Done> question, Consumer<SortedMap<Integer, Failure>> onDone) {
+    private void findBarred(
+            List<Member> brokers, int lane, Request<Done> question, Consumer<SortedMap<Integer, Failure>> onDone) {
         SortedMap<Integer, Failure> barred = new TreeMap<>();
         Set<Member> unanswered = new HashSet<>(brokers);
         for (Member broker : brokers) {

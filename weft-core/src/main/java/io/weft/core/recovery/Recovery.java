@@ -49,7 +49,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Recovery implements RootPart {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
-    private static final Failure CHANGED = new Failure(Failure.Code.FENCED, "the cluster has changed since the plan was made");
+    private static final Failure CHANGED =
+            new Failure(Failure.Code.FENCED, "the cluster has changed since the plan was made");
     private static final long TIDY_NS = 10_000_000_000L;
 
     /** An inquiry that nobody has asked about for this long makes way for another. */

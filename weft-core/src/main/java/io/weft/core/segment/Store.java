@@ -156,8 +156,8 @@ public final class Store {
                         // A recovery would cut the segment where the copy ends, and the journal may have the rest.
                         reply.fail(
                                 Failure.Code.INVALID,
-                                "nothing is given up while node " + cluster.self().id() + " runs: "
-                                        + unreplayed.message());
+                                "nothing is given up while node "
+                                        + cluster.self().id() + " runs: " + unreplayed.message());
                         return;
                     }
                     bulkDisk.submit(

@@ -53,7 +53,8 @@ final class Backlog {
         this.key = key;
     }
 
-    void estimate(Contents contents) {
+    /** Messages at or after {@code below} do not count. */
+    void estimate(Contents contents, long below) {
         long[] positions = key.marks.positions;
         long[] meant = Arrays.stream(positions)
                 .filter(at -> at != NO_POSITION)
@@ -78,7 +79,19 @@ final class Backlog {
             lasting = everySlot
                     && meant[0] >= contents.start()
                     && contents.unknown().runs() == 0;
+            if (below < contents.latest()) {
+                endAt(below);
+            }
         }
+    }
+
+    /** Summaries count only up to the end, so all that is left is in doubt. */
+    private void endAt(long below) {
+        doubtTo = below;
+        afterDoubt = 0;
+        count = Math.min(count, Math.max(0, doubtTo - doubtFrom));
+        exact = count == 0;
+        lasting = false;
     }
 
     long count() {

@@ -44,8 +44,8 @@ final class LagCounter {
         this.refiner = new LagRefiner(cluster.loop(), reader);
     }
 
-    void count(List<String> groups, boolean withShares, Reply<Lags> reply) {
-        questions.add(new Question(groups, withShares, reply));
+    void count(List<String> groups, boolean withShares, long below, Reply<Lags> reply) {
+        questions.add(new Question(groups, withShares, below, reply));
         if (questions.size() == 1) {
             questions.element().start();
         }
@@ -54,6 +54,7 @@ final class LagCounter {
     private final class Question {
         private final ArrayDeque<String> undescribed;
         private final boolean withShares;
+        private final long below;
         private final Reply<Lags> reply;
         private final Map<Backlog.Key, Backlog> backlogs = new LinkedHashMap<>();
         private final List<GroupBacklog> groups = new ArrayList<>();
@@ -62,9 +63,10 @@ final class LagCounter {
         private int describing;
         private boolean failed;
 
-        Question(List<String> names, boolean withShares, Reply<Lags> reply) {
+        Question(List<String> names, boolean withShares, long below, Reply<Lags> reply) {
             this.undescribed = new ArrayDeque<>(names);
             this.withShares = withShares;
+            this.below = below;
             this.reply = reply;
         }
 
@@ -137,7 +139,7 @@ final class LagCounter {
 
         private void finish() {
             backlogs.forEach((key, backlog) -> backlog.estimate(
-                    Objects.requireNonNull(summaries.get(key.topic())).contents(key.partition())));
+                    Objects.requireNonNull(summaries.get(key.topic())).contents(key.partition()), below));
             groups.removeIf(group -> group.whole.isEmpty());
             refiner.refine(groups, () -> {
                 reply.send(new Lags(groups.stream().map(GroupBacklog::lag).toList()));

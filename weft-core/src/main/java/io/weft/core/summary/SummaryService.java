@@ -137,7 +137,7 @@ public final class SummaryService {
                         GroupMessages.isValidName(group) && sender(reply).may(Right.WATCH, group))
                 .distinct()
                 .toList();
-        joined().lags.count(groups, request.byMember(), reply);
+        joined().lags.count(groups, request.byMember(), request.below(), reply);
     }
 
     private void countTopics(AskTopicTotals request, Reply<TopicTotals> reply) {

@@ -19,8 +19,8 @@ public final class SummaryMessages {
 
     private SummaryMessages() {}
 
-    /** Groups that do not exist, have committed nothing, or that the sender may not watch are left out of the answer. */
-    public record AskLags(List<String> groups, boolean byMember) implements Request<Lags> {}
+    /** Groups that do not exist, have committed nothing, or that the sender may not watch are left out of the answer. Only positions under {@code below} count. */
+    public record AskLags(List<String> groups, boolean byMember, long below) implements Request<Lags> {}
 
     public record Lags(List<Lag> groups) {}
 

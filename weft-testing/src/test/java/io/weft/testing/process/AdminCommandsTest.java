@@ -63,12 +63,12 @@ class AdminCommandsTest {
             client.groups().commitOffsets("counters", 1, Map.of("any", new Offset(0, "")));
         }
         assertThat(weft.run("admin trim 3 --dry-run").expect(0).err())
-                .contains("slow is at 1, and would lose up to 2 unread", "kafka is at 2")
+                .contains("slow is at 1, and would lose 2 unread", "kafka is at 2")
                 .doesNotContain("done", "counters");
         assertThat(cluster.status().start()).isZero();
 
         assertThat(weft.run("admin trim 2").expect(0).err())
-                .contains("slow is at 1, and loses up to 1 unread")
+                .contains("slow is at 1, and loses 1 unread")
                 .doesNotContain("kafka");
         assertThat(logs()).contains("Trimmed 2 messages, up to position 2, because of an admin's request");
     }

@@ -48,6 +48,21 @@ class LagTest {
     }
 
     @Test
+    void aLagBelowAPositionCountsOnlyWhatATrimThereWouldCost() {
+        scene.cluster.await(
+                scene.app("reader", reader -> reader.group("g").topics(TOPICS)).close());
+        scene.publish(5_000);
+        scene.cluster.await(weft.groups().resetAsync("g", 1_000));
+        List<GroupInfo> group = List.of(scene.cluster.await(weft.groups().describeAsync("g")));
+        long all = lag().messages();
+        for (long below : new long[] {0, 1_000, 1_001, 1_002, 1_003, 1_010, 3_000, 5_000}) {
+            assertThat(scene.cluster.await(weft.groups().lagsAsync(group, false, below)))
+                    .containsEntry("g", new Lag(Math.max(0, all - unread(below, sent -> true)), true, Map.of()));
+        }
+        assertThat(lag().messages()).isEqualTo(all);
+    }
+
+    @Test
     void membersThatShareTheKeysEachHaveTheirOwnLag() {
         App quick = member("quick");
         App stuck = member("stuck");

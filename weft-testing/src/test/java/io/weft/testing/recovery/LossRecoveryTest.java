@@ -129,7 +129,8 @@ class LossRecoveryTest {
         }
         cluster.awaitHealthy();
         assertThat(recover(cluster).lostSegments()).isZero();
-        assertThat(Ledger.read(cluster, ledger.weft.reader().from(0), cluster.status().end()))
+        assertThat(Ledger.read(
+                        cluster, ledger.weft.reader().from(0), cluster.status().end()))
                 .containsAllEntriesOf(ledger.acknowledged);
     }
 
