@@ -297,6 +297,43 @@ class BrokerChoiceTest {
     }
 
     @Test
+    void aNewBrokerSharesALargeBacklogAtOnce() {
+        Sender sender = Sender.open(cluster, weft.publisher());
+        sender.sendFor(ofSeconds(1), 300);
+        Sender.assertAllOrdered(afterRunning(2), List.of(sender));
+        int added = cluster.addNode("broker");
+        cluster.start(added);
+        sender.sendFor(ofSeconds(1), 300);
+        Sender.assertAllOrdered(afterRunning(1), List.of(sender));
+        countPayloads(frame -> Verdict.DELIVER);
+
+        for (int burst = 0; burst < 20; burst++) {
+            for (int i = 0; i < 300; i++) {
+                sender.send(64 << 10);
+            }
+            Sender.assertAllOrdered(cluster, List.of(sender));
+        }
+
+        assertThat(payloads.get(cluster.machine(added))).as("%s", payloads).isGreaterThan(200);
+    }
+
+    @Test
+    void aNewBrokerHasItsTurnAtALightLoad() {
+        Sender sender = Sender.open(cluster, weft.publisher());
+        int added = cluster.addNode("broker");
+        cluster.start(added);
+        countPayloads(frame -> Verdict.DELIVER);
+
+        for (int turn = 0; turn < 6; turn++) {
+            sender.sendFor(ofSeconds(6), 500);
+            Sender.assertAllOrdered(afterRunning(6), List.of(sender));
+            app.stepClock(ofSeconds(54));
+        }
+
+        assertThat(payloads.get(cluster.machine(added))).as("%s", payloads).isGreaterThan(1000);
+    }
+
+    @Test
     void anIdleClientClosesItsConnectionsAndCarriesOnLater() {
         List<Sender> senders = warmSenders();
 
