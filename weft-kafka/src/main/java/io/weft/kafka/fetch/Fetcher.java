@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers one connection's fetches, one at a time, on its loop. Each begins by asking for the log's bounds, so it sees all
- * that was acknowledged before it. There are no fetch sessions, which the protocol lets a broker decline.
+ * that was acknowledged before it, unless it only goes on with a replay that stays behind the known end. There are no fetch sessions, which the protocol lets a broker decline.
  */
 public final class Fetcher {
     private static final int MAX_FETCH_BYTES = 16 << 20;
@@ -42,10 +43,17 @@ public final class Fetcher {
 
     private static final long ROOM_NS = 1_000_000_000;
 
+    /** For how long after they were asked for bounds serve a replay, which is how late it can hear of a trim. */
+    private static final long REUSE_NS = 250_000_000;
+
     private final Context context;
     /** What the last fetch found of each of its partitions. So a quiet one is never read twice, nor passed by a trim. */
     private Map<TopicPartition, Vacant> vacant = Map.of();
 
+    /** Whether the last fetch found records, and left every partition behind the log's end. */
+    private boolean replaying;
+
+    private @Nullable Known known;
     private @Nullable Walk walk;
     private boolean closed;
 
@@ -67,6 +75,8 @@ public final class Fetcher {
     /** A range of positions in which a partition has no record. */
     private record Vacant(long from, long to) {}
 
+    private record Known(Bounds bounds, long askedNs) {}
+
     public Fetcher(Context context) {
         this.context = context;
     }
@@ -78,8 +88,23 @@ public final class Fetcher {
             return completedFuture(
                     encode.apply(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code())));
         }
-        return context.bounds()
-                .get()
+        Known recent = known;
+        if (recent == null || context.loop().nowNs() - recent.askedNs > REUSE_NS || !goesOnReplaying(request, recent.bounds)) {
+            return fetchAfresh(principal, request, encode);
+        }
+        askBounds();
+        Fetch fetch = new Fetch(principal, request, recent.bounds);
+        // Errors, an empty answer and the news that a partition is at its end all need fresh bounds.
+        return fetch.gather()
+                .thenApply(done -> fetch.isReplay() ? Optional.of(fetch.answer(encode)) : Optional.<T>empty())
+                .whenComplete((encoded, thrown) -> fetch.release())
+                .thenCompose(encoded -> encoded.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> fetchAfresh(principal, request, encode)));
+    }
+
+    private <T> CompletableFuture<T> fetchAfresh(
+            Principal principal, FetchRequestData request, Function<ApiMessage, T> encode) {
+        return askBounds()
                 .thenCompose(bounds -> context.summaries()
                         .refresh(passedByTrim(principal, request, bounds))
                         .thenApply(done -> bounds))
@@ -95,6 +120,28 @@ public final class Fetcher {
         if (walk != null) {
             walk.step(true);
         }
+    }
+
+    private CompletableFuture<Bounds> askBounds() {
+        long askedNs = context.loop().nowNs();
+        return context.bounds().get().thenApply(bounds -> {
+            if (known == null || askedNs - known.askedNs >= 0) {
+                known = new Known(bounds, askedNs);
+            }
+            return bounds;
+        });
+    }
+
+    /** Whether each partition is wanted from just where the last answer ended, and that is within the bounds. */
+    private boolean goesOnReplaying(FetchRequestData request, Bounds bounds) {
+        return replaying
+                && request.topics().stream().allMatch(topic -> topic.partitions().stream().allMatch(wanted -> {
+                    Vacant range = vacant.get(new TopicPartition(topic.topic(), wanted.partition()));
+                    return range != null
+                            && range.from == wanted.fetchOffset()
+                            && range.to >= bounds.start()
+                            && range.to < bounds.end();
+                }));
     }
 
     /** The topics with a partition that may have lost a record which this fetch asks for. */
@@ -215,7 +262,15 @@ public final class Fetcher {
             return partitions.stream().allMatch(partition -> partition.isDone() || partition.cursor >= end);
         }
 
+        /** Whether the answer would be as true with any later end of the log. */
+        boolean isReplay() {
+            return !hasErrors
+                    && room.takenBytes > 0
+                    && partitions.stream().allMatch(partition -> partition.cursor < end);
+        }
+
         <T> T answer(Function<ApiMessage, T> encode) {
+            replaying = isReplay();
             vacant = new HashMap<>();
             partitions.forEach(this::finish);
             return encode.apply(response);

@@ -10,6 +10,7 @@ import io.weft.testing.process.Cli;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -86,6 +87,30 @@ class KafkaBoundsTest extends OnThreeListeners {
         assertThat(caughtUp.highWatermark()).isEqualTo(last + 1);
     }
 
+    /** Fetches that go on with a replay reuse the bounds, and each here takes one record. */
+    @Test
+    void aReplaySeesWhatIsAcknowledgedMeanwhileAndASeekHearsOfATrimAtOnce() throws Exception {
+        TopicPartition partition = cluster.create("replayed", 1).get(0);
+        List<Long> offsets = new ArrayList<>();
+        IntStream.range(0, 5).forEach(i -> offsets.add(publish(partition, "x".repeat(2000))));
+        try (Line line = line(1)) {
+            for (int read = 0; read < 20; read++) {
+                PartitionData answer = fetch(line, partition, read == 0 ? offsets.get(0) : offsets.get(read - 1) + 1, 1);
+                assertThat(((MemoryRecords) answer.records()).records())
+                        .extracting(record -> record.offset())
+                        .containsExactly(offsets.get(read));
+                assertThat(answer.highWatermark()).isGreaterThan(offsets.get(read) + 1);
+                if (offsets.size() - read == 2) {
+                    offsets.add(publish(partition, "x".repeat(2000)));
+                }
+            }
+            fetch(line, partition, offsets.get(0), 1);
+            trim(offsets.get(10));
+            assertThat(fetch(line, partition, offsets.get(0), 1).errorCode())
+                    .isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+        }
+    }
+
     /** Control records used to move a group's offset along with the whole log. */
     @Test
     void anOffsetPastThePartitionsLastRecordStillWorks() throws Exception {
@@ -153,23 +178,23 @@ class KafkaBoundsTest extends OnThreeListeners {
     }
 
     private static PartitionData fetch(TopicPartition partition, long offset) throws IOException {
+        try (Line line = line(1)) {
+            // No fetch has this many bytes, so each looks as far as the log's end.
+            return fetch(line, partition, offset, 1 << 20);
+        }
+    }
+
+    private static PartitionData fetch(Line line, TopicPartition partition, long offset, int bytes) throws IOException {
         FetchTopic topic = new FetchTopic()
                 .setTopic(partition.topic())
                 .setPartitions(List.of(new FetchPartition()
                         .setPartition(partition.partition())
                         .setFetchOffset(offset)
-                        .setPartitionMaxBytes(1 << 20)));
-        // No fetch has this many bytes, so each looks as far as the log's end.
+                        .setPartitionMaxBytes(bytes)));
         FetchRequestData request = new FetchRequestData()
                 .setTopics(List.of(topic))
-                .setMinBytes(1 << 20)
+                .setMinBytes(bytes)
                 .setMaxWaitMs(1500);
-        try (Line line = line(1)) {
-            return line.call(request, 11, FetchResponseData.class)
-                    .responses()
-                    .get(0)
-                    .partitions()
-                    .get(0);
-        }
+        return line.call(request, 11, FetchResponseData.class).responses().get(0).partitions().get(0);
     }
 }
