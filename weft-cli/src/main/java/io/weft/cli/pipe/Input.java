@@ -12,14 +12,15 @@ import org.jspecify.annotations.Nullable;
 final class Input {
     private static final int CHUNK_BYTES = 256 << 10;
     private static final int CHUNKS_AHEAD = 4;
-    private static final Chunk END = new Chunk(new byte[0], 0);
+    private static final Chunk END = new Chunk(new byte[0], 0, false);
 
     /** The first bytes of an array, which is used again after the next call to {@link #next}. */
-    record Chunk(byte[] bytes, int length) {}
+    record Chunk(byte[] bytes, int length, boolean hasMore) {}
 
     private final BlockingQueue<Chunk> chunks = new ArrayBlockingQueue<>(CHUNKS_AHEAD);
     private volatile @Nullable IOException failure;
     private boolean ended;
+    private boolean hasMore;
 
     Input(InputStream stream) {
         Thread thread = new Thread(() -> pump(stream), "input");
@@ -31,6 +32,7 @@ final class Input {
     Chunk next(Duration patience) throws IOException, InterruptedException {
         Chunk chunk = chunks.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
         ended = chunk != null && chunk.length == 0;
+        hasMore = chunk != null && chunk.hasMore;
         IOException broken = failure;
         if (ended && broken != null) {
             throw new IOException("cannot read standard input: " + broken.getMessage(), broken);
@@ -42,8 +44,9 @@ final class Input {
         return ended;
     }
 
+    /** It is true also while the stream has bytes that the thread has not got to. */
     boolean hasMoreNow() {
-        return !chunks.isEmpty();
+        return hasMore || !chunks.isEmpty();
     }
 
     private void pump(InputStream stream) {
@@ -53,7 +56,7 @@ final class Input {
             try {
                 int length;
                 for (int i = 0; (length = stream.read(buffers[i])) >= 0; i = (i + 1) % buffers.length) {
-                    chunks.put(new Chunk(buffers[i], length));
+                    chunks.put(new Chunk(buffers[i], length, stream.available() > 0));
                 }
             } catch (IOException e) {
                 failure = e;

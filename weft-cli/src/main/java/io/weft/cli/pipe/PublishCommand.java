@@ -30,6 +30,8 @@ import picocli.CommandLine.Option;
 public final class PublishCommand implements Callable<Integer> {
     private static final Duration INPUT_PATIENCE = Duration.ofMillis(200);
     private static final int BATCH_BYTES = 256 << 10;
+    /** A name waits for its note after every few batches, so larger ones wait less. They stay under a limit of 1 MiB. */
+    private static final int NAMED_BATCH_BYTES = 960 << 10;
     /** Whatever --max-bytes is now, an earlier run may have published a line this long. */
     private static final int LONGEST_LINE_BYTES = Batches.MAX_BYTES / 2;
 
@@ -92,7 +94,7 @@ public final class PublishCommand implements Callable<Integer> {
     private PublisherBuilder builder(Weft weft) {
         PublisherBuilder builder = weft.publisher()
                 .compression(compression)
-                .batchBytes(BATCH_BYTES)
+                .batchBytes(name == null ? BATCH_BYTES : NAMED_BATCH_BYTES)
                 .maxMessageBytes(maxBytes)
                 .deliveryTimeout(Duration.ofSeconds(timeoutSeconds))
                 .giveUpTimeout(Duration.ofSeconds(timeoutSeconds));

@@ -89,7 +89,9 @@ public final class Fetcher {
                     encode.apply(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code())));
         }
         Known recent = known;
-        if (recent == null || context.loop().nowNs() - recent.askedNs > REUSE_NS || !goesOnReplaying(request, recent.bounds)) {
+        if (recent == null
+                || context.loop().nowNs() - recent.askedNs > REUSE_NS
+                || !goesOnReplaying(request, recent.bounds)) {
             return fetchAfresh(principal, request, encode);
         }
         askBounds();
@@ -135,13 +137,14 @@ public final class Fetcher {
     /** Whether each partition is wanted from just where the last answer ended, and that is within the bounds. */
     private boolean goesOnReplaying(FetchRequestData request, Bounds bounds) {
         return replaying
-                && request.topics().stream().allMatch(topic -> topic.partitions().stream().allMatch(wanted -> {
-                    Vacant range = vacant.get(new TopicPartition(topic.topic(), wanted.partition()));
-                    return range != null
-                            && range.from == wanted.fetchOffset()
-                            && range.to >= bounds.start()
-                            && range.to < bounds.end();
-                }));
+                && request.topics().stream()
+                        .allMatch(topic -> topic.partitions().stream().allMatch(wanted -> {
+                            Vacant range = vacant.get(new TopicPartition(topic.topic(), wanted.partition()));
+                            return range != null
+                                    && range.from == wanted.fetchOffset()
+                                    && range.to >= bounds.start()
+                                    && range.to < bounds.end();
+                        }));
     }
 
     /** The topics with a partition that may have lost a record which this fetch asks for. */

@@ -10,7 +10,6 @@ import io.weft.testing.process.Cli;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -95,7 +94,8 @@ class KafkaBoundsTest extends OnThreeListeners {
         IntStream.range(0, 5).forEach(i -> offsets.add(publish(partition, "x".repeat(2000))));
         try (Line line = line(1)) {
             for (int read = 0; read < 20; read++) {
-                PartitionData answer = fetch(line, partition, read == 0 ? offsets.get(0) : offsets.get(read - 1) + 1, 1);
+                PartitionData answer =
+                        fetch(line, partition, read == 0 ? offsets.get(0) : offsets.get(read - 1) + 1, 1);
                 assertThat(((MemoryRecords) answer.records()).records())
                         .extracting(record -> record.offset())
                         .containsExactly(offsets.get(read));
@@ -195,6 +195,10 @@ class KafkaBoundsTest extends OnThreeListeners {
                 .setTopics(List.of(topic))
                 .setMinBytes(bytes)
                 .setMaxWaitMs(1500);
-        return line.call(request, 11, FetchResponseData.class).responses().get(0).partitions().get(0);
+        return line.call(request, 11, FetchResponseData.class)
+                .responses()
+                .get(0)
+                .partitions()
+                .get(0);
     }
 }
