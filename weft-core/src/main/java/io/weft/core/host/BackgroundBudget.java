@@ -140,7 +140,7 @@ public final class BackgroundBudget {
             paidBytes = 0;
             double next = delayed
                     ? Math.min(bytesPerS, 2 * usedBytesPerS) / 2
-                    : Math.min(bytesPerS * 1.0625 + LEAST_BYTES_PER_S / 4.0, 16 * usedBytesPerS);
+                    : Math.min(bytesPerS * 1.0625 + LEAST_BYTES_PER_S / 4.0, 3 * usedBytesPerS);
             bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(floorBytesPerS(), next);
         }
     }

@@ -118,9 +118,7 @@ final class Lateness {
     boolean isStalled(Chunk chunk, long nowNs) {
         OpenSegment segment = chunk.segment;
         return segment != null
-                && (segment.hasSilentReplica()
-                        || segment.detourNs > 0
-                        || nowNs - chunk.sentNs > 4 * Patience.overdueNs(patience.lateNs(nowNs)));
+                && (segment.hasSilentReplica() || segment.detourNs > 0 || nowNs - chunk.sentNs > stalledNs(nowNs));
     }
 
     /** Returns for how long the peer has owed a sync if that makes it late, and otherwise 0. */
@@ -136,12 +134,16 @@ final class Lateness {
                 if (waitNs > 0
                         && segment.detourNs > 0
                         && peer.health.isOutrun(nowNs - segment.detourSinceNs, segment.detourNs, toleranceNs(lateNs))) {
-                    avoid(peer, isOverdue(peer, waitNs, nowNs), nowNs);
+                    avoid(peer, peer.silent || waitNs > stalledNs(nowNs), nowNs);
                 }
             }
         }
         peer.health.onLate(longestNs > 0);
         return longestNs;
+    }
+
+    private long stalledNs(long nowNs) {
+        return 4 * Patience.overdueNs(patience.lateNs(nowNs));
     }
 
     /** The noisier the cluster and the more replicas are avoided already, the more it takes. So a writer cannot storm. */

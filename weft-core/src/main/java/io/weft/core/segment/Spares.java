@@ -58,6 +58,10 @@ final class Spares {
         return spare.replicas().equals(best);
     }
 
+    boolean hasBest() {
+        return ready.stream().anyMatch(this::isBest);
+    }
+
     boolean uses(Replica replica) {
         return ready.stream().anyMatch(spare -> spare.replicas().contains(replica));
     }

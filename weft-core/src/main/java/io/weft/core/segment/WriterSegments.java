@@ -122,6 +122,9 @@ final class WriterSegments {
         }
         if (sparesChanged) {
             sparesChanged = false;
+            if (current != null && !peers.keepsRacks(current.info.replicas()) && spares.hasBest()) {
+                finish(current);
+            }
             List<List<Replica>> detours = all.stream()
                     .filter(segment -> segment.writable && segment != current)
                     .map(segment -> segment.info.replicas())

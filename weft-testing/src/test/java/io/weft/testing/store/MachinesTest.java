@@ -8,6 +8,8 @@ import io.weft.testing.cluster.SimCluster;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With f = 1 and all voters on one machine, every acknowledged message needs a copy on the other machine's broker. */
 class MachinesTest {
@@ -53,6 +55,23 @@ class MachinesTest {
         cluster.stop(FAR_BROKER);
 
         assertThat(cluster.await(open(weft).publish("t", new byte[10]))).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlowBrokerIsLeftUnlessItIsAloneInItsRack(boolean alone) {
+        SimCluster racks = new SimCluster(1, 2);
+        racks.ids()
+                .forEach(node ->
+                        racks.set(node, "machine", "m" + node).set(node, "rack", node == 3 && alone ? "far" : "near"));
+        Publisher publisher =
+                racks.await(racks.start().client("app").publisher().openAsync());
+        racks.machine(3).disk().setSyncTime(Duration.ofMillis(8));
+        for (int i = 0; i < 1000; i++) {
+            racks.await(publisher.publish("t", new byte[10]));
+        }
+
+        assertThat(racks.metric("weft.store.moves") == 0).isEqualTo(alone);
     }
 
     private void assertWaitsForTheFarBroker(Publisher publisher) {
