@@ -62,8 +62,9 @@ The guess was that scaling its clock would be all the work. It was not.
 | A mismatch goes back one entry for each round trip | Sends a hint | Not tried |
 | Tasks swallow exceptions | Keeps the first, and checks after each call | Not tried |
 
-The last column comes from removing one guard at a time and running `RandomFaultsTest`. Rows that it does not notice, or
-that were not tried, rest on reading alone.
+The last column comes from removing one guard at a time and running `RandomFaultsTest`.
+The eight rows that it does not notice, or that were not tried, have a script in `LibraryCorrectionsTest`, in which the test speaks for two voters to one real one. With
+each of `weft-testing/mutations/raft-*.patch` applied, exactly its own test of the eight failed.
 
 ## The choice and its cost
 

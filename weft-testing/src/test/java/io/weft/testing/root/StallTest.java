@@ -1,5 +1,6 @@
 package io.weft.testing.root;
 
+import org.junit.jupiter.api.Test;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -65,6 +66,35 @@ class StallTest {
         assertStalls(split, ofSeconds(1), ofSeconds(3), stage -> partition(split, stage));
     }
 
+    /** The leader's zone has 2 voters, 2 sequencers and 4 brokers of 22 nodes. Clients cannot reach it either. */
+    @Test
+    void soDoesTheLossOfAZone() {
+        Map<Integer, Long> stallsMs = new TreeMap<>();
+        for (int seed = Integer.getInteger("weft.seed", 1); seed <= (SEEDS + 2) / 3; seed++) {
+            SimCluster cluster = new SimCluster(seed, 2).set("shard.inline.bytes", "64").set("index.cache.bytes", "1MiB");
+            cluster.ids().forEach(id -> cluster.set(id, "roles", "root"));
+            IntStream.range(0, 17).forEach(i -> cluster.addNode(i < 12 ? "broker" : "sequencer"));
+            cluster.ids().forEach(id -> cluster.set(id, "rack", "zone" + id % 3));
+            cluster.world().network().setDelay(ofMillis(1));
+            Stage stage = Stage.run(cluster, Victim.LEADER_WITH_A_SHARD, 300);
+            stage.world().run(ofSeconds(1));
+            stage.load().takeLongestWait();
+            List<SimMachine> zone = cluster.ids().stream()
+                    .filter(id -> id % 3 == stage.victim() % 3)
+                    .map(cluster::machine)
+                    .toList();
+            List<SimMachine> rest = new ArrayList<>(cluster.machines());
+            rest.removeAll(zone);
+            rest.addAll(stage.load().machines());
+
+            stage.world().network().partition(zone, rest);
+            stage.world().run(ofSeconds(3));
+
+            stallsMs.put(seed, stage.load().takeLongestWait().toMillis());
+        }
+        assertWithin("a zone", ofSeconds(1), stallsMs);
+    }
+
     private static void assertStalls(Object name, Duration bound, Duration watched, Consumer<Stage> fault) {
         Map<Integer, Long> stallsMs = new TreeMap<>();
         for (int seed :
@@ -77,6 +107,10 @@ class StallTest {
             stage.world().run(watched);
             stallsMs.put(seed, stage.load().takeLongestWait().toMillis());
         }
+        assertWithin(name, bound, stallsMs);
+    }
+
+    private static void assertWithin(Object name, Duration bound, Map<Integer, Long> stallsMs) {
         System.out.println("Longest waits in simulated ms, " + name + ": " + stallsMs);
         stallsMs.values().removeIf(stallMs -> stallMs <= bound.toMillis());
         assertThat(stallsMs).as("stalls in ms, by seed").isEmpty();
