@@ -1,6 +1,5 @@
 package io.weft.testing.root;
 
-import org.junit.jupiter.api.Test;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +17,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -71,7 +71,8 @@ class StallTest {
     void soDoesTheLossOfAZone() {
         Map<Integer, Long> stallsMs = new TreeMap<>();
         for (int seed = Integer.getInteger("weft.seed", 1); seed <= (SEEDS + 2) / 3; seed++) {
-            SimCluster cluster = new SimCluster(seed, 2).set("shard.inline.bytes", "64").set("index.cache.bytes", "1MiB");
+            SimCluster cluster =
+                    new SimCluster(seed, 2).set("shard.inline.bytes", "64").set("index.cache.bytes", "1MiB");
             cluster.ids().forEach(id -> cluster.set(id, "roles", "root"));
             IntStream.range(0, 17).forEach(i -> cluster.addNode(i < 12 ? "broker" : "sequencer"));
             cluster.ids().forEach(id -> cluster.set(id, "rack", "zone" + id % 3));
