@@ -36,9 +36,20 @@ Three nodes on one busy machine, so the figures are rough. Each is `weft publish
 
 Without `--name` the file took 0.91 s. The Java client pays nothing unless it calls `keepNote`.
 
-The first hash was xxHash, with which the file took 4.2 s against 2.3 s while the machine was far busier. The guess that the rest
-was the wait for each note was not borne out: filling the next batches meanwhile gave 1.39 s, and was taken out again. It is
+The first hash was xxHash, with which the file took 4.2 s against 2.3 s while the machine was far busier. Filling the next batches while a note was stored gave 1.39 s, and was taken out again. It is
 [`alternatives/overlapped-note.patch`](alternatives/overlapped-note.patch).
+
+That seemed to clear the notes, but a timer around them showed otherwise. They are stored one after another, so their number counts.
+Three runs each on the same file, on a busier machine:
+
+| | Notes | Spent waiting for them |
+| --- | --- | --- |
+| Batches of 256 KiB | 145 to 155 | 0.94 to 1.24 s |
+| No flush when only the thread that reads ahead lags | 118 | 0.49 to 1.17 s |
+| That, and batches of 1 MiB | 30 | 0.26 to 0.35 s |
+
+A name now uses 960 KiB, to stay under a `batch.max.bytes` of 1 MiB. In four alternating runs the file took 1.67, 1.70, 2.62 and 1.62 s,
+against 1.79, 1.78, 3.12 and 2.32 s before, and 1.55, 1.66, 1.65 and 2.73 s without a name. The wait for a single line is unchanged.
 
 ## A wrong guess
 

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * file's random salt, so leftovers never pass. Only the last record can be torn: any other bad one is damage.
  *
  * <p>The log is kept {@link #HEADROOM_BYTES} longer than its records, and the spare as long as the log. So a voter owns
- * the space to go on and to start again, whoever fills the disk.
+ * the space to go on and to start again, whoever fills the disk. On a nearly full disk it makes do with three quarters of
+ * that, so that what a trim frees goes to the broker.
  */
 final class LogFile {
     static final int HEADROOM_BYTES = 4 << 20;
@@ -34,6 +35,10 @@ final class LogFile {
     private static final String PREFIX = "log-";
     private static final String SPARE = "spare";
     private static final int GROWTH_BYTES = 256 << 10;
+    private static final int LEAST_HEADROOM_BYTES = HEADROOM_BYTES / 4 * 3;
+    /** Beyond the least headroom, a file grows only if the disk has this many times as much free. */
+    private static final int FREE_FOR_GROWTH = 16;
+
     private static final byte[] ZEROS = new byte[64 << 10];
 
     /** What a folder held. A damaged log gives the part before the damage, if that is an image at all. */
@@ -79,7 +84,7 @@ final class LogFile {
             throw e;
         }
         imageEnd = end;
-        size = fill(file, roomBytes == 0 ? 0 : stepAfter(end + roomBytes));
+        size = roomBytes == 0 ? file.size() : grow(file, stepAfter(end + roomBytes));
         file.sync();
     }
 
@@ -110,7 +115,7 @@ final class LogFile {
     void append(List<Change> changes) throws IOException {
         end += write(salt, end, new Page(salt, changes));
         if (size - end < HEADROOM_BYTES) {
-            size = fill(file, stepAfter(end + HEADROOM_BYTES));
+            size = grow(file, stepAfter(end + HEADROOM_BYTES));
         }
         file.sync();
     }
@@ -129,16 +134,21 @@ final class LogFile {
         return size - end < Math.min(HEADROOM_BYTES, end - imageEnd);
     }
 
-    /** Lengthens the spare as far as the disk allows, and returns its size. No image may be on its way. */
-    static long growSpare(Disk folder, long bytes) throws IOException {
+    /** Lengthens the spare towards this log's size, and returns its own. No image may be on its way. */
+    long growSpare() throws IOException {
         try (Disk.File spare = folder.open(SPARE)) {
             long before = spare.size();
-            long after = fill(spare, bytes);
+            long after = grow(spare, size);
             if (after > before) {
                 spare.sync();
             }
             return after;
         }
+    }
+
+    private long grow(Disk.File growing, long bytes) throws IOException {
+        boolean isPlenty = folder.freeBytes() / FREE_FOR_GROWTH >= bytes - growing.size();
+        return fill(growing, isPlenty ? bytes : Math.min(bytes, stepAfter(end + LEAST_HEADROOM_BYTES)));
     }
 
     /** Adds zeros up to a size, as far as the disk allows, and returns the size. */

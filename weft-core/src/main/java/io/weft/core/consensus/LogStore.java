@@ -204,11 +204,10 @@ final class LogStore {
     }
 
     private void growSpare() {
-        long wanted = current == null ? 0 : current.size();
-        if (spareBytes < wanted && !rewriting && !growingSpare) {
+        LogFile log = current;
+        if (log != null && spareBytes < log.size() && !rewriting && !growingSpare) {
             growingSpare = true;
-            LogFile log = current;
-            run(imager, () -> LogFile.growSpare(folder(), wanted), bytes -> {
+            run(imager, log::growSpare, bytes -> {
                 spareBytes = log == current ? bytes : 0;
                 loop.schedule(RETRY_NS, () -> growingSpare = false);
             });

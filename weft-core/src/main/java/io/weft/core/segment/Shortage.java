@@ -20,7 +20,7 @@ public record Shortage(Level level, long epochBytes) {
             Failure.Code.UNAVAILABLE,
             "the brokers' disks are full and their reserve is used up: run `weft admin trim`, free space or add brokers");
 
-    /** What may be added to the root's state during a shortage. Voters own four times as much. */
+    /** What may be added to the root's state during a shortage. Voters own at least three times as much. */
     private static final long ALLOWANCE_BYTES = 1 << 20;
 
     /** What shards hold back. */

@@ -18,6 +18,7 @@ import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -92,13 +93,23 @@ class FullDisksTest {
     @ParameterizedTest
     @MethodSource(CASES)
     void row24AnotherProgramTakesTheLastBytesUnderLoad(long seed, int faults) {
+        takeTheLastBytes(seed, faults, ofSeconds(20));
+    }
+
+    /** A trim of so short a log frees little. */
+    @ParameterizedTest
+    @MethodSource(CASES)
+    void row24AnotherProgramTakesTheLastBytesEarly(long seed, int faults) {
+        takeTheLastBytes(seed, faults, ofSeconds(5));
+    }
+
+    private static void takeTheLastBytes(long seed, int faults, Duration loaded) {
         SimCluster cluster = new SimCluster(seed, faults)
                 .set("disk.reserved.bytes", "256KiB")
                 .set("shard.inline.bytes", "64")
                 .start();
         SimLoad load = new SimLoad(cluster, 12, 200, ofSeconds(3));
-        // A trim has to free the reserve, and what the voters will take to have their headroom again.
-        cluster.world().run(ofSeconds(20));
+        cluster.world().run(loaded);
         cluster.machines().forEach(machine -> machine.disk().takeAllFreeSpace(true));
         cluster.world().run(ofSeconds(8));
         cluster.machines().forEach(SimMachine::cutPower);
