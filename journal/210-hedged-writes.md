@@ -55,7 +55,8 @@ with the publisher of fcae3e0.
 - **One long sync must not convict.** When a shared disk stalled for 400 ms, the replica that happened to be mid-sync was left. Now a sync adds half of the tolerance at most.
 - **Avoiding a replica that cannot be spared never ends.** On exactly f+1 brokers the writer rewrote the same chunk for ever.
 - **On five real processes and a machine with a load average of 70**, there were 2 moves in a run up to the peak, but hedges added 4% to the bytes and one in eight won. An overdue
-  chunk was then hedged whatever the budget. Now it must also have been overtaken, or its replica be frozen.
+  chunk was then hedged whatever the budget. Now it must also have been overtaken, or its replica be frozen. That left 2.2% and one move. The fine for a lost hedge
+  was also waived whenever the hedge had overdrawn the budget, as large ones do, and no longer is.
 
 ## What it costs
 

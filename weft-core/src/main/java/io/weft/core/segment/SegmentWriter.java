@@ -367,7 +367,7 @@ public final class SegmentWriter {
             if (chunk.hedges > 0 && segment == chunk.segment) {
                 wonBytes.increment(chunk.length());
             } else if (chunk.hedges > 0) {
-                hedgeBudget.trySpend(LOST_HEDGE_FINE * chunk.length(), nowNs);
+                hedgeBudget.fine((long) LOST_HEDGE_FINE * chunk.length());
             }
             int offset = chunk.offsetIn(segment);
             for (int i = 0, index = 0; i < chunk.count && !closed; i++) {

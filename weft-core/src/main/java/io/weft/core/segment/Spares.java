@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One writer's registered, empty segments: some on its best replicas to go on with, and for each replica in use one
- * that avoids it. So there are at most f+3, and neither filling a segment nor losing a replica waits for the root.
+ * that avoids it. So there are at most f+4, and neither filling a segment nor losing a replica waits for the root.
  */
 final class Spares {
     private static final long RETRY_NS = 50_000_000;

@@ -37,6 +37,11 @@ public final class HedgeBudget {
         return true;
     }
 
+    /** Takes more for a hedge that has been sent, however little is left. */
+    public void fine(long bytes) {
+        savedBytes -= bytes;
+    }
+
     private void update(long nowNs) {
         savedBytes = LEAST_BYTES + (savedBytes - LEAST_BYTES) * StrictMath.exp((updatedNs - nowNs) / MEMORY_NS);
         savedBytes += (double) sentBytes / SENDS_FOR_A_HEDGE;
