@@ -26,7 +26,7 @@ figures are from `-Dweft.seeds=30`, as times the usual.
 | Ten replays | 13.5 | 1.18 | **1.86**, and 1.38 on the other 29 | 4 to 40 |
 | The repair of a broker | | 0.98 | 1.31 | 2 to 18 |
 
-So one seed in 30 misses the bound of 1.5, and we did not find out why. The replays are of old bytes, but a simulated disk has no queue, so only the links are tested.
+At ed9d168, a few small changes later, **ten replays miss the bound of 1.5 on 3 seeds of 30**, at 1.9, 2.1 and 6.4. We did not find out why. The replays are of old bytes, but a simulated disk has no queue, so only the links are tested.
 
 The price is time. Unpaced, the readers were done in 0.3 s.
 
@@ -40,7 +40,7 @@ The price is time. Unpaced, the readers were done in 0.3 s.
 | "Behind" means a segment that the replica knows to be closed | Ten readers then took the last seconds of the log at full speed. It is now the time since the last write |
 | Only appends as the signal | A broker that was taking no appends had no limit, and ten replays gave 98 ms on one seed. The commits of its shards now count |
 | Growth of an eighth in 50 ms, and a target of three deviations | Ten replays gave 26 to 43 ms. The mean of an interval is a late sign of its tail |
-| A rate of up to 16 times what is used, and now 3 | Ten replays missed on 3 seeds of 30 |
+| A rate of up to 16 times what is used, and now 3 | Ten replays missed on 3 seeds of 30, and then on 1. That may be chance |
 
 **Not solved.** A range goes out as one frame of up to 2 MiB. On a link of 25 MB/s with one queue, 512 KiB hold an append up for 20 ms whatever the
 rate. With syncs of 0.3 ms there, an early version raised the p99 from 5 to 31 ms. Real sockets share a link more finely, but that was not measured.
