@@ -101,7 +101,8 @@ final class BrokerChooser {
         Link best = null;
         long bestCost = UNUSABLE;
         for (int i = 0, standIns = 0; i < limit && bestCost > 0; i++) {
-            boolean overflows = best != null && overflows(best, bestCost, nowNs);
+            // Each connection has a window, so with its own a heavy publisher would get round its share this way.
+            boolean overflows = !ownConnections && best != null && bestCost > brokers.latency.queuedNs();
             if (i >= spread + standIns + (overflows ? FAR_FOR_OVERFLOW : 0)) {
                 break;
             }
@@ -119,11 +120,6 @@ final class BrokerChooser {
             }
         }
         return best;
-    }
-
-    /** A publisher that fills windows by itself is one of the heaviest, and more connections would get round its share. */
-    private boolean overflows(Link best, long cost, long nowNs) {
-        return (ownConnections ? best.health().delayNs(nowNs) : cost) > brokers.latency.queuedNs();
     }
 
     /** 0 for a link that is as good as any, and otherwise about how long a batch would take through it. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs the publishers of one loop, passes each its reports, and holds what they share: brokers, links and memory. */
 public final class PublishLoop implements Pipeline.Home {
     private static final int CALLED_IN_A_TURN = 1024;
+    private static final long LONGEST_PAUSE_NS = 1_000_000L;
 
     private final ClientContext context;
     private final Loop loop;
@@ -37,6 +38,10 @@ public final class PublishLoop implements Pipeline.Home {
     private final AtomicBoolean calledWillBeTaken = new AtomicBoolean();
     private final Runnable takeCalled = this::takeCalled;
     private @Nullable LinkPool shared;
+    private long takenNs;
+    /** The usual time between two calls. */
+    private long callGapNs = LONGEST_PAUSE_NS;
+
     private boolean closed;
 
     /**
@@ -47,6 +52,7 @@ public final class PublishLoop implements Pipeline.Home {
         this.context = context;
         this.loop = context.loop();
         this.number = number;
+        this.takenNs = loop.nowNs();
         this.brokers = new Brokers(context, number);
         this.budget = new BufferBudget(loop, maxBufferBytes, checkMayBlock);
         this.runWoken = new OncePerTurn(loop, this::runWoken);
@@ -159,14 +165,28 @@ public final class PublishLoop implements Pipeline.Home {
         }
     }
 
-    /** A crowd is spread over several turns, so that the loop's sockets are not kept waiting. */
+    /**
+     * A crowd is spread over several turns, so that the loop's sockets are not kept waiting. While calls come thick and
+     * fast, the loop comes for them at short intervals instead of being woken for each, so they share a wake-up and a write.
+     */
     private void takeCalled() {
-        calledWillBeTaken.set(false);
-        for (int left = CALLED_IN_A_TURN; left > 0 && called.peek() != null; left--) {
+        long nowNs = loop.nowNs();
+        int taken = 0;
+        for (; taken < CALLED_IN_A_TURN && called.peek() != null; taken++) {
             runAfterTurn(called.remove());
         }
-        if (called.peek() != null && !calledWillBeTaken.getAndSet(true)) {
+        long pauseNs = Math.min(brokers.latency.paceNs(), LONGEST_PAUSE_NS);
+        callGapNs += (Math.min(nowNs - takenNs, 2 * LONGEST_PAUSE_NS) / Math.max(1, taken) - callGapNs) / 8;
+        takenNs = nowNs;
+        if (taken == CALLED_IN_A_TURN) {
             loop.afterTurn(() -> loop.execute(takeCalled));
+        } else if (taken > 0 && callGapNs < pauseNs / 2) {
+            loop.schedule(pauseNs, takeCalled);
+        } else {
+            calledWillBeTaken.set(false);
+            if (called.peek() != null && !calledWillBeTaken.getAndSet(true)) {
+                loop.execute(takeCalled);
+            }
         }
     }
 

@@ -25,6 +25,7 @@ import io.weft.protocol.publish.Reports;
 import io.weft.protocol.publish.Submissions;
 import io.weft.protocol.segment.Records;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.function.Function;
 
 /**
@@ -65,6 +66,7 @@ final class BrokerLane {
     private boolean tagging;
     private boolean ticking;
     private long nextSampleNs = Long.MIN_VALUE;
+    private Map<Integer, Member> members = Map.of();
     private int brokersDigest;
 
     BrokerLane(Host host, Cluster cluster, int number, Pusher pusher, RecentBatches recent) {
@@ -248,12 +250,17 @@ final class BrokerLane {
         }
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private void onView() {
         tagging = cluster.view().upgraded();
         shards.onView(cluster.view());
-        brokersDigest = Reports.digest(cluster.view().members().values().stream()
-                .filter(member -> member.up() && !member.draining() && member.has(Role.BROKER))
-                .mapToInt(Member::id));
+        // Most changes of the view are about segments, and leave the same map of members.
+        if (members != cluster.view().members()) {
+            members = cluster.view().members();
+            brokersDigest = Reports.digest(members.values().stream()
+                    .filter(member -> member.up() && !member.draining() && member.has(Role.BROKER))
+                    .mapToInt(Member::id));
+        }
     }
 
     private void keepTicking() {

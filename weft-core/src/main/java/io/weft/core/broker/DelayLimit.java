@@ -6,7 +6,7 @@ package io.weft.core.broker;
  *
  * <p>It acts on the least delay of a period, so a burst or one slow sync closes nothing. It closes in proportion to its
  * size and opens by the square root, so lanes that share a disk or a link end up with like limits. If closing has cost
- * half of the lane's rate and the delay is still there, that is no queue: it becomes the floor.
+ * half of the lane's rate and the delay is still there, that is no queue: it becomes the target.
  */
 final class DelayLimit {
     private static final long NONE = Long.MAX_VALUE;
@@ -17,11 +17,19 @@ final class DelayLimit {
     /** The opening is scaled by what the lane can carry in this time, so that it suits fast and slow machines alike. */
     private static final long STEP_NS = 800_000L;
 
+    /** A lane this fast is held up by its disks, which reach their peak only with syncs of several MiB. */
+    private static final double FAST_BYTES_PER_NS = 0.128;
+    /** So it keeps this much of its traffic queued, and a slower lane less in proportion. */
+    private static final long FAST_QUEUE_NS = 60_000_000L;
+
     private static final long RATE_WINDOW_NS = 200_000_000L;
+    /** Another lane's queue on a shared link drains in less. A window at a fifth of the rate counts three times. */
+    private static final int MOST_STARVED_WINDOWS = 9;
 
     private final LaneDelay delay;
     private final int mostUnits;
     private final double leastStepUnits;
+    private final double fastUnitsPerNs;
     private double units;
     private double bestUnitsPerNs;
 
@@ -35,11 +43,13 @@ final class DelayLimit {
     private long windowStartNs;
     private long passedUnits;
     private boolean throttled;
+    private int starvedWindows;
 
     DelayLimit(LaneDelay delay, int mostUnits, int unitBytes) {
         this.delay = delay;
         this.mostUnits = mostUnits;
-        this.leastStepUnits = Math.max(1, 1024.0 / unitBytes);
+        this.leastStepUnits = Math.max(1, 2048.0 / unitBytes);
+        this.fastUnitsPerNs = FAST_BYTES_PER_NS / Math.min(unitBytes, 1024);
         this.units = mostUnits;
     }
 
@@ -75,7 +85,9 @@ final class DelayLimit {
             units *= 1.5 - fullness;
         }
         double stepUnits = Math.max(leastStepUnits, bestUnitsPerNs * STEP_NS / Math.max(1, connections));
-        units = Math.min(mostUnits, Math.max(1, units + Math.sqrt(units * stepUnits)));
+        double keptUnits = bestUnitsPerNs * FAST_QUEUE_NS * Math.min(1, bestUnitsPerNs / fastUnitsPerNs);
+        units = Math.min(
+                mostUnits, Math.max(1 + keptUnits / Math.max(1, connections), units + Math.sqrt(units * stepUnits)));
         reviewRate(fullness, nowNs);
         // Clients hear of a change late, so the next one waits until this one can have had its effect.
         periodEndNs = nowNs + (samples == 0 ? 0 : 2 * leastNs);
@@ -89,10 +101,11 @@ final class DelayLimit {
             return;
         }
         double unitsPerNs = (double) passedUnits / Math.abs(nowNs - windowStartNs);
-        if (throttled && unitsPerNs < bestUnitsPerNs / 2) {
-            delay.raiseFloor(leastNs);
-            units = Math.min(mostUnits, units * bestUnitsPerNs / Math.max(unitsPerNs, bestUnitsPerNs / 8));
-            bestUnitsPerNs /= 2;
+        boolean starved = throttled && unitsPerNs < bestUnitsPerNs / 2;
+        starvedWindows = starved ? starvedWindows + (unitsPerNs < bestUnitsPerNs / 5 ? 3 : 1) : 0;
+        if (starvedWindows >= MOST_STARVED_WINDOWS) {
+            // No further than this, or it would take over what it shares with other lanes, and starve them in turn.
+            delay.raiseTarget(leastNs);
         }
         bestUnitsPerNs = Math.max(unitsPerNs, fullness > 1 ? bestUnitsPerNs : bestUnitsPerNs * 63 / 64);
         windowStartNs = nowNs;

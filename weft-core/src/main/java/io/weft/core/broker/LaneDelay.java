@@ -41,8 +41,8 @@ final class LaneDelay {
         return 2 * floorNs + ALLOWED_NS;
     }
 
-    /** Takes a delay as what storing costs with no queue, since sending less did not shorten it. */
-    void raiseFloor(long delayNs) {
-        floorNs = delayNs;
+    /** Accepts a delay that sending less did not shorten, until a batch shows that storing has become quicker. */
+    void raiseTarget(long delayNs) {
+        floorNs = Math.max(floorNs, delayNs / 2);
     }
 }

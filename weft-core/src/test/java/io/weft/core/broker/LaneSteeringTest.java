@@ -19,15 +19,24 @@ class LaneSteeringTest {
 
     @Test
     void aQueueIsHeldNearTheTargetForGood() {
-        delay.raiseFloor(MS);
+        delay.onAdmitted(0);
+        delay.onStored(MS, 0);
 
-        assertThat(overload(60_000, units -> 1 + units / 100)).isBetween(5.0, 15.0);
+        assertThat(overload(60_000, units -> 1 + units / 10)).isBetween(5.0, 15.0);
+    }
+
+    @Test
+    void aFastLaneKeepsEnoughQueuedForLargeSyncs() {
+        delay.onAdmitted(0);
+        delay.onStored(MS, 0);
+
+        assertThat(overload(10_000, units -> 1 + units / 200)).isBetween(50.0, 65.0);
     }
 
     @Test
     void aDiskThatHasBecomeSlowIsNotTakenForAQueue() {
         overload(500, units -> 1);
-        overload(1_000, units -> 30);
+        overload(2_500, units -> 30);
 
         assertThat(limit.isOpen()).isTrue();
     }

@@ -21,8 +21,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A cluster of many small machines near its capacity loses two brokers, a shard's owner and the root's leader, two seconds
- * apart. Clients' links are nearly full too. {@code -Dweft.brokers=968} makes it 1,001 nodes, which needs a heap of 20 GB,
- * and fails as {@code docs/scale.md} describes. Times are simulated.
+ * apart. Clients' links are nearly full too. {@code -Dweft.brokers=968} makes it 1,001 nodes, which needs a heap of 20 GB.
+ * {@code -Dweft.seed} picks another seed, and {@code -Dweft.share} another load with system writes. Times are simulated.
  */
 class RecoveryTest {
     private static final int BROKERS = Integer.getInteger("weft.brokers", 48);
@@ -36,7 +36,7 @@ class RecoveryTest {
     private static final int SECONDS = 14;
     private static final Set<Service> WITH_PAYLOADS = Set.of(Service.BROKER, Service.STORE, Service.FETCH);
 
-    private final SimCluster cluster = new SimCluster(1, 2)
+    private final SimCluster cluster = new SimCluster(Long.getLong("weft.seed", 1), 2)
             .set("segment.bytes", "1MiB")
             .set("retention.bytes", "8MiB")
             .set("ring.bytes", "1MiB")
@@ -50,6 +50,7 @@ class RecoveryTest {
     private final List<Weft> clients = new ArrayList<>();
     private final List<Sender> senders = new ArrayList<>();
     private final List<Long> longestWaitsMs = new ArrayList<>();
+    private boolean chargesSystemWrites;
 
     @Test
     void waitsStayShortAndNextToNothingIsSentAgain() {
@@ -60,6 +61,13 @@ class RecoveryTest {
     @Test
     void soDoTheyWhenOnlyAFewBrokersAreFull() {
         survive(broker -> broker < 16 ? 1.05 : 0.4);
+    }
+
+    /** The epoch archive and checkpoints take their part of brokers' links too, wherever they happen to be written. */
+    @Test
+    void soDoTheyWithSystemWritesCharged() {
+        chargesSystemWrites = true;
+        survive(broker -> Double.parseDouble(System.getProperty("weft.share", "0.76")));
     }
 
     private void survive(IntToDoubleFunction shareOfLink) {
@@ -132,6 +140,10 @@ class RecoveryTest {
         int bytes = frame.body().readableBytes();
         Wire from = wires.get(frame.from());
         Wire to = wires.get(frame.to());
+        long nowNs = cluster.world().nowNs();
+        if (chargesSystemWrites && from == null && to != null && frame.service() == Service.STORE) {
+            return Verdict.delay(ofNanos(to.carry(bytes, nowNs)));
+        }
         if (from == null
                 || to == null
                 || frame.from() == frame.to()
@@ -139,7 +151,6 @@ class RecoveryTest {
                 || !WITH_PAYLOADS.contains(frame.service())) {
             return Verdict.DELIVER;
         }
-        long nowNs = cluster.world().nowNs();
         return Verdict.delay(ofNanos(Math.max(from.carry(bytes, nowNs), to.carry(bytes, nowNs))));
     }
 }
