@@ -1,13 +1,9 @@
 package io.weft.core.shard;
 
-import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Failure;
-import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * One generation of one shard, from its takeover until the view names another.
@@ -29,7 +25,6 @@ final class Shard {
     private final ShardMemory memory;
     private final Checkpointer checkpointer;
     private final Loop.Timer ticks;
-    private final List<Gauge> gauges;
     private boolean stopped;
 
     /** The follower must have reached the generation's first epoch, and been stopped. */
@@ -45,7 +40,7 @@ final class Shard {
         this.identities = new Identities(context, buckets, memory, slices, startNs);
         this.checkpointer = new Checkpointer(context, info, buckets, slices, identities, follower.stalestBucket());
         this.ticks = context.loop().every(TICK_NS, this::onTick);
-        this.gauges = List.of(gauge("holds", orderer::holds), gauge("publishers", identities::publishers));
+        context.metrics().gauges().show(info.id(), info.generation(), orderer::holds, identities::publishers);
         // Segments may have begun to close since the generation began.
         slices.want();
     }
@@ -72,7 +67,7 @@ final class Shard {
         checkpointer.stop();
         orderer.stop();
         slices.stop();
-        gauges.forEach(context.host().metrics()::remove);
+        context.metrics().gauges().hide(info.id(), info.generation());
     }
 
     <S extends Tenant.State<S>> Tenant.Owned<S> owned(int bucket) {
@@ -91,13 +86,6 @@ final class Shard {
 
     private <S extends Tenant.State<S>> void tick(Tenant.State<S> state, int bucket) {
         state.onTick(owned(bucket));
-    }
-
-    private Gauge gauge(String name, Supplier<Number> value) {
-        MeterRegistry registry = context.host().metrics();
-        return Gauge.builder("weft.shard." + name, value)
-                .tag("shard", String.valueOf(info.id()))
-                .register(registry);
     }
 
     private final class OwnedBucket<S extends Tenant.State<S>> implements Tenant.Owned<S> {

@@ -23,7 +23,8 @@ record ShardMetrics(
         Counter storedSlices,
         Counter checkpointBytes,
         Timer commit,
-        Timer takeover) {
+        Timer takeover,
+        ShardGauges gauges) {
     static ShardMetrics in(MeterRegistry registry) {
         return new ShardMetrics(
                 registry.counter("weft.shard.released"),
@@ -34,6 +35,7 @@ record ShardMetrics(
                 registry.counter("weft.shard.slices", "form", "stored"),
                 registry.counter("weft.shard.checkpoint.bytes"),
                 registry.timer("weft.shard.commit"),
-                registry.timer("weft.shard.takeover"));
+                registry.timer("weft.shard.takeover"),
+                new ShardGauges(registry));
     }
 }
