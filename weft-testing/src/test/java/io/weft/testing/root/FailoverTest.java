@@ -86,7 +86,9 @@ class FailoverTest {
     }
 
     static Stream<Arguments> splits() {
-        return cases(Split.values());
+        return cases(Split.values())
+                .map(Arguments::get)
+                .flatMap(each -> Stream.of(false, true).map(gathered -> Arguments.of(each[0], each[1], gathered)));
     }
 
     static IntStream evenSeeds() {
@@ -102,10 +104,17 @@ class FailoverTest {
 
     /** Every voter owns a shard, and the last node is only a broker. */
     private void start(int seed) {
+        start(seed, false);
+    }
+
+    /** Gathered shards, which are the default, are all on the leader. */
+    private void start(int seed, boolean gathered) {
         int faults = 2 - seed % 2;
         cluster = new SimCluster(seed, faults)
-                .set("shards", String.valueOf(2 * faults + 1))
-                .set("shard.gather.batches", "0");
+                .set("shards", String.valueOf(2 * faults + 1));
+        if (!gathered) {
+            cluster.set("shard.gather.batches", "0");
+        }
         cluster.addNode("broker");
         world = cluster.start().world();
         load = new SimLoad(cluster, 48, 400, ofSeconds(30));
@@ -386,8 +395,8 @@ class FailoverTest {
     /** Fault row 8. */
     @ParameterizedTest
     @MethodSource("splits")
-    void theConnectedSideOfAPartitionCarriesOn(Split split, int seed) {
-        start(seed);
+    void theConnectedSideOfAPartitionCarriesOn(Split split, int seed, boolean gathered) {
+        start(seed, gathered);
         int voters = 2 * cluster.faults() + 1;
         int first = cluster.status().rootLeader() - (split == Split.MINORITY_WITHOUT_THE_LEADER ? 0 : 1);
         List<SimMachine> minority = IntStream.range(first, first + cluster.faults())
@@ -399,7 +408,7 @@ class FailoverTest {
         partition(split, minority, majority);
         world.run(ofSeconds(4));
         System.out.println(
-                "Longest wait, " + split + ": " + load.takeLongestWait().toMillis() + " ms (simulated)");
+                "Longest wait, " + split + (gathered ? ", gathered: " : ": ") + load.takeLongestWait().toMillis() + " ms (simulated)");
 
         assertProgress();
         world.network().heal();
