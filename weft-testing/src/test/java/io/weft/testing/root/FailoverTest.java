@@ -110,8 +110,7 @@ class FailoverTest {
     /** Gathered shards, which are the default, are all on the leader. */
     private void start(int seed, boolean gathered) {
         int faults = 2 - seed % 2;
-        cluster = new SimCluster(seed, faults)
-                .set("shards", String.valueOf(2 * faults + 1));
+        cluster = new SimCluster(seed, faults).set("shards", String.valueOf(2 * faults + 1));
         if (!gathered) {
             cluster.set("shard.gather.batches", "0");
         }
@@ -407,8 +406,8 @@ class FailoverTest {
 
         partition(split, minority, majority);
         world.run(ofSeconds(4));
-        System.out.println(
-                "Longest wait, " + split + (gathered ? ", gathered: " : ": ") + load.takeLongestWait().toMillis() + " ms (simulated)");
+        System.out.println("Longest wait, " + split + (gathered ? ", gathered: " : ": ")
+                + load.takeLongestWait().toMillis() + " ms (simulated)");
 
         assertProgress();
         world.network().heal();

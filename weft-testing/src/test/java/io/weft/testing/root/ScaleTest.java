@@ -14,11 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Whole clusters of production nodes at several sizes, with the same load on each node and a shard for every 25 nodes.
- * It prints the busiest node's traffic for each service. {@code -Dweft.sizes=50,200,1000} runs the large ones.
+ * It prints the busiest node's traffic for each service. {@code -Dweft.sizes=50,200,1000 -Dweft.seeds=1} runs the large ones.
  * For their waits add {@code -Dweft.cache=16MiB}: a burst overflows the tiny index cache, and waits for the archive.
  */
 class ScaleTest {
@@ -30,15 +32,30 @@ class ScaleTest {
     private static final int NODES_IN_EACH_RACK = 25;
     private static final int BATCHES_PER_S_FOR_EACH_NODE = 20;
 
-    private record Load(long frames, long bytes, long connections) {}
+    /** One run is too few: where its readers land decides whether the busiest node feeds three others with epochs, or eight. */
+    private static final int SEEDS = Integer.getInteger("weft.seeds", 3);
+
+    /** One second is too short: with gathered shards, the root gets only a handful of requests in it. */
+    private static final int WINDOW_S = 5;
+
+    private record Load(long frames, long bytes, long connections) {
+        Load plus(Load other) {
+            return new Load(frames + other.frames, bytes + other.bytes, connections + other.connections);
+        }
+
+        /** Turns the sum of all runs into one second of one run. */
+        Load mean() {
+            return new Load(frames / SEEDS / WINDOW_S, bytes / SEEDS / WINDOW_S, connections / SEEDS);
+        }
+    }
 
     /** No two voters share a rack, unless there are fewer racks than voters. */
     private static int rack(int node, int size) {
         return node % Math.max(5, size / NODES_IN_EACH_RACK);
     }
 
-    private static SimCluster formed(int size) {
-        SimCluster cluster = new SimCluster(1, 2)
+    private static SimCluster unstarted(int size, int seed) {
+        SimCluster cluster = new SimCluster(seed, 2)
                 .set("shards", String.valueOf(size / NODES_FOR_EACH_SHARD))
                 .set("segment.bytes", "1MiB")
                 .set("index.cache.bytes", System.getProperty("weft.cache", "32KiB"));
@@ -46,20 +63,32 @@ class ScaleTest {
             cluster.addNode("broker,sequencer");
         }
         cluster.ids().forEach(node -> cluster.set(node, "rack", "rack" + rack(node, size)));
-        return cluster.start();
+        return cluster;
     }
 
-    @Test
-    void noNodesTrafficGrowsFasterThanTheShardsAndALostRackBreaksNoPromise() {
+    private static SimLoad warmLoad(SimCluster cluster) {
+        int size = cluster.ids().size();
+        SimLoad load = new SimLoad(cluster, 2 * size, BATCHES_PER_S_FOR_EACH_NODE * size, ofSeconds(30));
+        cluster.world().run(ofSeconds(4));
+        return load;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noNodesTrafficGrowsFasterThanTheShards(boolean gathered) {
         Map<Integer, Map<Service, Load>> busiest = new TreeMap<>();
         for (int size : SIZES) {
-            SimCluster cluster = formed(size);
-            System.out.println(size + " nodes formed in " + cluster.world().nowNs() / 1_000_000 + " ms (simulated)");
-            SimLoad load = new SimLoad(cluster, 2 * size, BATCHES_PER_S_FOR_EACH_NODE * size, ofSeconds(30));
-            cluster.world().run(ofSeconds(4));
-            busiest.put(size, busiestInOneSecond(cluster));
-            busiest.get(size).forEach((service, most) -> System.out.println(size + " nodes, " + service + ": " + most));
-            loseTheLeadersRack(cluster, load);
+            Map<Service, Load> sums = busiest.computeIfAbsent(size, unused -> new EnumMap<>(Service.class));
+            for (int seed = 1; seed <= SEEDS; seed++) {
+                SimCluster cluster = unstarted(size, seed);
+                if (!gathered) {
+                    cluster.set("shard.gather.batches", "0");
+                }
+                warmLoad(cluster.start());
+                busiestInWindow(cluster).forEach((service, most) -> sums.merge(service, most, Load::plus));
+            }
+            sums.forEach((service, sum) -> System.out.println(
+                    size + (gathered ? " nodes, gathered, " : " nodes, ") + service + ": " + sum.mean()));
         }
 
         int least = SIZES.get(0);
@@ -75,8 +104,13 @@ class ScaleTest {
         }));
     }
 
-    private static void loseTheLeadersRack(SimCluster cluster, SimLoad load) {
-        int size = cluster.ids().size();
+    @ParameterizedTest
+    @FieldSource("SIZES")
+    void aLostRackBreaksNoPromise(int size) {
+        SimCluster cluster = unstarted(size, 1).start();
+        System.out.println(size + " nodes formed in " + cluster.world().nowNs() / 1_000_000 + " ms (simulated)");
+        SimLoad load = warmLoad(cluster);
+        cluster.world().run(ofSeconds(1));
         int leader = cluster.status().rootLeader();
         List<Integer> lost = cluster.ids().stream()
                 .filter(node -> rack(node, size) == rack(leader, size))
@@ -93,10 +127,10 @@ class ScaleTest {
         assertThat(verdict.acknowledged()).isEqualTo(cluster.status().end());
     }
 
-    private static Map<Service, Load> busiestInOneSecond(SimCluster cluster) {
+    private static Map<Service, Load> busiestInWindow(SimCluster cluster) {
         List<Map<Service, Load>> before =
                 cluster.machines().stream().map(ScaleTest::total).toList();
-        cluster.world().run(ofSeconds(1));
+        cluster.world().run(ofSeconds(WINDOW_S));
         List<Map<Service, Load>> after =
                 cluster.machines().stream().map(ScaleTest::total).toList();
         Map<Service, Load> busiest = new EnumMap<>(Service.class);
