@@ -32,7 +32,8 @@ final class ShardGauges {
     synchronized void hide(int shard, long generation) {
         Shown shown = byShard.get(shard);
         if (shown != null && shown.generation <= generation) {
-            byShard.remove(shard).gauges.forEach(registry::remove);
+            byShard.remove(shard);
+            shown.gauges.forEach(registry::remove);
         }
     }
 
