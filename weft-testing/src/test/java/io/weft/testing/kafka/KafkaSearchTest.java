@@ -2,6 +2,7 @@ package io.weft.testing.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.cli.local.Layout;
 import io.weft.client.Publisher;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +29,9 @@ import org.junit.jupiter.api.parallel.Isolated;
 class KafkaSearchTest {
     @Test
     void aSearchThatCannotFinishGivesNoOffsetUntilItCan(@TempDir Path folder) throws Exception {
-        try (KafkaCluster cluster = new KafkaCluster(folder, 2, false, "shards=1");
+        // A light load gathers on one broker, which must be the one that is paused. The relay serves the index.
+        Layout oneBroker = new Layout().set(1, "roles", "root,sequencer,relay").set(2, "roles", "broker");
+        try (KafkaCluster cluster = new KafkaCluster(folder, 2, oneBroker, "shards=1");
                 Line line = new Line(cluster.port(1));
                 Publisher filler = cluster.weft.publisher().open();
                 KafkaProducer<String, String> producer = cluster.producer()) {
