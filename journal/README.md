@@ -1,137 +1,99 @@
 # Journal
 
-One entry for each key decision: the problem, the options with their numbers, what went wrong, and the choice. Figures here
-are of their day, and many were taken on a busy machine. The current ones are in [performance](../docs/performance.md) and
-[scale](../docs/scale.md). Designs that lost are in [alternatives](alternatives), as patches that name their commit.
+Why Weft is built as it is. Each page takes one question, and has all that was tried for it: the problem, the options with their
+numbers, what went wrong, and the choice. Its numbered entries are in the order of the work, so a later one may
+overturn an earlier one. Figures and names of classes are of their day, and many figures were taken on a busy machine. The current
+ones are in [performance](../docs/performance.md) and [scale](../docs/scale.md). Designs that lost are in
+[alternatives](alternatives), as patches that name their commit.
 
-The first working version is the tag `first-working`, commit `8f1126a`.
+The first working version is commit `8f1126a`, and release 0.1 is `2a076a4`. "The main job" is publishing 1 KiB messages and
+reading them back in order. "Kestrel" is the imagined service that Weft is sized for: 40,000 publishers, 4 M messages a second and
+300 groups. [Architecture](../docs/architecture.md#words) has the other words.
 
-## The design as a whole
+## The design
 
-- [What limits Embarcadero and the rest of the family](01-what-limits-the-family.md)
-- [Why the sequencer has two levels](02-two-levels.md)
-- [The epoch log and its readers](03-epoch-log.md)
-- [The simulator](04-simulator.md)
-- [Where the main job's time goes](05-main-job-speed.md)
-- [Where the tail comes from, on disk](90-where-the-tail-comes-from.md)
+| Question | Answer |
+| --- | --- |
+| [How can ordering scale without losing each publisher's order?](two-levels.md) | Shards restore each publisher's order, and one Raft group gives positions to whole slices |
+| [How is the index kept, and how does it reach readers?](epoch-log.md) | Epochs are archived in segments behind pages, and flow down a tree only to the nodes that need them |
+| [What happens to a batch that arrives before an earlier one?](gaps.md) | Its shard holds it within bounds, and its broker parks it, so it holds up nobody else |
+| [Where do shards run, and how does another node take one over?](shard-takeover.md) | The root names the heir in the entry that ends the owner. The heir replays from checkpoints that are written a few buckets at a time |
+| [How does every node of a large cluster learn of a change?](cluster-view.md) | Along a tree, so that no node's work grows with the cluster |
 
-## Consensus
+## Consensus and failures
 
-- [The Raft library](10-raft-library.md)
-- [The restart rule for voters](11-restart-rule.md)
-- [Where an acknowledgement's time goes at the root](12-the-commit-path.md)
-- [Acting on suspicion](13-shorter-stalls.md)
-- [A new leader's cold code](91-a-new-leaders-cold-code.md)
+| Question | Answer |
+| --- | --- |
+| [Which Raft library?](raft-library.md) | MicroRaft, since it runs in the simulator. It needs corrections |
+| [When may a restarted voter vote?](restart-rule.md) | Only after it has caught up, since its disk may be old or empty. A cold start needs every voter |
+| [How soon should Weft act on a silent or slow node?](failure-detection.md) | Cheap reactions come early, on suspicion. Only the verdict waits for the whole timeout. A node that all voters find slow hands over |
+| [What does a writer do about a slow replica?](slow-replicas.md) | It writes what is overdue to a spare segment too, and leaves a replica that keeps losing |
+| [Can the stall of a new owner, leader or restarted node be warmed away?](cold-code.md) | Not by enough. Preloading, a class archive and a rehearsal were all left out |
+| [How does a cluster go on after a loss beyond f?](recovery.md) | By a recovery that names its loss first, or from a backup. Both begin a new history, to which clients are bound |
 
-## The root
+## Storage
 
-- [Deciding that a node is dead](15-failure-detection.md)
-- [Spreading the view](16-spreading-the-view.md)
-- [Placing and moving shards](17-placing-shards.md)
-
-## Segments
-
-- [Segment files, and how bytes reach them](20-segment-files.md)
-- [When a writer leaves a replica](21-leaving-a-replica.md)
-- [The catalog](22-catalog.md)
-- [One copy in memory, three on the disk](23-one-copy-in-memory.md)
-- [A file for each segment, or one journal for each disk](24-one-journal-for-each-disk.md)
-- [Repair beside appends, on a disk with slow syncs](121-repair-and-slow-syncs.md)
-
-## Shards
-
-- [Gaps and holds in a shard](25-gaps-and-holds.md)
-- [A shard's tables](26-shard-tables.md)
-- [Checkpoints and takeover](27-checkpoints.md)
-- [Slices inside the epoch, or by reference](28-inline-or-stored-slices.md)
-- [Where one shard breaks](29-where-one-shard-breaks.md)
+| Question | Answer |
+| --- | --- |
+| [How should a broker write its copies?](disk-writes.md) | A file for each segment, with one copy in the page cache. Small appends share a journal |
+| [How are copies tracked, checked and repaired?](catalog-and-repair.md) | The root's catalog orders repairs and deletions, and a scrub reads the disk past the cache |
+| [How fast may repair, the scrub and replays go?](background-work.md) | As fast as they can without delaying appends and commits, under one budget |
+| [What must still work on a full disk?](full-disks.md) | Voting, starting, reading and trimming, in space that a node owns beforehand |
 
 ## Publishing
 
-- [Ring slots and parking](30-ring-and-parking.md)
-- [Pushback](31-pushback.md)
-- [Telling a dead broker from a busy cluster](32-resends.md)
-- [The batch format, and when a batch is cut](33-batching.md)
-- [The two seconds under a deaf leader](120-the-deaf-leader.md)
+| Question | Answer |
+| --- | --- |
+| [How do publishers share brokers near and beyond capacity?](flow-control.md) | One signal, the time to store a batch, steers windows, the choice of broker and resends |
+| [What may a refusal or a restart cost a publisher?](refusals-and-resuming.md) | Only the refused message. A resumed load checks that its input is the same |
+
+## Speed
+
+| Question | Answer |
+| --- | --- |
+| [What limits the main job?](main-job.md) | On one shared disk, that disk's queue sets the p99. On tmpfs, the kernel's copies set the rate |
+| [What does one acknowledgement cost, in time and in cores?](commit-latency.md) | Mostly wake-ups and rounds. So shards run on the leader's thread, rounds are paced, and a light load uses few writers |
+| [What does a batch cost the client and the broker?](small-batches.md) | Mostly cache misses, with no single hot spot |
+| [How much can one shard order?](shard-speed.md) | Between two and three million batches a second, limited by cache misses. The aim of five million is missed |
+| [What do nodes allocate?](allocation.md) | Little, since slices and epochs are encoded once and passed on as bytes |
+| [How do bytes cross sockets with few copies?](transport.md) | On Netty, with a loop and a frame decoder of our own |
 
 ## Reading
 
-- [Putting the order back together in the reader](35-assembling-reads.md)
-- [Relays and filtered reads](36-relays.md)
-- [Groups](37-groups.md)
-- [How many stripes a reader pulls at once](38-feed-window.md)
-- [Tail reads: index first, or bytes first](39-pushing-ahead.md)
+| Question | Answer |
+| --- | --- |
+| [How does a reader put the order back together quickly?](reading-the-log.md) | It fetches ranges from the brokers, which push the tail ahead of its order, and it leaves slow sources |
+| [How are hundreds of groups and filtered readers served?](filtered-reads.md) | Tags in the index and filters on the replicas, with relays where many clients want the same bytes |
+| [How do a group's members share keys and skip nothing?](groups.md) | By 256 slots with fenced commits, kept in a shard. Lag counts the group's own messages |
 
-## Transport, process and security
+## Kafka's clients
 
-- [Moving bytes without copying them](40-transport.md)
-- [The process and its launcher](41-process.md)
-- [Security](42-security.md)
-- [Bounding answers](43-large-answers.md)
-- [Checking what the transport assumes about Netty](44-what-netty-really-does.md)
-
-## The benchmark
-
-- [Keeping the benchmark honest](45-an-honest-benchmark.md)
-
-## Kafka clients
-
-- [Idempotent Kafka producers across listeners](50-kafka-idempotence.md)
-- [Serving partitions from one log](51-kafka-fetches.md)
-- [Kafka's groups on named offsets](52-kafka-groups.md)
-- [Forgetting a Kafka producer without trusting a clock](110-forgetting-without-a-clock.md)
-- [Groups that skipped or stayed, and a search that guessed](111-groups-that-skipped-or-stayed.md)
-- [A second look at forgetting and searching](125-a-second-look-at-forgetting-and-searching.md)
-- [A Kafka commit that was undone](127-a-kafka-commit-that-was-undone.md)
-
-## Faults
-
-- [Faults on real processes](55-faults-on-real-processes.md)
-- [Long runs](56-long-runs.md)
+| Question | Answer |
+| --- | --- |
+| [How do Kafka's producers keep their order across listeners?](kafka-producers.md) | Each is a named publisher, which the next listener fences. A retry that may have been forgotten is refused |
+| [How is a partition served from one log?](kafka-partitions.md) | As a view over shared scans. Summaries in the root give its own bounds |
+| [How do Kafka's groups work without a lasting coordinator?](kafka-groups.md) | On named offsets, under a fence that only rises |
+| [What should Kafka's clients be told?](kafka-settings-and-errors.md) | Only settings that hold, and errors on which they really act |
 
 ## Running it
 
-- [Where metrics and the web page are served](60-watching.md)
-- [Fuzzing behind the checksums](61-fuzzing.md)
-- [A rolling restart on real processes](62-rolling-restart.md)
+| Question | Answer |
+| --- | --- |
+| [Which settings may one node decide, and within what bounds?](cluster-settings.md) | None that deletes, keeps or refuses. Those belong to the cluster |
+| [How does a node stay within its memory?](memory.md) | One budget, cut into shares whose users wait or are refused |
+| [How is access given and ended?](security.md) | By TLS, and by hashes of tokens and revoked keys that the root keeps |
+| [How is a cluster watched?](monitoring.md) | Over HTTP on each node's one port. "Ready" is proven by a commit |
+| [How is a node built and started?](launcher.md) | By a script that keeps each build apart from running nodes |
 
-## Scale
+## Testing and measuring
 
-- [A thousand simulated nodes](65-a-thousand-simulated-nodes.md)
-- [What stopped Weft on separate machines](66-separate-machines.md)
-- [Brokers of uneven speed](67-uneven-brokers.md)
-- [A node on one core](68-one-core.md)
-- [A thousand machines](69-a-thousand-machines.md)
-- [Queueing near capacity](100-queueing-near-capacity.md)
-- [The old code and the new on the same machines](101-old-and-new-on-the-same-machines.md)
-- [Why all readers stalled together](102-why-all-readers-stalled.md)
-- [Waking without history](103-waking-without-history.md)
-- [A few full brokers among many](104-a-few-full-brokers.md)
+| Question | Answer |
+| --- | --- |
+| [How are the promises tested?](fault-tests.md) | By a seeded simulator of the production classes, faults on real processes, fuzzing and an audit that shares no code |
+| [What did reading the code and trying awkward input find?](reviews.md) | Faults that no random test had met |
+| [How is speed measured without flattering it?](benchmark.md) | Open loop, with every byte checked, and one generator for Weft and its peers |
+| [What breaks on hundreds of machines?](many-machines.md) | Uneven brokers, cold code and resends after a failure, and next the leader's link |
 
-## Speed beyond the main job
+## Entries by number
 
-- [The cost of a batch](73-the-cost-of-a-batch.md)
-- [What servers allocate](74-what-servers-allocate.md)
-- [Outcomes in the publisher's row](75-outcomes-in-the-row.md)
-- [Going wide](76-going-wide.md)
-- [One table for a shard](77-one-table-for-a-shard.md)
-- [One publisher's loop, and thousands of connections](78-one-publisher-and-own-connections.md)
-- [Tiny batches again, and what holds a closed loop](79-tiny-batches-and-the-closed-loop.md)
-- [Slices and epochs are encoded once](105-encoded-once.md)
-- [Wake-ups and copies: little was left to remove](106-wake-ups-and-copies.md)
-
-## Reading at scale
-
-- [Who serves a stripe, and how many are under way](82-spreading-stripes.md)
-- [Measuring the read side](83-measuring-reads.md)
-- [Filtered readers of a log that needs hundreds of relays](95-filtered-readers-at-scale.md)
-- [Many groups and tiny batches: pacing, windows and names](96-pacing-and-windows.md)
-
-## Review
-
-- [What a reading of the finished code found](81-review-of-the-finished-code.md)
-- [Three ways in which the Kafka listener gave a wrong answer or lost records](85-kafka-retries-and-hasty-producers.md)
-- [What a new user's awkward input found](86-a-new-users-trial.md)
-- [Running the tests side by side](87-tests-side-by-side.md)
-- [Looking for leaks after epochs left the heap](122-looking-for-leaks.md)
-- [Caches that outgrew the node](126-caches-that-outgrew-the-node.md)
+Comments, patches and other entries name an entry by its number. [This table](numbers.md) gives its place.

@@ -1,49 +1,0 @@
-# Settings that belong to the cluster
-
-At 2a076a4 each node read all settings from its own file. The root's leader trimmed by its own `retention.time`, so one added
-node with `10s` deleted the whole log once it led, and one without the line stopped all trimming. `OddNodeTest` gives one node
-another value and lets it lead or own the shards. All 13 of its cases failed before this change.
-
-## Which settings
-
-Every key was put to one question: does what is deleted, kept or refused depend on which node reads it?
-
-| Keys | What one odd file did |
-| --- | --- |
-| `retention.time`, `retention.bytes` | Trimmed the whole log. The limit in bytes was a broker's own, but there is only one trim point |
-| `publisher.expiry`, `name.expiry`, `kafka.group.expiry` | Deleted names and offsets wherever that node owned them |
-| `batch.max.bytes`, `topics.max`, `shard.names`, `shard.publishers` | Lost or refused what other nodes took |
-| `kafka.partitions`, `kafka.timestamp.lead` | Fixed a topic's partitions by who saw it first, or made a search by time miss records |
-| `failure.timeout`, `repair.delay`, `voter.replace.after` | Changed how long the cluster stays exposed, by who leads |
-| `relay.stripe.positions`, `relay.ring.size` | Relays rank each other by stripe, so two sizes could make two relays wait for each other (seen by reading only) |
-
-`root.election.timeout` stays in the files. It is needed before there is a root to ask, and a wrong value in the root's state
-could keep out the very command that corrects it. `faults` was checked at each join already. `shards` and `first.token.hash` are
-read once.
-
-## Where a value comes from
-
-Only the last of these was built. Each of the others fails a case that is now a test.
-
-| Rule | The case that it fails |
-| --- | --- |
-| The first leader's file, as for `faults` | Still depends on who leads. And voters' files need not have the brokers' or the listeners' keys |
-| Refuse a node whose file differs | Files that work today stop working, and every live change strands all files |
-| Always the largest value in any file | A node added without the line stops trimming |
-| Files only at the creation, then the command alone | Editing every file and restarting, the only way until now, would do nothing |
-| **Begin with the largest. Change when all files state the same, or by the command** | |
-
-A missing line counts as the default when a value is first chosen, since that is what the node would have done as leader. Later
-it counts as no opinion, so tidying the files changes nothing. After the command the files no longer count for that key: otherwise
-an edit that is made and undone would bring back the old value, and delete by it.
-
-Brokers with different `retention.bytes` were legal. The largest would fill the small disks, and the smallest could delete more
-than before. So an upgrade keeps each broker's limit, as `retention.bytes.NODE`.
-
-While a cluster is being upgraded, a leader of this release does not trim by time at all. A rolling restart hands the lead to
-every voter in turn, which is exactly when an odd file would strike.
-
-## Costs
-
-A key must be chosen so that larger is safer. The values are a fact of the view, so nodes follow them with no polling, and the path
-of a batch reads plain fields. The root stores each distinct file once, not once for each node.

@@ -1,57 +1,0 @@
-# Resuming only with the same input
-
-## The problem
-
-`weft publish --name N --resume` skipped as many lines as the name had had ordered, whatever they were, and exited with 0. The
-check must be exact wherever a run was killed, and must outlast the log's retention.
-
-## Options
-
-| Option | Verdict |
-| --- | --- |
-| A file beside the input | The input is a pipe, and the next run may be on another machine |
-| A running hash in a header of each message | Readers would see it, and a trim deletes it |
-| Compare with the log | Needs the right to read, scans the log, and ends at a trim. Kept for names with no fingerprint |
-| Named offsets of a group | Needs a right to groups, and takes 16 KiB of their quota for each name |
-| A hash in each descriptor, kept by the shard | Exact and with no wait, but every batch of every publisher would pay for it, in three formats |
-| A note kept with the name, stored before the batches that it describes | Chosen |
-
-A note is up to 512 bytes that the shard does not interpret. The count can stop at the end of any batch that has been sent, so
-the command's note lists a fingerprint for each batch on its way, up to 31, and up to ten batches share one storing of it.
-A fingerprint is a sum over hashes of each message and its number, so a range can be checked by itself. That lets the note and
-the log each cover a part.
-
-2a076a4 left no trace of a name's lines but the log. Its identities all share a slot of the shard's table, and others can have had
-that slot only earlier. So the newest messages from the slot are the name's, and the search needs nothing new of the servers.
-It was tried on names that 2a076a4 wrote, against its nodes and after an upgrade: a changed line was refused, and grown input resumed.
-
-## Costs
-
-Three nodes on one busy machine, so the figures are rough. Each is `weft publish --name NEW`, in turn with 2a076a4's command.
-
-| | 2a076a4 | With the note |
-| --- | --- | --- |
-| A file of 300,000 lines of 1 KB, the best of four runs | 0.98 s | 1.38 s |
-| One line at a time with `--acks`, the median wait, in two runs | 6.1 and 5.9 ms | 9.0 and 7.7 ms |
-
-Without `--name` the file took 0.91 s. The Java client pays nothing unless it calls `keepNote`.
-
-The first hash was xxHash, with which the file took 4.2 s against 2.3 s while the machine was far busier. Filling the next batches while a note was stored gave 1.39 s, and was taken out again. It is
-[`alternatives/overlapped-note.patch`](alternatives/overlapped-note.patch).
-
-That seemed to clear the notes, but a timer around them showed otherwise. They are stored one after another, so their number counts.
-Three runs each on the same file, on a busier machine:
-
-| | Notes | Spent waiting for them |
-| --- | --- | --- |
-| Batches of 256 KiB | 145 to 155 | 0.94 to 1.24 s |
-| No flush when only the thread that reads ahead lags | 118 | 0.49 to 1.17 s |
-| That, and batches of 1 MiB | 30 | 0.26 to 0.35 s |
-
-A name now uses 960 KiB, to stay under a `batch.max.bytes` of 1 MiB. In four alternating runs the file took 1.67, 1.70, 2.62 and 1.62 s,
-against 1.79, 1.78, 3.12 and 2.32 s before, and 1.55, 1.66, 1.65 and 2.73 s without a name. The wait for a single line is unchanged.
-
-## A wrong guess
-
-Comparing bytes exactly refused a file that had only grown: with CRLF and no line end after its last line, that line gets a CR
-when the next is added. So one CR at a line's end is left out of the hash.

@@ -1,67 +1,0 @@
-# Moving bytes without copying them
-
-## Problem
-
-Each byte crosses four sockets with f = 2 and one reader, at a target of 4 GB/s. Netty's usual frame decoder gathers a
-frame by copying what each read brought, and its usual loop has no "end of the turn" at which to send once.
-
-## What was built
-
-- The loop is Netty's `ManualIoEventLoop`, driven by our own turn.
-- Small frames are slices of one slab for each loop. A large frame is read straight into its own buffer, with the next
-  header, so that the next one can be too.
-- A node's connections to itself pass buffers between loops.
-
-## Measured
-
-`TransportBench` at 64668b0: one stream, both ends and a CRC in one process. One run each, five at a time, on 32 cores with a
-load average of 46 from other work. So the rates say little, and the table gives CPU time.
-
-```sh
-java [@all.options] -cp CLASSES io.weft.protocol.net.netty.TransportBench 100 65536 1000000
-```
-
-| JVM | CRC-32C, GB/s | 100 B, µs a frame | 64 KiB, s/GB | 1 MB, s/GB | Both ends idle, bytes |
-| --- | --- | --- | --- | --- | --- |
-| 17, Weft's options | 43 | 2.3 | 0.99 | 1.08 | 2,928 |
-| 17, the same, every read through the slab | 42 | 1.5 | 1.08 | 1.45 | 2,929 |
-| 17, no options | 46 | 4.5 | 1.07 | 1.12 | 3,471 |
-| 25, Weft's options | 42 | 1.5 | 1.18 | 1.14 | 2,942 |
-| 25, no options (NIO, no Unsafe) | 43 | 5.8 | 2.32 | 1.04 | 3,886 |
-
-The first two rows run the same code for 100 B, so their difference there shows the noise. Reading in place saves about a
-quarter for 1 MB frames, and nothing that this run can tell for 64 KiB. The losing form is
-[alternatives/read-through-slab.patch](alternatives/read-through-slab.patch). Netty's own decoder was not measured.
-
-## A wrong guess
-
-We expected the pool to free and allocate its 4 MiB chunks all the time, which is slow where first touches are slow, and
-planned a pool of our own. A profile of five nodes at 800,000 messages/s (async-profiler, 4096489, load average 41) said
-otherwise: page faults were 0.4% of their CPU time, the allocator 3% and checksums 0.3%. Waking and putting loops to sleep
-was 27%: 19.5% in `epoll_wait` and 7.5% writing to eventfds. At saturation that fell to 9%. So the pool stayed, and the
-thing to cut at moderate load is the number of hops between threads. Spinning before sleeping was not tried.
-
-## What is left to remove
-
-A profile of five nodes on tmpfs at 1.1 M/s (async-profiler, 16 shared cores, compilers still at work) put 27% of their CPU in
-socket calls: `writev` 9%, receives 9%, `sendfile` 5% and small sends 4%. Sleeping and waking loops took 8%. Copies in the
-transport's own Java were under 0.1%. So no copy was left to remove, and we tried the sockets' settings.
-
-`bench/main-job --data /dev/shm --retention 1GiB --warmup 13 --seconds 5` at 8681b02 with each change behind a switch, on a quiet
-32-core machine of its own, JDK 25. Two runs each, the second round in reverse order.
-
-| | Thousand/s | Server CPU s/GB | Ack p50 ms |
-| --- | --- | --- | --- |
-| As it was: up to 2 MiB from a socket in a turn | 2,007, 2,024 | 7.4, 7.2 | 44, 45 |
-| **256 KiB in a turn** | 2,150, 2,213 | 7.6, 7.5 | 40, 40 |
-| Socket buffers of 256 KiB, to keep their pages in the cache | 1,952, 1,987 | 7.5, 7.4 | 44, 42 |
-| CUBIC, where this machine's default is BBR | 2,106, 2,208 | 7.2, 7.2 | 42, 40 |
-
-Shorter turns give 8% more rate for 3% more CPU a byte. We think that is because a broker passes nothing on until its turn ends.
-No smaller size was tried. Congestion control stays the operator's choice, since it is about the network and this was loopback.
-None of these made a byte cheaper. That needs fewer crossings of sockets, which the transport cannot give.
-
-## Costs
-
-- A retained 100-byte frame can keep a 256 KiB slab.
-- A frame with a large tail arrives as a composite buffer within a node, and as a flat one from a socket.

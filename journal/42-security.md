@@ -1,73 +1,0 @@
-# Security
-
-## Where tokens are checked
-
-Signed tokens need no table, but revoking one needs a list on every node all the same. Asking the root at each connection would
-make 40,000 reconnecting publishers the root's load. So the root keeps hashes, and each node keeps a copy. A miss asks the root,
-with all that are waiting at once, so a new token works immediately. Revocation is found by polling twice a second. The other two
-ways were not built.
-
-A command can reach the root twice, and late. A late `AddUser` would bring a revoked token back, so it carries the count of
-revocations that its sender saw. The first admin is taken from the settings only while the table has never changed.
-
-A client's variables are `WEFT_CERT_FILE` and so on. They were first `WEFT_TLS_CERT`, which is also the override of a node's
-`tls.cert`: a shell set up for a client would have changed a node's identity.
-
-## A right to look
-
-Prometheus needed `--group '*'` to see lag, and that also resets groups. Showing every group to every user would leak names. A
-new field in `Rights` would change the root's snapshot and its log's commands, so an old voter could not follow a new leader
-during an upgrade. So `--watch` is stored in the list of groups, behind a character that no group's name can hold. An old node
-grants nothing for it. The cost is that mark, which only `Rights` knows. Kafka's group requests still need `--group`.
-
-## The cost of TLS
-
-Nodes and commands use BoringSSL. Five nodes on tmpfs at f7a3e29, `weft cluster up [--secure] --set retention.bytes=1GiB`, then
-`weft bench --seconds 6`. One run each, on 32 cores with a load average of 41 to 77 from other work.
-
-| Load | Plain | TLS |
-| --- | --- | --- |
-| `--rate 400000 --warmup 12` | 13.2 CPU s/GB | 19.6 CPU s/GB, and the reader fell behind retention |
-| No rate, `--warmup 12` | 1,846k/s, 4.7 CPU s/GB | 735k/s, 10.9 CPU s/GB |
-| No rate, `--warmup 18` | 1,550k/s, 6.3 CPU s/GB | 557k/s, 11.5 CPU s/GB |
-| No rate, `--warmup 18`, `lanes=4` | 738k/s, 7.5 CPU s/GB | 845k/s, 10.9 CPU s/GB |
-
-With the default two lanes, TLS kept 36% and 40% of the rate, against an aim of 70%. The pair with four lanes, where the plain
-run was starved of CPU, shows how noisy these rates are. TLS adds 3 to 6 CPU
-s/GB on the servers. In a profile under TLS, 9% of the time was in BoringSSL's reads and writes, and the broker lanes were the
-busiest of our threads, since they decrypt a byte once and encrypt it twice. The JDK's own TLS was not measured.
-
-### Where it really goes
-
-We had guessed that the cipher was the cost. `TransportBench -Dsecrets=DIR` under async-profiler, on a crowded machine, said
-otherwise, so each cost is given as a multiple of the time in AES-GCM (VAES) on the same thread. One run each.
-
-| | Sender: all | Java | Rest of BoringSSL | Receiver: all | Java | Copy to the frame | Rest of BoringSSL |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| Netty's handler | 13.3 | 4.2 | 3.7 | 11.0 | 2.9 | 1.6 | 1.3 |
-| Each buffer encrypted where it is | 10.6 | 3.0 | 2.6 | 9.6 | 2.1 | 1.1 | 1.3 |
-| The same, reading 32 KiB at a time, not 128 | 11.6 | 2.6 | 3.4 | 13.7 | 2.3 | 2.1 | 1.7 |
-| And decrypted straight into the frame | 8.3 | 1.2 | 2.3 | 7.9 | 0.8 | 0 | 2.6 |
-
-The kernel is 3 to 5 on each side, and 6 with the small reads. With AES at a tenth, another cipher or provider had little to
-win, and none was tried. Records are already of the largest size. The kernel here has no TLS, so `sendfile` stays out of reach.
-
-`bench/main-job --data /dev/shm --retention 1GiB --warmup 15 --seconds 6 [--secure]`, on a quiet 32-core machine of its own, JDK 25,
-just before 3ed2def with each change behind a switch. Both runs of each are given.
-
-| | Thousand/s | Of plain | Server CPU s/GB | Client CPU s/GB |
-| --- | --- | --- | --- | --- |
-| Plain | 1,814, 1,928 | | 7.0, 6.7 | 2.7, 2.6 |
-| Netty's handler | 1,178, 1,196 | 63% | 10.7, 10.5 | 3.8, 3.7 |
-| Encrypted where it is | 1,305, 1,354 | 71% | 10.0, 9.6 | 3.6, 3.5 |
-| **And decrypted into the frame** | 1,364, 1,365 | **73%** | 9.6, 9.5 | 3.4, 3.4 |
-| And sent 128 KiB at a time, to stay in the cache ([patch](alternatives/tls-in-pieces.patch)) | 1,366, 1,300 | 71% | 9.6, 9.3 | 3.3, 3.2 |
-| That with `lanes=2` | 1,364, 1,407 | 74% | 11.1, 11.5 | 3.5, 3.3 |
-| Plain with `lanes=2` | 1,844, 1,887 | | 8.2, 7.6 | 2.7, 2.6 |
-
-At 8681b02 the plain job had become faster, and one run under TLS gave 1,387 against 2,007 and 2,024, which is 69%. `bench/tls`
-repeats the comparison.
-
-The first plain run had a busy host, and against the second alone the share is 71%. A second lane had looked like a gain of 42%
-on the shared machine, which was noise. The cost of the choice is `TlsHandler`, which calls BoringSSL's engine itself and relies
-on its taking parts of records. A client on the JDK's TLS keeps Netty's way of reading.

@@ -1,36 +1,0 @@
-# Kafka's groups on named offsets
-
-## The problem
-
-Kafka's classic protocol needs a coordinator, and listeners can disagree for a moment about which one that is. A deposed or
-paused coordinator must not store an offset after a partition's new owner has read it. Weft's own groups divide 256 key slots
-and cannot carry a client's assignor. What the core offers is named offsets under a fence that only rises.
-
-## Options, on paper
-
-| Option | Why not |
-| --- | --- |
-| The generation as the fence | Two coordinators can reach the same generation. A delayed copy of a commit can also undo a later one under the same fence |
-| The coordinator in the shard | The core would learn Kafka's protocol |
-| Members in the listener's memory only | Every change of coordinator would refuse the commits in flight and rebalance, so records would be consumed again |
-
-## The choice
-
-The fence is a term, a node id and a count of writes. A coordinator stores a higher term, then reads, and then writes one merged
-commit at a time. That is a register with one holder, and the table of topics uses the same one to create a topic exactly once.
-The members and their assignments are stored with the offsets before they are handed out, which is both the barrier behind
-earlier commits and the state that the next coordinator resumes from.
-
-`weft-kafka/interop/run --kills 6 kills` killed each of three nodes twice under `VerifiableProducer` and two
-`VerifiableConsumer`s: 273,031 records, and none was consumed twice.
-
-It costs a commit for each rebalance, and one commit in flight for each group. Kafka's newer group protocol is not offered.
-
-## Two holes, found by reading
-
-Deleting a group forgot its fence, so a paused coordinator could bring it back. A deleted group now keeps its name and fence,
-within its bucket's quota. One fence for all of a bucket's deleted groups would take no room, but would let one user's high
-fence shut out another's new group.
-
-Any client with the right to all groups could change the numbers of partitions. A right alone would not help on a cluster without
-security, where everybody has all rights. So the shard itself refuses to change or delete what a reserved group holds.

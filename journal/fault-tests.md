@@ -1,0 +1,222 @@
+# How are the promises tested?
+
+## 4. The simulator
+
+### The problem
+
+The promises are about rare orders of events: a crash between a write and its sync, an answer from a node that has been
+replaced. Real processes meet those seldom and never twice. We wanted the production classes, clients and Raft library
+included, on one seeded thread from the first commit.
+
+### What it models, and what it does not
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| Datagrams or streams? | Streams. A connection keeps its order and waits out a partition | The transport is TCP. Reordering within a connection would demand code for a fault that cannot happen. Reordering across connections, and repeats from resends, remain. A test can still drop or repeat one frame |
+| An asynchronous disk interface? | No. Disk calls block, and a loop that makes them is simply late | Storage code reads top to bottom, and is the same on real files. What a loop sends after a sync is stamped with the later time, and is dropped if the process dies first |
+| Crashes within a task? | Yes: the power can fail at the n-th disk change | A task is otherwise atomic, which would hide every order of write, sync and rename |
+| Real threads? | No | So it cannot see a race between threads. See below |
+
+Each seed draws a random subset of the kinds of fault, and the gaps between them. With all kinds always on, the cluster is
+down for most of a run and the rarer paths are never reached. That is reasoning, and we did not measure it.
+
+A seed costs about 1 CPU second (300 seeds in 265 CPU s, JIT included).
+
+### The first run
+
+Without faults the parts worked together at the first try, for f = 0, 1 and 2. With faults, 24 of the first 200 seeds
+failed.
+
+| Seeds | Symptom | Cause |
+| --- | --- | --- |
+| 19 | A shared group "skipped" messages | The test. It ended once every live member was at the end, while a crashed member still owned keys. It now waits for the group's own committed position, and then demands every message below it |
+| 4 | A publisher got no acknowledgement after healing | A quiet reopen that timed out ended the publisher for good |
+| 1 | A null pointer in the client | It looked like a missing check for an empty window, and that was our first guess. In fact a late outcome of the publisher's old identity had been taken for the new identity's first batch: a false acknowledgement |
+
+The last is the argument for keeping assertions and null checks on. The checker had not flagged that bug in any seed. The
+crash did.
+
+### What it could not see
+
+A node could join its cluster while its roles were still being wired. The simulator wires a node in one task, so no seed
+showed it. It turned up on real processes, on an overloaded machine.
+
+## 55. Faults on real processes
+
+All runs here shared a 32-core machine with other work, at a load average of 50 to 200. They show bugs, and not speed.
+
+### Cutting links without privileges
+
+Nodes advertise the ports of a proxy, which must know who dialed. The first version looked each connection up in `/proc`.
+One lookup took 90 ms and every link made its own. A partition of one node stalled publishers for 3 to 5 s, and once for
+75 s, and healthy nodes were declared dead. Sharing one survey still delayed new connections. Now each node resolves
+`localhost` to a loopback address of its own. The same partitions then stalled publishers for 0.7 to 1.1 s. We had first
+blamed the client for all of it.
+
+Part of it was the client. A node that is cut off goes on describing itself as a live broker, and a client that asked
+that node never learned better. It now asks another when a broker disagrees. In `FailoverTest`'s partitions at f = 2, the
+longest simulated wait fell from 2.2 to 1.3 s when the minority had the leader, and from 2.9 to 1.6 s when it could not
+hear. It stayed at 3.3 s when the leader reached one node only. That is not solved.
+
+### What the independent audit found
+
+- A publisher could end with no unknown outcome to say so. Its oldest batch had never left, so it was reported lost, and
+  yet the give-up timeout ended the publisher. Such a batch now gives its number back (`8169d29`).
+- After a storm of restarts, no shard started on any node but the leader's. From the logs and the code, we think that four
+  nodes each asked for the whole window of epochs, gave up after 200 ms and asked again. We reproduced the loop in the
+  simulator, and not on real processes. The view's follower had the same flaw at 1 s. Both now wait longer each time.
+
+The random simulation had found neither in 8,600 seeds. Its work costs no time, so a busy loop is never late.
+
+### Do the tests notice?
+
+Of six guards removed by `weft-testing/mutations/run`, the tests that we expected to notice caught five. The ring's
+admission survived the overload tests: clients keep to their windows, so the ring never overflowed. A test with 200
+connections on 8 slots was added for it. The generation check was caught by a unit test only, and not by 60 random seeds.
+
+### Saving a large catalog
+
+A snapshot encoded every closed segment on the root's loop: 1.6 s at 7 M. Encoding on another thread would need a frozen
+copy. Instead each page of 256 segments keeps its encoded bytes until it changes, and snapshots share them. With 7 M
+segments and 1,000 new ones, the table's part takes 13 to 19 ms (a throwaway program on `ClosedSegments`, at `4445fa1`).
+The file is still written whole, 129 MB at that size, every 8,192 entries. That was not measured, and is the next limit.
+
+## 56. Long runs
+
+### Thirty minutes of faults
+
+`weft-testing/soak --rate 3000 --data /dev/shm` at `8169d29`: six nodes, f = 2, 256 MiB of retention, on a machine at a
+load average of 50 to 200. It staged 414 faults. All 5,409,000 messages were acknowledged and read, with none lost or
+unknown, and `weft check` found no violation. Retention trimmed the first 5,081,752.
+
+| Minute | 0 | 2 | 4 | 10 | 20 | 29 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Resident memory of the node that never restarts, MiB | 164 | 326 | 503 | 506 | 478 | 484 |
+| Its live heap, MiB | 18 | 33 | 45 | 41 | 47 | 45 |
+| Its descriptors | 221 | 367 | 336 | 385 | 447 | 379 |
+
+The clients' heap grew from 61 to 86 MiB after the first minute. The benchmark's timeline keeps about 20 KiB a second,
+which is enough to explain it. At one look, in minute 21, the fullest broker had 273 MiB of segments.
+
+The longest stall was 9.6 s. Two faults overlapped for up to 8 s, and this run still had the slow proxy of
+[55](fault-tests.md#55-faults-on-real-processes). We did not find out which faults caused it.
+
+### A hundred thousand seeds
+
+`Simulation` ran seeds 0 to 100,429 at `e306be2`, on 121 two-core VMs, in six minutes. None failed, over 2,893,040 faults
+and 218 M acknowledged messages. So the full run found nothing that the first seeds had not. It does not reach bugs that need
+a slow processor, a real thread race or a long outage: a seed has six seconds of faults.
+
+### Real power loss
+
+Five two-core VMs ran a node each at f = 2, and a sixth ran the clients. A power loss killed a VM's programs and dropped
+its unsynced writes. It tears no block.
+
+| Commit | Load | Power lost on | Result |
+| --- | --- | --- | --- |
+| `65911b2` | `weft bench`, 5,000 messages/s for 42 s | One, two, and all five at once | 215,000 acknowledged and read again, 0 violations. The longest stall was 6.2 s |
+| `e306be2` | `audit/record --seconds 200 --rate 500` | One twice, two, and twice all five, one just after another | 85,085 acknowledged, `audit/check` passed |
+
+We did not run the build without its sync there, so only the simulator shows that a missing sync is noticed.
+
+### Stalls
+
+`bench/failover --rate 50000 --trials 3 --repairs 0 --targets shard,root`, just after `4445fa1`, at a load average of 60
+to 120. These are not the product's figures.
+
+| Stall in each trial, ms | Kill | Pause |
+| --- | --- | --- |
+| A shard's node | 103, 2,142, 139 | 273, 428, 274 |
+| The root's leader | 738, 500, 560 | 506, 285, 439 |
+
+We had guessed that a kill would always be the cheaper. But the peers of a killed node saw its connections close only 70 to
+250 ms after the signal. In the trial of 2,142 ms the shard was taken over after 320 ms, and we did not find where the rest
+went. At a load average of 200, killing the leader twice led to a second election, and to stalls of 2.1 and 2.6 s.
+
+## 61. Fuzzing behind the checksums
+
+### The problem
+
+Every stored byte is behind a checksum, and a request is behind a tag that is a hash. Mutated bytes stop at those, so a
+fuzzer on the outermost parser alone would say little.
+
+### What was built
+
+Four targets call parsers directly. Two more use the fuzzer's bytes as choices, and drive a whole simulated cluster:
+`files` damages one node's copy of the stored fixture, and `requests` sends well-formed messages with odd values. Jazzer's
+JUnit integration was not tried, because its agent would share a JVM with the simulator's tests. `mvn verify` replays
+seeds with no agent.
+
+| Target | `weft-testing/fuzz 40`, on a machine at a load of 60 to 130 | Found |
+| --- | --- | --- |
+| `batches` | 4.4 million runs | Nothing |
+| `records` | 2.7 million | Nothing |
+| `frames` | 1.0 million | Nothing |
+| `shards` | 0.3 million | Nothing |
+| `requests` | 137, and 1,003 more on random bytes with no agent | Nothing |
+| `files` | Stopped at the bug. With no agent, 64 of 1,959 random inputs failed | One bug |
+
+### The bug
+
+The header of the root's log is a record at segment 0 and offset 0. The CRC of no bytes is 0, and so is the mix of that
+place. So zeroing the header's length and checksum makes an intact, empty record. The node then crashed on a truncated
+header at every start, where it should have restored its log from the other voters. A segment's header in that place did
+the same. Both now count as damage. After the fix, `weft-testing/fuzz 100 files` passed 1,231 runs.
+
+### What was wrong at first
+
+- Counting what `requests` reached showed that only 13 of 160 runs had any batch ordered, since its sequence numbers were
+  random. It now sends the right value five times in six.
+- Tracing comparisons held the cluster targets to about 3 runs a second. They now run without it.
+
+## 87. Running the tests side by side
+
+`.ci/run` took 735 s on 32 cores and `mvn verify` 15m30s on two, with one test at a time. A profile of four of the longest
+simulations (async-profiler, `itimer`) was flat: no method had more than 2.2%, and the compilers had a fifth. So there was
+nothing cheap to remove, and the gain had to come from using the other cores.
+
+| Change | Why |
+| --- | --- |
+| One JVM for every four cores | A test of real nodes keeps several busy |
+| Three simulations of one class at once in each | The longest class set the total. It also uses both cores of a small machine, with no real nodes beside it |
+| Nodes and commands in tests run on the first compiler only | They end before the second pays off. The audit and CI's other steps still use both |
+| `freePorts` holds the UDP ports of the same numbers | It checked and let go, so two JVMs could pick one port while a node was down |
+| CI's five steps run at once from eight cores up | They share nothing but the launcher's build, which is made first |
+
+No test's limits, seeds or workload changed for this.
+
+There is no clean figure. Every run was at idle priority on 20 cores, beside other work that kept the load average between 30
+and 100. There `mvn verify` passed in 8m38s, using 42 minutes of CPU, and later took 11m49s within a `.ci/run` of 975 s.
+Neither was run serially for comparison, and nothing was timed on two cores.
+
+## 230. Auditing the new promises
+
+The audit knew only the promises of release 0.1. It took any exit status 1 for a refusal, had no slow nodes, and its heavy
+scenarios saw 5 and 7 faults, because each fault waited for gigabytes of repair.
+
+| Question | Choice | Why not the other way |
+| --- | --- | --- |
+| More faults under heavy load | Four short kills, pauses, cuts or slowdowns after each long fault, before the wait for repair | Less retention would shorten repair, but also lighten the test. Faults that lose no data need no wait |
+| Old clients in an upgrade | Two sets of classes, and processes that take turns between the builds | One set could use no new call, and tested no new client against old nodes |
+| A Kafka record that may be stored twice | Its acknowledged position is the real one, and the others are repeats that must not pass a later record | Dropping such producers from the merged log would hide them from every reader's rule |
+| Hidden damage | Wait for a round of the scrub and a healthy status, and then destroy f other nodes | Watching the flipped byte depends on the layout of files, and a flip beyond a segment's end is never repaired |
+| Kafka's silent pass over trimmed records | Allowed only below the log's start, and counted | The manual allows it. On a busy partition it was up to 45 records at a time, after a reset |
+
+`audit/run --scenario f2-heavy --seconds 150 --seed 4` then had 40 faults and 3,692,121 acknowledgements. It failed, through two
+mistakes in the new clients. A member committed a position from before a seek back. And Kafka's reader asked for the end offsets
+after every poll, which waits 500 ms behind the long poll of an idle partition. It now asks only when it has nothing to read.
+
+### Why a Kafka reader is slow to catch up
+
+On separate machines, a heavy run of release 0.1 twice left a Kafka reader short of the end after 180 s. Those records are gone, so
+this is inferred from the run above, on a busy machine, for the reader of `__weft_log`:
+
+| While | Fetches a second | Records a second |
+| --- | --- | --- |
+| 22,000 a second are published, under faults | 9 to 37 | 1,400 to 10,000 |
+| Nothing is published | 95 | 28,000 |
+
+Java's consumer has one fetch in flight, of 1 MiB for each partition, and each fetch begins with a read barrier at the root. So
+it falls back to the trim point, and has 930,000 records to read when the load ends. That takes over 180 s once a fetch takes
+55 ms, as it may on a link that other readers fill. `audit/pace` now shows whether a reader was slow or had stopped. Skipping the
+barrier for a fetch that is far behind was not tried.
