@@ -13,6 +13,7 @@ import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,11 +33,14 @@ public final class NodeKeys implements RootPart {
     private final SortedMap<Integer, KeyId> keys = new TreeMap<>();
 
     /** The fact. */
+    @Tag(0xA4CB5A7E)
     record Revoked(List<KeyId> keys) {}
 
     /** Counts only while that incarnation is up, so a late copy cannot bring a replaced key back. */
+    @Tag(0x978F8B78)
     record UseKey(int node, long incarnation, KeyId key) implements Request<Done>, Upgrade.Required {}
 
+    @Tag(0x91B3FAA6)
     record Revoke(KeyId key) implements Request<Done>, Upgrade.Required {}
 
     private record Use(int node, KeyId key) {}

@@ -17,6 +17,7 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.util.List;
 import java.util.SortedMap;
@@ -48,6 +49,7 @@ public final class UserTable implements RootPart {
     private long version;
     private long revocations;
 
+    @Tag(0x258D5DE0)
     record AddFirstAdmin(String tokenHash) implements Request<Done> {}
 
     public UserTable(Settings settings) {

@@ -11,6 +11,7 @@ import io.weft.protocol.publish.ListTopics;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.util.List;
 import java.util.SortedSet;
@@ -26,11 +27,14 @@ public final class TopicRegistry implements RootPart {
     private Consumer<String> onDeleted = topic -> {};
 
     /** Lists the topics that fit. The reply is empty while there is room left, and otherwise names every topic. */
+    @Tag(0xA907F9C7)
     record RegisterTopics(List<String> topics, int quota) implements Request<ListTopics.Names> {}
 
+    @Tag(0x9F6FBEDB)
     record UnlistTopics(List<String> topics) implements Request<Done>, Upgrade.Required {}
 
     /** A fact of the view, by which lanes notice that what they know of the topics is out of date. */
+    @Tag(0xAF734E35)
     record TopicsDeleted(long viewVersion) {}
 
     public TopicRegistry(RootState root) {

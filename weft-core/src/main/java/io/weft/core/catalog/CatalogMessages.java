@@ -5,6 +5,7 @@ import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 
 /** What writers and replicas ask of the catalog. Each may arrive late, or more than once. */
@@ -16,10 +17,12 @@ public final class CatalogMessages {
      *
      * @param tag a random number by which a repeat is known, and gets the same segment
      */
+    @Tag(0x318392F0)
     public record RegisterSegment(Replica writer, long tag, Kind kind, int lane, List<Replica> replicas)
             implements Request<SegmentInfo> {}
 
     /** The writer has finished with these segments, so they can be closed. */
+    @Tag(0x8B863CFB)
     public record RetireSegments(long[] segments) implements Request<Done> {}
 
     /**
@@ -30,12 +33,14 @@ public final class CatalogMessages {
     public record Closed(long id, Kind kind, int length, long mark) {}
 
     /** Asks for a page of the copies that a node should have. It is refused while its old segments are closing. */
+    @Tag(0xE4677E8C)
     public record AskCopies(Replica node, long afterSegment) implements Request<CopyPage> {}
 
     /** Copies in order of id. An empty page is the last. */
     public record CopyPage(List<Closed> copies) {}
 
     /** Asks what became of segments that a node has a copy of. */
+    @Tag(0xDE37D2AE)
     public record AskFates(int node, long[] segments) implements Request<Fates> {}
 
     /**
@@ -55,15 +60,19 @@ public final class CatalogMessages {
     public record Turn(Replica node, long number) {}
 
     /** The node has every copy that is listed for it, but for those that it has reported missing. */
+    @Tag(0x4758AACB)
     public record Inventoried(Turn turn, long retentionBytes) implements Request<Done> {}
 
     /** The node lacks these segments, or has found them damaged. One that is open closes. */
+    @Tag(0xE49D0EF3)
     public record CopiesMissing(Turn turn, long[] segments) implements Request<Done> {}
 
     /** The node has a whole, checked and synced copy. */
+    @Tag(0xE5AECA4A)
     public record CopyMade(Turn turn, long segment) implements Request<Done> {}
 
     /** Asks leave to delete copies. */
+    @Tag(0x8E0801C7)
     public record ShedCopies(Turn turn, long[] segments) implements Request<Surplus> {}
 
     /** The segments that are gone, or have f+1 copies that count on other nodes. */

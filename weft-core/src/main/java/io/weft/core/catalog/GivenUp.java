@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.ClusterView;
 import io.weft.protocol.index.Entries;
 import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.wire.Tag;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
  * @param endPosition no position from here on refers to such bytes
  * @param endEpoch nor does any epoch from here on
  */
+@Tag(0x65B5AED8)
 public record GivenUp(long[] segments, int[] keptBytes, long endPosition, long endEpoch) {
     public static final GivenUp NOTHING = new GivenUp(new long[0], new int[0], 0, 0);
 

@@ -14,6 +14,7 @@ import io.weft.protocol.admin.AdminMessages;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
@@ -56,6 +57,7 @@ final class Retention {
     private record TimeMark(long clockMs, long end) {}
 
     /** The leader advances the log's clock. Only format 1 heeds {@code retentionMs}. */
+    @Tag(0x74C589E5)
     record AgeLog(long clockMs, long end, long retentionMs) implements Request<Done> {}
 
     Retention(RootState root, ClosedSegments closed) {

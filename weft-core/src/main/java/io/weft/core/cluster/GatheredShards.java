@@ -2,6 +2,7 @@ package io.weft.core.cluster;
 
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A fact of the view: the generations of shards that run on their node's root loop, and not on a loop for shards. A
  * generation is listed before it begins and stays listed until it has ended, so it never runs on two loops.
  */
+@Tag(0x9E5270EF)
 public record GatheredShards(List<Long> generations) {
     private static final GatheredShards NONE = new GatheredShards(List.of());
 

@@ -4,6 +4,7 @@ import io.weft.protocol.front.Status;
 import io.weft.protocol.net.History;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 
 /** What a node's agent asks of the {@code ROOT} service. */
@@ -17,15 +18,18 @@ public final class MemberMessages {
      * @param node with the incarnation that this process had before, or 0. A repeat gets the first answer
      * @param process drawn when the process starts, by {@link Upgrade#newProcess}
      */
+    @Tag(0x0023514A)
     public record Join(Member node, long process, String clusterId, int faults) implements Request<Joined> {}
 
     /** {@code ancestors} are the addresses in the {@link Tree} from which to get the view, nearest first. */
     public record Joined(long incarnation, List<String> ancestors) {}
 
     /** Drains a node for the rest of its incarnation, because it is about to stop. */
+    @Tag(0x79CD3414)
     public record Depart(int node, long incarnation) implements Request<Done> {}
 
     /** Ends an incarnation. The leader submits it for a silent node, and a node that stops sends it for itself. */
+    @Tag(0xEAA398CE)
     public record DeclareDead(int node, long incarnation) implements Request<Done> {}
 
     /**
@@ -33,22 +37,27 @@ public final class MemberMessages {
      *
      * @param ticket from the last reply. A recent one shows that the report is fresh and that the watcher can hear
      */
+    @Tag(0x748CDD86)
     public record Accuse(int watcher, long incarnation, List<Long> silent, long ticket) implements Request<Heard> {}
 
     public record Heard(long ticket, boolean counted) {}
 
     /** A broker has a segment that the root has forgotten, and may give it up. So a new history begins, once. */
+    @Tag(0x516C5C2C)
     public record AcceptRollback(History ending, long random) implements Request<Done>, Upgrade.Required {}
 
     /** Asks the leader for the state of the cluster. */
+    @Tag(0xFD735CED)
     public record AskReport() implements Request<Status.Report> {}
 
     /** Asks one voter what it waits for. */
+    @Tag(0xB24385B4)
     public record AskWaiting() implements Request<Waiting> {}
 
     /** {@code reason} is empty if the voter takes part. */
     public record Waiting(int node, String reason) {}
 
     /** Asks one voter to give up the lead if it has it. */
+    @Tag(0x58F8BDAE)
     public record StepDown() implements Request<Done> {}
 }

@@ -1,6 +1,7 @@
 package io.weft.core.cluster;
 
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,9 +10,11 @@ public final class PeerMessages {
     private PeerMessages() {}
 
     /** Answered only by the process that has this incarnation. */
+    @Tag(0x0025F592)
     public record Ping(long incarnation) {}
 
     /** {@code spell} is that of the latest leader that the sender knows. */
+    @Tag(0x00260C18)
     public record Pong(long spell) {}
 
     /**
@@ -26,15 +29,18 @@ public final class PeerMessages {
     }
 
     /** Both sides learn of the later of the leaders that they know. */
+    @Tag(0xEAEA2805)
     public record CompareLeaders(Leader known) implements Request<Leader> {}
 
     /** Asks for {@link News} of all that follows a version, for good. */
+    @Tag(0xFE008616)
     public record FollowView(long version) {}
 
     /**
      * Changes that follow a version, or a {@link WholeView} and its facts for a follower that is too far behind. It is sent with
      * neither as a heartbeat, and has the leader only if the follower has not been told.
      */
+    @Tag(0x0024FEF3)
     public record News(
             @Nullable Leader leader,
             long afterVersion,

@@ -8,6 +8,7 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.function.Consumer;
  */
 public final class RoundTrips {
     /** Asks a node to measure its delays to these incarnations, in {@link #WINDOWS} windows in a row. */
+    @Tag(0x4C523A2E)
     public record MeasureDelays(List<Long> incarnations, long windowNs) implements Request<Measured> {}
 
     /** {@code silent} are those that never answered, unless none did. */

@@ -2,12 +2,14 @@ package io.weft.core.cluster;
 
 import io.weft.core.host.Settings;
 import io.weft.protocol.admin.SettingsMessages.SettingText;
+import io.weft.protocol.wire.Tag;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
 /** The fact in the view that gives the values of the settings that belong to the whole cluster. */
+@Tag(0xFEF83303)
 public record SettingsInForce(List<SettingText> values) {
     private static final Settings NONE = new Settings(Map.of());
 

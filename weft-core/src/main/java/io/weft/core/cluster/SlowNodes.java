@@ -3,6 +3,7 @@ package io.weft.core.cluster;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 
 /**
@@ -11,10 +12,12 @@ import java.util.List;
  *
  * @param findings how often one was added since the list was last empty for long. Each doubles the time until the next check
  */
+@Tag(0xA4927110)
 public record SlowNodes(List<Integer> nodes, int findings) {
     public static final SlowNodes NONE = new SlowNodes(List.of(), 0);
 
     /** The root's leader sets the fact. */
+    @Tag(0xEAAA866B)
     public record DeclareSlow(SlowNodes slow) implements Request<Done>, Upgrade.Required {}
 
     public static SlowNodes in(ClusterView view) {

@@ -1,6 +1,7 @@
 package io.weft.core.cluster;
 
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Tag;
 import java.util.random.RandomGenerator;
 
 /**
@@ -19,6 +20,7 @@ public final class Upgrade {
     private Upgrade() {}
 
     /** The view's first fact. */
+    @Tag(0xDBB32492)
     public record Finished(int format) {}
 
     /** Marks a command of the root that format 1 does not have. It fails as {@link #UNFINISHED} until the upgrade ends. */

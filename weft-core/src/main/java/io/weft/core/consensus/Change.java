@@ -2,6 +2,7 @@ package io.weft.core.consensus;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.wire.Handwritten;
+import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +18,11 @@ sealed interface Change {
     }
 
     /** Starts an image: the last entry that its snapshot covers, and the members as of then. */
+    @Tag(0x001F7AF1)
     record Base(long index, int term, long membersIndex, Members members) implements Change {}
 
     /** The next piece of the snapshot's bytes. */
+    @Tag(0x04989ACE)
     record Piece(byte[] bytes) implements Change {
         @Override
         public int weight() {
@@ -28,9 +31,11 @@ sealed interface Change {
     }
 
     /** The voter's current term. Its vote is not stored, since it never starts in a term that it may have voted in. */
+    @Tag(0x0027B88C)
     record Term(int term) implements Change {}
 
     /** A log entry, which replaces those from its index on. With neither data nor members, it opens a term. */
+    @Tag(0x04001852)
     record Entry(
             long index,
             int term,

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.consensus.Change.Entry;
 import io.weft.protocol.wire.Handwritten;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +18,7 @@ final class Messages {
     record Envelope(Identity from, Identity to, int term, Body body) {}
 
     /** An envelope on the wire, with the address that its sender has now. */
+    @Tag(0x87761046)
     record Letter(String replyTo, Envelope envelope) implements Handwritten {
         static final Reader<Letter> READER = Letter::read;
 
@@ -48,6 +50,7 @@ final class Messages {
     }
 
     /** With {@code compacted}, the leader has no earlier entries, so a follower that does not match copies its image. */
+    @Tag(0x7549BB3A)
     record Append(long prevIndex, int prevTerm, long commitIndex, List<Entry> entries, long flow, boolean compacted)
             implements Body, Handwritten {
         static final Reader<Append> READER = Append::read;
@@ -74,6 +77,7 @@ final class Messages {
     }
 
     /** The sender's log is synced, and equal to the leader's, up to {@code lastIndex}. */
+    @Tag(0x49C7E159)
     record Appended(long lastIndex, long flow) implements Body, Handwritten {
         static final Reader<Appended> READER = in -> new Appended(in.readLong(), in.readLong());
 
@@ -84,24 +88,32 @@ final class Messages {
     }
 
     /** The entry before {@code nextIndex} differs or is missing. The one at {@code hint} is worth trying. */
+    @Tag(0xBB93F5EE)
     record Mismatch(long nextIndex, long hint, long flow) implements Body {}
 
+    @Tag(0x38BEF4E3)
     record AskVote(boolean pre, boolean sticky, int lastTerm, long lastIndex) implements Body {}
 
+    @Tag(0x0028C70A)
     record Vote(boolean pre, boolean granted) implements Body {}
 
     /** The leader asks a voter with its whole log to stand for election at once. */
+    @Tag(0xDD6AAE1B)
     record TakeOver(int lastTerm, long lastIndex) implements Body {}
 
     /** The leader is alive. Beats and echoes wait for no disk, so a slow sync causes no election. */
+    @Tag(0x001F87D6)
     record Beat(long round) implements Body {}
 
+    @Tag(0x0020DE45)
     record Echo(long round) implements Body {}
 
     /** The leader does not know the identity that asked it for a vote. */
+    @Tag(0xC6DC4A6A)
     record Dismiss() implements Body {}
 
     /** A node that has started asks another how things stand. It passes on what is left of any {@link Consent}. */
+    @Tag(0x9448937A)
     record Survey(int node, String address, long consentNs) implements Request<Standing> {}
 
     /**
@@ -121,12 +133,14 @@ final class Messages {
             long consentNs) {}
 
     /** Asks the leader to become a learner. */
+    @Tag(0xD642EC95)
     record JoinVoters(int node, long serial, String address) implements Request<Admitted> {}
 
     /** The identity to run as, or none if the node has no seat and is not wanted for one. */
     record Admitted(@Nullable Identity identity) {}
 
     /** Asks for the changes of an image from number {@code from} on. At 0, the connection gets a new image. */
+    @Tag(0x87D5B2E1)
     record FetchImage(int from) implements Request<ImagePage> {}
 
     record ImagePage(List<Change> changes, boolean last) {}

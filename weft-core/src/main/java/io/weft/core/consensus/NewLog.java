@@ -7,6 +7,7 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,6 +33,7 @@ public final class NewLog {
     private final List<Failure> refusals = new ArrayList<>();
     private int open;
 
+    @Tag(0xBF26DD4A)
     record Declare() implements Request<Done> {}
 
     private NewLog(Loop loop, List<String> seeds, long patienceNs, Runnable onDeclared, Consumer<Failure> onFailure) {

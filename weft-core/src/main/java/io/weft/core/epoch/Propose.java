@@ -3,6 +3,7 @@ package io.weft.core.epoch;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.wire.Handwritten;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 
 /**
  * A shard asks the root's leader for positions. Each generation numbers its slices from 0, and the root takes them in
@@ -13,6 +14,7 @@ import io.weft.protocol.wire.Request;
  * @param segments the batch segments that the slice refers to
  * @param segmentEnds for each of them, the highest end offset that the slice refers to
  */
+@Tag(0x50CBC49E)
 public record Propose(
         int shard,
         long generation,

@@ -30,6 +30,7 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -61,6 +62,7 @@ public final class Coordinator implements Tenant<GroupTable> {
     }
 
     /** Asks one shard for the groups in its buckets, or in the first of those. */
+    @Tag(0x8372352B)
     record ListBuckets(int firstBucket, int endBucket) implements Request<GroupNames> {}
 
     @Override

@@ -32,6 +32,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,7 @@ public final class Recovery implements RootPart {
     private @Nullable Job job;
 
     /** {@code random} makes the new history's id. */
+    @Tag(0x7F26E1AC)
     record GiveUp(
             History ending,
             long random,
@@ -78,6 +80,7 @@ public final class Recovery implements RootPart {
             implements Request<Done>, Upgrade.Required {}
 
     /** Drops the {@link GivenUp} fact if nothing that is kept refers to it. */
+    @Tag(0x1BFC682B)
     record ForgetGivenUp() implements Request<Done>, Upgrade.Required {}
 
     public Recovery(

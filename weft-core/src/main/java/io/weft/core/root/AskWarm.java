@@ -4,12 +4,14 @@ import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.Member;
 import io.weft.protocol.net.Sessions;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.function.Consumer;
 
 /**
  * Before a planned move, the root's leader asks the standby's {@code SHARD} service whether it has replayed these
  * buckets up to an epoch, and so can take over without a stall. The answer affects only timing.
  */
+@Tag(0x38BF347E)
 public record AskWarm(int shard, int firstBucket, int endBucket, long sinceEpoch) implements Request<AskWarm.Warm> {
     private static final long TIMEOUT_NS = 500_000_000L;
 

@@ -8,6 +8,7 @@ import io.weft.core.segment.SegmentInfo;
 import io.weft.protocol.net.History;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 import java.util.Objects;
 
@@ -26,6 +27,7 @@ final class Histories implements RootPart {
     private static final long SERIAL_STEP = 1L << 26;
 
     /** Names the history of a new cluster or a new era, unless that has been done. {@code log} is drawn at random. */
+    @Tag(0x10DEF7CB)
     record BeginHistory(int era, long log) implements Request<Done> {}
 
     private static final int BRANCHES = 999_999_999;

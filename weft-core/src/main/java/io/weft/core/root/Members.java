@@ -14,6 +14,7 @@ import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.util.List;
 import java.util.Map;
@@ -26,17 +27,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class Members implements RootPart {
     /** A leader's first command. The very first one also fixes the cluster's id and its f. */
+    @Tag(0xDD6910A3)
     record TakeLead(int node, String clusterId, int faults) implements Request<Led> {}
 
     record Led(long spell, long viewVersion) {}
 
     /** {@link Remove}, once the leader has checked that the node does not vote. */
+    @Tag(0x7DC4CE0D)
     record Forget(int node) implements Request<Done> {}
 
     /** Ends the {@link Upgrade}, if every member runs this release. */
+    @Tag(0xAFBE19E9)
     record FinishUpgrade() implements Request<Done> {}
 
     /** The first command after a backup's state. The nodes are to join afresh, wherever they are now. */
+    @Tag(0xEFC9E3B6)
     record Restored(String clusterId) implements Request<Done> {}
 
     /** {@code drained} is the operator's wish, which outlasts incarnations. */

@@ -17,6 +17,7 @@ import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,9 +41,11 @@ final class Shards implements RootPart {
     }
 
     /** Puts slots in the place of the given generations, unless one of those or of the slots' nodes has gone. */
+    @Tag(0x4DFB65F9)
     record Rearrange(List<Long> generations, List<Slot> slots) implements Request<Done> {}
 
     /** The same, with the new generations on their node's root loop. */
+    @Tag(0x7EB54A1B)
     record Gather(Rearrange step) implements Request<Done>, Upgrade.Required {}
 
     private record Saved(long lastGeneration, int wanted, List<MoveShard> pins) {}

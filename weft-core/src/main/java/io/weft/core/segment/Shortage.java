@@ -5,6 +5,7 @@ import io.weft.core.cluster.Upgrade;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 
 /**
  * A fact of the view: whether the brokers have room for the epoch log. While they have none, epochs stay in the root's
@@ -12,6 +13,7 @@ import io.weft.protocol.wire.Request;
  *
  * @param epochBytes how much waited for the archive when the shortage began
  */
+@Tag(0xEF703723)
 public record Shortage(Level level, long epochBytes) {
     public static final Shortage NONE = new Shortage(Level.NONE, 0);
 
@@ -32,6 +34,7 @@ public record Shortage(Level level, long epochBytes) {
     }
 
     /** The root's leader sets the fact. */
+    @Tag(0xBF26DD4A)
     public record Declare(Shortage shortage) implements Request<Done>, Upgrade.Required {}
 
     public static Shortage in(ClusterView view) {

@@ -5,6 +5,7 @@ import io.weft.protocol.segment.Records;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 
 /**
  * What is said on the {@code STORE} service.
@@ -22,20 +23,25 @@ public final class StoreMessages {
     private StoreMessages() {}
 
     /** The replica takes no more appends to this segment. What it said was synced still is. */
+    @Tag(0x5F4ECA36)
     public record AppendRefused(long segment, Failure failure) {}
 
     /** Asks a replica that was full whether it takes appends on this lane again. It fails as full if not. */
+    @Tag(0x38BD22D4)
     public record AskRoom() implements Request<Done> {}
 
     /** It fails, with the cause, while a broker's journal holds records that it has not been able to put in its copies. */
+    @Tag(0x6DDDF43F)
     public record AskReplayed() implements Request<Done> {}
 
     /** Asks how far the records of a broker's copy are undamaged, from one that starts at an offset up to a length. It fails if the journal may have more. */
+    @Tag(0xEE982DFC)
     public record AskIntact(long segment, int offset, int length) implements Request<Intact> {}
 
     /** {@code end} is the offset that was asked about if there is no good record there. */
     public record Intact(int end) {}
 
     /** The root's leader asks a broker to copy a closed segment. The answer comes once the catalog lists the copy. */
+    @Tag(0x91B10BAD)
     public record Repair(long segment, Kind kind, int length, long mark) implements Request<Done> {}
 }

@@ -19,6 +19,7 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -61,9 +62,11 @@ public final class SettingsRegistry implements RootPart {
     record FileValue(Value value, boolean stated) {}
 
     /** What a node's file gives for the keys that the node uses. A founder is one of the first voters. */
+    @Tag(0xE9E9E0F0)
     record ReportFile(int node, long incarnation, boolean founder, List<FileValue> file)
             implements Request<Done>, Upgrade.Required {}
 
+    @Tag(0x9EA41404)
     record SetValues(List<Value> values) implements Request<SettingsList>, Upgrade.Required {}
 
     private record SavedFile(List<FileValue> file, List<Integer> nodes) {}

@@ -1,12 +1,14 @@
 package io.weft.core.shard;
 
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.wire.Tag;
 
 /** A record in a slice, other than the outcome of a batch. */
 sealed interface Change {
     int bucket();
 
     /** An identity begins. With a name that exists, it fences the one before it. */
+    @Tag(0xFE26A165)
     record PublisherOpened(long publisher, long principal, boolean stopAtLoss, String name, long nonce, int term)
             implements Change {
         @Override
@@ -16,6 +18,7 @@ sealed interface Change {
     }
 
     /** An identity was closed, or has expired. */
+    @Tag(0xFF62E23E)
     record PublisherEnded(long publisher, long confirmed) implements Change {
         @Override
         public int bucket() {
@@ -23,6 +26,7 @@ sealed interface Change {
         }
     }
 
+    @Tag(0xCA1F12EE)
     record NameDeleted(String name) implements Change {
         @Override
         public int bucket() {
@@ -30,5 +34,6 @@ sealed interface Change {
         }
     }
 
+    @Tag(0x2CE10E8A)
     record TenantChanged(int bucket, byte[] record) implements Change {}
 }

@@ -13,6 +13,7 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,8 +53,10 @@ public final class Checkpoints implements RootPart {
     }
 
     /** Fails as not found if the record's segment has been closed. */
+    @Tag(0x672A70D9)
     public record RecordCheckpoint(Checkpoint checkpoint) implements Request<Done> {}
 
+    @Tag(0x77D83FD2)
     public record AskCheckpoints(int firstBucket, int endBucket) implements Request<Latest> {}
 
     /** In order of their buckets. A bucket that is in no run has no checkpoint, and is replayed from epoch 0. */

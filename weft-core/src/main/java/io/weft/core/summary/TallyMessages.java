@@ -7,6 +7,7 @@ import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import io.weft.protocol.summary.Track;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 
 /** What nodes say to each other about summaries. */
@@ -24,6 +25,7 @@ final class TallyMessages {
      * @param collecting true for the collector, which wants every topic and has committed all below {@code from}. Others
      *     want only the topics that they name, or all if they name none
      */
+    @Tag(0xDEFCFE93)
     record AskTally(long from, long to, List<Partitioned> topics, boolean collecting) implements Request<Tallied> {
         Tally newTally() {
             return new Tally(to - from, topics, collecting || topics.isEmpty());
@@ -39,19 +41,24 @@ final class TallyMessages {
      * @param partitioning how many times partitions had been set when the tally began
      * @param complete false makes the range a hole, and then there are no tracks
      */
+    @Tag(0x79D5DBE5)
     record AddSummary(long from, long to, long partitioning, boolean complete, List<NamedTrack> tracks)
             implements Request<Done>, Upgrade.Required {}
 
     /** Adds whatever the summaries lack of a range that has been read from the log. */
+    @Tag(0x3D054883)
     record FillSummary(long from, long to, long partitioning, List<NamedTrack> tracks)
             implements Request<Done>, Upgrade.Required {}
 
+    @Tag(0x4AD0388E)
     record PartitionTopics(List<Partitioned> topics) implements Request<Done>, Upgrade.Required {}
 
+    @Tag(0x1C15B02B)
     record AskStoredTotals() implements Request<StoredTotals> {}
 
     record StoredTotals(long covered, long end, List<NamedCount> topics) {}
 
+    @Tag(0x3B99D4AA)
     record AskStoredSummary(List<Partitioned> topics) implements Request<StoredSummary> {}
 
     /** The topics' summaries say nothing of positions from {@code covered} on. */

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.CountAtBucket;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.Arrays;
 import java.util.stream.DoubleStream;
 
@@ -25,6 +26,7 @@ record Vitals(
         double ringUse,
         long diskFreeBytes) {
     /** Asks a node for its own. It needs the admin right, which nodes have. */
+    @Tag(0x0480B9A0)
     record AskVitals() implements Request<Vitals> {}
 
     /** This can block on the disk. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -58,12 +59,15 @@ public final class AccessMessages {
      *
      * @param revocations as last listed, so that a copy of this request that arrives late cannot undo a revocation
      */
+    @Tag(0x1EC337EC)
     public record AddUser(User user, long revocations) implements Request<Done> {}
 
     /** Removes a user, if there is one, and ends its connections. */
+    @Tag(0x4C729791)
     public record RevokeUser(String name) implements Request<Done> {}
 
     /** The list is left out of the answer if its version is still {@code knownVersion}. */
+    @Tag(0x2DEEBFEA)
     public record ListUsers(long knownVersion) implements Request<Users> {}
 
     /** The users, by name. The version starts at 0. */
@@ -94,6 +98,7 @@ public final class AccessMessages {
     }
 
     /** Ends the access of a certificate's key, for good. It is refused while a running node uses the key. */
+    @Tag(0x9F5E61D9)
     public record RevokeKey(KeyId key) implements Request<Done> {}
 
     /** SHA-256, in hex. Tokens are 256 random bits, so they need no salt and no slow hash. */

@@ -2,6 +2,7 @@ package io.weft.protocol.admin;
 
 import io.weft.protocol.net.History;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ public final class RecoveryMessages {
      * @param ticket a random number that names one such inquiry
      * @param accept whether to go on without all that the inquiry's plan gives up
      */
+    @Tag(0x517389FE)
     public record PlanRecovery(long ticket, boolean accept) implements Request<RecoveryState> {
         @Override
         public int release() {
@@ -63,6 +65,7 @@ public final class RecoveryMessages {
     }
 
     /** Asks what the voters that wait for an operator have. */
+    @Tag(0x5280242C)
     public record AskRootRemains() implements Request<RootRemains> {
         @Override
         public int release() {
@@ -74,6 +77,7 @@ public final class RecoveryMessages {
     public record RootRemains(int term, long index, long end, long wallMs) {}
 
     /** Asks for a part of the root's state. A new ticket takes a new snapshot, which is kept for some seconds. */
+    @Tag(0xC485F19A)
     public record ReadSnapshot(long ticket, int offset) implements Request<SnapshotPage> {
         @Override
         public int release() {

@@ -1,6 +1,7 @@
 package io.weft.protocol.admin;
 
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 
 /** How any node's {@code FRONT} service shows and changes the settings that belong to the whole cluster. */
@@ -11,6 +12,7 @@ public final class SettingsMessages {
     public record SettingText(String key, String value) {}
 
     /** Asks for the cluster's settings. Any client may. */
+    @Tag(0x9FE7A701)
     public record ListSettings() implements Request<SettingsList> {
         @Override
         public int release() {
@@ -19,6 +21,7 @@ public final class SettingsMessages {
     }
 
     /** Changes all of these at once, or none. It needs the admin right. */
+    @Tag(0x08C45013)
     public record ChangeSettings(List<SettingText> changes) implements Request<SettingsList> {
         @Override
         public int release() {

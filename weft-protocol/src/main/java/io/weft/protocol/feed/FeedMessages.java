@@ -3,6 +3,7 @@ package io.weft.protocol.feed;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 
 /** What readers and feed servers say to each other, besides {@link Chunks}. Every broker and relay is a feed server. */
@@ -23,9 +24,11 @@ public final class FeedMessages {
      *
      * @param reader any number that the reader keeps to. It spreads readers over the rings of relays
      */
+    @Tag(0x733A007F)
     public record PlanRead(int reader) implements Request<ReadPlan> {}
 
     /** The same from a reader that can have replicas filter for it. It is refused as too new until they all can. */
+    @Tag(0x18B3A8BA)
     public record PlanSelectedRead(int reader) implements Request<ReadPlan> {
         @Override
         public int release() {
@@ -50,14 +53,18 @@ public final class FeedMessages {
      *
      * @param pull names the pull within its session
      */
+    @Tag(0xE5C477CF)
     public record OpenPull(int pull, long from, long to, Filter filter, int creditBytes) {}
 
     /** Returns the credit of frames that the reader has dealt with. See {@link Chunks#cost}. */
+    @Tag(0x5D239B7B)
     public record MoreChunks(int pull, int creditBytes) {}
 
+    @Tag(0xE7625FFF)
     public record CancelPull(int pull) {}
 
     /** Is answered at once by an index server, which every node has, so that a reader can time the way there and back. */
+    @Tag(0x0020DE45)
     public record Echo() implements Request<Done> {
         @Override
         public int release() {
@@ -66,5 +73,6 @@ public final class FeedMessages {
     }
 
     /** Ends a pull. After a passing failure, another server may do better. */
+    @Tag(0xBB558302)
     public record PullFailed(int pull, Failure failure) {}
 }

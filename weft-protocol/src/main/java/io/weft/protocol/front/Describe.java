@@ -1,9 +1,11 @@
 package io.weft.protocol.front;
 
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 
 /** A client's first request. Any node that has joined answers it from its cached view of the cluster. */
+@Tag(0x408B1AEB)
 public record Describe() implements Request<Describe.Topology> {
     /** The servers that are up, by id. */
     public record Topology(long version, List<Server> servers) {}

@@ -1,9 +1,11 @@
 package io.weft.protocol.front;
 
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 
 /** Asks any node how the cluster is. It answers from the moment that it listens, also while there is no leader. */
+@Tag(0x9432BC12)
 public record Status() implements Request<Status.Report> {
     /**
      * @param answeredBy the leader, or without one the node that was asked

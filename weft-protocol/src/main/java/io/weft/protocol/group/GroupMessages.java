@@ -5,6 +5,7 @@ import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,7 @@ public final class GroupMessages {
      * @param timeoutMs how long the member may be silent, or hold slots that it was asked to release
      * @param readScope with no topics, stands for those that the member may read. The node that takes the request sets it
      */
+    @Tag(0x58ABF355)
     public record JoinGroup(
             String group, long member, boolean shared, List<String> topics, long start, int timeoutMs, long readScope)
             implements GroupRequest<Assignment>, Change {
@@ -74,9 +76,11 @@ public final class GroupMessages {
     }
 
     /** A heartbeat, which fails as fenced once the member has been dropped. */
+    @Tag(0xBA3C069F)
     public record KeepMember(String group, long member, long generation) implements GroupRequest<News> {}
 
     /** The member's assignment, if its generation is not the one that it knew. */
+    @Tag(0x0024FEF3)
     public record News(@Nullable Assignment assignment) {}
 
     /**
@@ -99,6 +103,7 @@ public final class GroupMessages {
      *
      * @param sequence rises with each commit and release of a member, so that a delayed copy changes nothing
      */
+    @Tag(0xBCDB0F1E)
     public record CommitSlots(String group, long member, long sequence, long generation, List<Progress> progress)
             implements GroupRequest<Done>, Change {
         public CommitSlots {
@@ -114,9 +119,11 @@ public final class GroupMessages {
     }
 
     /** Hands over those of the slots that are revoked. */
+    @Tag(0x93F97E8E)
     public record ReleaseSlots(String group, long member, long sequence, Slots slots)
             implements GroupRequest<Done>, Change {}
 
+    @Tag(0x73B62E28)
     public record LeaveGroup(String group, long member) implements GroupRequest<Done>, Change {}
 
     /**
@@ -126,6 +133,7 @@ public final class GroupMessages {
     public record Attempt(boolean made, long revision) {}
 
     /** Sets every slot's position, in a group that has no members, and creates the group if need be. */
+    @Tag(0x1192BE90)
     public record ResetGroup(String group, long position, long revision) implements GroupRequest<Attempt>, Change {
         public ResetGroup {
             check(position >= 0);
@@ -133,6 +141,7 @@ public final class GroupMessages {
     }
 
     /** Forgets a group that has no members, but raises its fence by one, if it has one. It succeeds if there is no such group. */
+    @Tag(0x1F38FB74)
     public record DeleteGroup(String group, long revision) implements GroupRequest<Attempt>, Change {}
 
     /**
@@ -142,14 +151,17 @@ public final class GroupMessages {
      * @param fence refused as fenced if it is below that of an earlier commit
      * @param revision does not matter if the fence rises, which only one copy can make it do
      */
+    @Tag(0x13FE50E9)
     public record CommitOffsets(String group, long fence, List<Offset> offsets, long revision)
             implements GroupRequest<Attempt>, Change {}
 
     public record Offset(String name, long offset, String note) {}
 
+    @Tag(0x51760654)
     public record DescribeGroup(String group) implements GroupRequest<GroupState> {}
 
     /** Asks for a fence that a commit may have, and that no earlier one had passed, also if there is no such group. */
+    @Tag(0x33AD541B)
     public record ReadFence(String group) implements GroupRequest<Fence> {}
 
     public record Fence(long fence) {}
@@ -166,6 +178,7 @@ public final class GroupMessages {
             List<Offset> offsets) {}
 
     /** Asks for the groups of some buckets, from the given one on. Only those that the sender has the right to are named. */
+    @Tag(0x77FBE432)
     public record ListGroups(int firstBucket) implements Request<GroupNames> {}
 
     public record GroupNames(List<String> names, int endBucket) {}

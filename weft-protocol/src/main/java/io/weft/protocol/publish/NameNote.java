@@ -2,6 +2,7 @@ package io.weft.protocol.publish;
 
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param serial rises with each replacement by one identity, so that a delayed copy changes nothing
  * @param bytes null to only read
  */
+@Tag(0x718CC53D)
 public record NameNote(long publisher, long serial, byte @Nullable [] bytes) implements Request<NameNote.Kept> {
     public static final int MAX_BYTES = 512;
 

@@ -2,6 +2,7 @@ package io.weft.protocol.publish;
 
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 
 /**
@@ -20,6 +21,7 @@ import java.util.List;
  * @param term 0, or a number above it for a temporary name, which is deleted after {@link Opened#expiryNs} of idleness. An open with a
  *     lower term than the name's fails as fenced, and one with a higher term starts the name's count afresh
  */
+@Tag(0x7BA83EB2)
 public record OpenPublisher(String name, long nonce, long replaces, boolean stopAtLoss, int term)
         implements Request<OpenPublisher.Result> {
     public static final int MAX_NAME_CHARS = 255;
@@ -52,10 +54,12 @@ public record OpenPublisher(String name, long nonce, long replaces, boolean stop
      *     confirmed mark above 0. A temporary name keeps the last eight of each identity beyond that, up to 1,024
      * @param mayHaveExpired false unless the name is temporary, and may have been deleted before in this term or a later one
      */
+    @Tag(0x8D28B489)
     public record Opened(long publisher, long expiryNs, long ordered, List<Outcome> unconfirmed, boolean mayHaveExpired)
             implements Result {}
 
     /** The name's current identity, or 0 if it has none. To take the name over, open again and replace that one. */
+    @Tag(0xE1478FF2)
     public record Conflict(long current) implements Result {}
 
     /**

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.wire.Tag;
 
 /**
  * What is said on the {@code FETCH} service. Raw bytes need the right to read every topic.
@@ -31,9 +32,11 @@ public final class FetchMessages {
     }
 
     /** Gives a number its filter, for the fetches that follow. A replica with no room for it closes the session. */
+    @Tag(0xEDC36D33)
     public record DefineFilter(int number, Filter filter) {}
 
     /** Tells a replica that its bytes failed their check. It checks them itself before it does anything about it. */
+    @Tag(0xB8DB7AB5)
     public record Damaged(long segment) {}
 
     /**
@@ -41,11 +44,14 @@ public final class FetchMessages {
      * {@code APPEND} frame: a segment (8 bytes), an offset (4) and whole records, unchecked. They are not ordered yet and may never be, and
      * any may be left out. A broker that will not push closes the session.
      */
+    @Tag(0x0026233A)
     public record Push() {}
 
     /** The same with {@link Selections} in place of records. They cover each batch whose tag may match the filter. */
+    @Tag(0xB7B49FF5)
     public record PushSelected(Filter filter) {}
 
     /** Tells a reader that it may not fetch what it asked for. */
+    @Tag(0x69EDA2D5)
     public record FetchDenied(String message) {}
 }

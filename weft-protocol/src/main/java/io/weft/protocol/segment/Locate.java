@@ -1,6 +1,7 @@
 package io.weft.protocol.segment;
 
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 
 /**
@@ -8,6 +9,7 @@ import java.util.List;
  *
  * @param fresh true after the last answer's nodes did not have the bytes, to get past caches
  */
+@Tag(0x87FAFB72)
 public record Locate(long segment, boolean fresh) implements Request<Locate.Replicas> {
     public record Replicas(List<String> addresses) {}
 }

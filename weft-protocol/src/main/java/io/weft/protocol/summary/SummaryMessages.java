@@ -3,6 +3,7 @@ package io.weft.protocol.summary;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 
 /** What clients ask of the {@code SUMMARY} service. Until a cluster is upgraded, each is refused as invalid. */
@@ -20,6 +21,7 @@ public final class SummaryMessages {
     private SummaryMessages() {}
 
     /** Groups that do not exist, have committed nothing, or that the sender may not watch are left out of the answer. Only positions under {@code below} count. */
+    @Tag(0x38BA331A)
     public record AskLags(List<String> groups, boolean byMember, long below) implements Request<Lags> {}
 
     public record Lags(List<Lag> groups) {}
@@ -33,6 +35,7 @@ public final class SummaryMessages {
     public record Lag(String group, long messages, boolean exact, List<NamedCount> shares) {}
 
     /** Asks how many messages each topic has had, of those that the sender may read or publish to, or all for who watches all. */
+    @Tag(0x004D4BA5)
     public record AskTopicTotals() implements Request<TopicTotals> {}
 
     /** By name. Trimmed messages count. Those that have not been summarized do not. */
@@ -52,9 +55,11 @@ public final class SummaryMessages {
     }
 
     /** Has each of these topics' partitions summarized, in place of any others that it had. It needs the admin right. */
+    @Tag(0x4E6D80AB)
     public record SetPartitions(List<Partitioned> topics) implements Request<Done> {}
 
     /** The answer covers all that was acknowledged before this was sent. It needs the right to read the topics. */
+    @Tag(0xC336D86B)
     public record AskSummaries(List<Partitioned> topics) implements Request<Summaries> {}
 
     /** Its topics are in the order in which they were asked for. */

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.util.Objects;
 
 /**
  * Encodes records, so that a message's declaration is its only definition. Whatever is sent for each batch has a
@@ -15,8 +16,8 @@ import java.lang.reflect.Type;
  *
  * <p>Components are written in order, big-endian: {@code boolean}, {@code int}, {@code long}, {@code double}, enums (a
  * byte), strings, {@code byte[]}, {@code int[]}, {@code long[]} and lists (each after a 4-byte length), records, and
- * sealed interfaces of records (after the record's tag). A {@code @Nullable} component follows a presence byte. The tag
- * is the hash of the record's simple name, so names and components are part of the format.
+ * sealed interfaces of records (after the record's tag). A {@code @Nullable} component follows a presence byte. A record's
+ * {@link Tag} and components are part of the format.
  *
  * <p>A {@code ByteBuf} is written as a {@code byte[]} is, and read as a view of the input. See also {@link Handwritten}.
  */
@@ -38,6 +39,14 @@ public final class Wire {
                 }
             }
             throw new IllegalArgumentException(request + " does not name its reply");
+        }
+    };
+
+    private static final ClassValue<Integer> TAGS = new ClassValue<>() {
+        @Override
+        protected Integer computeValue(Class<?> type) {
+            return Objects.requireNonNull(type.getAnnotation(Tag.class), () -> type + " has no @Tag")
+                    .value();
         }
     };
 
@@ -97,7 +106,7 @@ public final class Wire {
     }
 
     public static int tag(Class<?> type) {
-        return type.getSimpleName().hashCode();
+        return TAGS.get(type);
     }
 
     @SuppressWarnings("unchecked")

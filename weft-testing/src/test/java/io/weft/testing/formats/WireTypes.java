@@ -5,6 +5,8 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
+import io.weft.protocol.wire.Wire;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -37,7 +39,8 @@ public final class WireTypes {
             return name + " = " + join(members.sorted(), " | ");
         }
         return name + "(" + join(Stream.of(type.getRecordComponents()).map(WireTypes::form), ", ") + ")"
-                + join(replies(type).map(reply -> " -> " + name(reply)), "");
+                + join(replies(type).map(reply -> " -> " + name(reply)), "")
+                + (type.isAnnotationPresent(Tag.class) ? " #%08X".formatted(Wire.tag(type)) : "");
     }
 
     private static String form(RecordComponent component) {

@@ -15,6 +15,7 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -31,6 +32,7 @@ class SimWorldTest {
     private final List<String> answers = new ArrayList<>();
     private Session session;
 
+    @Tag(0x04C294B9)
     record Shout(String text) implements Request<String> {}
 
     @BeforeEach
