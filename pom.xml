@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.weft</groupId>
   <artifactId>weft-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <name>Weft</name>
   <description>A shared, replicated log with one global order</description>
@@ -20,6 +20,9 @@
     <module>weft-core</module>
     <module>weft-kafka</module>
     <module>weft-node</module>
+    <module>weft-local</module>
+    <module>weft-check</module>
+    <module>weft-bench</module>
     <module>weft-cli</module>
     <module>weft-testing</module>
     <module>examples</module>

@@ -90,8 +90,10 @@ def generator(weft, folder):
     ours, theirs = cluster.library(cluster.WEFT), cluster.library(weft)
     if ours == theirs:
         return [cluster.WEFT]
-    with zipfile.ZipFile(next(ours.glob("weft-cli-*.jar"))) as jar:
-        jar.extractall(folder / "generator", [name for name in jar.namelist() if re.match("io/weft/cli/(bench|check)/", name)])
+    for file in ours.glob("weft-*.jar"):
+        with zipfile.ZipFile(file) as jar:
+            names = [name for name in jar.namelist() if re.match("io/weft/cli/(bench|check|common)/", name)]
+            jar.extractall(folder / "generator", names)
     return cluster.bench_launcher(folder / "generator", theirs / "*")
 
 

@@ -1,5 +1,6 @@
 package io.weft.cli;
 
+import io.weft.cli.common.ServerOptions;
 import io.weft.client.Weft;
 import io.weft.core.host.Steps;
 import io.weft.core.recovery.Backup;

@@ -1,5 +1,7 @@
 package io.weft.cli;
 
+import io.weft.cli.common.Output;
+import io.weft.cli.common.UsageException;
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
 import io.weft.cli.local.LocalNode;
@@ -69,7 +71,7 @@ final class ClusterCommand {
                 Configuration.checkEach(settings);
                 cluster = LocalCluster.existsIn(folder.path) ? change(LocalCluster.open(folder.path)) : create();
             } catch (IllegalArgumentException e) {
-                throw new UsageException(Main.describe(e));
+                throw new UsageException(Output.describe(e));
             }
             boolean wasDown = cluster.nodes().stream().noneMatch(LocalNode::isRunning);
             try {

@@ -1,5 +1,8 @@
 package io.weft.cli;
 
+import io.weft.cli.common.Output;
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.UsageException;
 import io.weft.client.Weft;
 import io.weft.core.settings.SettingsAgent;
 import io.weft.protocol.admin.SettingsMessages.ClusterSetting;

@@ -3,6 +3,7 @@ package io.weft.cli;
 import io.weft.cli.bench.Bench;
 import io.weft.cli.bench.Result;
 import io.weft.cli.bench.Workload;
+import io.weft.cli.common.UsageException;
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
 import io.weft.client.Weft;

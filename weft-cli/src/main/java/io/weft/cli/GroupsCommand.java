@@ -1,5 +1,8 @@
 package io.weft.cli;
 
+import io.weft.cli.common.Output;
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.UsageException;
 import io.weft.cli.pipe.Place;
 import io.weft.client.GroupInfo;
 import io.weft.client.Lag;

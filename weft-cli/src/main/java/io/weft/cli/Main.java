@@ -2,21 +2,17 @@ package io.weft.cli;
 
 import io.weft.cli.bench.BenchCommand;
 import io.weft.cli.check.CheckCommand;
+import io.weft.cli.common.Output;
+import io.weft.cli.common.UsageException;
 import io.weft.cli.pipe.PublishCommand;
 import io.weft.cli.pipe.ReadCommand;
 import io.weft.cli.setup.CertificateCommand;
 import io.weft.cli.setup.InitCommand;
 import io.weft.cli.setup.RestoreCommand;
 import io.weft.cli.setup.TokensCommand;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.FileSystemException;
 import java.security.Security;
 import java.util.LinkedHashMap;
-import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -30,7 +26,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
         name = "weft",
         description = "A shared, replicated log with one global order.",
-        version = "weft 0.1.0",
+        version = "weft 0.2.0",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         sortOptions = false,
@@ -101,27 +97,10 @@ public final class Main {
     }
 
     private static int reportFailure(Exception thrown) {
-        System.err.println("weft: " + describe(thrown));
+        System.err.println("weft: " + Output.describe(thrown));
         if (System.getenv("WEFT_DEBUG") != null) {
             thrown.printStackTrace();
         }
         return thrown instanceof UsageException ? CommandLine.ExitCode.USAGE : CommandLine.ExitCode.SOFTWARE;
-    }
-
-    /** What to tell the user about an exception. */
-    public static String describe(Throwable thrown) {
-        Throwable cause = thrown.getCause();
-        if (cause != null
-                && (thrown instanceof ExecutionException
-                        || thrown instanceof CompletionException
-                        || thrown instanceof UncheckedIOException && cause instanceof IOException)) {
-            return describe(cause);
-        }
-        if (thrown instanceof FileSystemException file && file.getReason() == null) {
-            String kind = thrown.getClass().getSimpleName().replace("Exception", "");
-            return file.getFile() + ": "
-                    + kind.replaceAll("(?<=.)(\\p{Lu})", " $1").toLowerCase(Locale.ROOT);
-        }
-        return thrown.getMessage() == null ? thrown + " (set WEFT_DEBUG=1 for details)" : thrown.getMessage();
     }
 }

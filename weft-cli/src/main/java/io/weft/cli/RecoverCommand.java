@@ -1,5 +1,8 @@
 package io.weft.cli;
 
+import io.weft.cli.common.Output;
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.UsageException;
 import io.weft.client.PlannedRecovery;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
@@ -73,7 +76,7 @@ final class RecoverCommand implements Callable<Integer> {
                         || !(e.getCause() instanceof WeftException cause && cause.code() == Failure.Code.FENCED)) {
                     throw e;
                 }
-                System.err.println("Planning again: " + Main.describe(e));
+                System.err.println("Planning again: " + Output.describe(e));
             }
         }
     }

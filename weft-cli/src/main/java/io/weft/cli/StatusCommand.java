@@ -1,6 +1,9 @@
 package io.weft.cli;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.weft.cli.common.Caller;
+import io.weft.cli.common.Output;
+import io.weft.cli.common.ServerOptions;
 import io.weft.core.settings.SharedSetting;
 import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.protocol.admin.SettingsMessages.ListSettings;

@@ -1,5 +1,8 @@
 package io.weft.cli;
 
+import io.weft.cli.common.Output;
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.UsageException;
 import io.weft.client.GroupInfo;
 import io.weft.client.Lag;
 import io.weft.client.Weft;
@@ -63,7 +66,7 @@ final class TrimCommand implements Runnable {
                     nameGroups(weft, status.start());
                 } catch (WeftException | CompletionException e) {
                     // A trim may be the very thing that the shards, which keep the groups, are waiting for.
-                    System.err.println("weft: cannot tell which groups lose unread messages: " + Main.describe(e));
+                    System.err.println("weft: cannot tell which groups lose unread messages: " + Output.describe(e));
                 }
             }
             System.out.println(weft.admin().trim(position).join());

@@ -8,7 +8,7 @@ import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Header;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

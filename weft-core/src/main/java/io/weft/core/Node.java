@@ -1,6 +1,6 @@
 package io.weft.core;
 
-import io.weft.core.access.Doorman;
+import io.weft.core.access.Authenticator;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
 import io.weft.core.access.UserTable;
@@ -28,9 +28,8 @@ import io.weft.core.recovery.BackupSource;
 import io.weft.core.recovery.Recovery;
 import io.weft.core.relay.Feed;
 import io.weft.core.relay.RelaySettings;
+import io.weft.core.replica.Pusher;
 import io.weft.core.root.Root;
-import io.weft.core.segment.Pusher;
-import io.weft.core.segment.Store;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.settings.KafkaSettings;
 import io.weft.core.settings.SettingsAgent;
@@ -69,14 +68,14 @@ public final class Node {
     private final NodeAgent agent;
     private final Front front;
     private final SettingsAgent settings;
-    private final Doorman doorman;
+    private final Authenticator authenticator;
 
     public Node(Host host) {
         this.host = host;
         this.agent = new NodeAgent(host);
         this.front = new Front(host, agent);
         this.settings = new SettingsAgent(host.settings(), agent, front);
-        this.doorman = new Doorman(agent, front, host.memory().share(MemoryUse.USERS));
+        this.authenticator = new Authenticator(agent, front, host.memory().share(MemoryUse.USERS));
     }
 
     /** Prepares one of a new cluster's first voters, and says whether it did. No start of a node does this. */
@@ -107,8 +106,8 @@ public final class Node {
     }
 
     /** Knows the users, for a host whose transport checks credentials. */
-    public Doorman doorman() {
-        return doorman;
+    public Authenticator authenticator() {
+        return authenticator;
     }
 
     /** For a host with TLS. Tells the root this node's key, and {@code onRevoked} the keys that have been revoked. */

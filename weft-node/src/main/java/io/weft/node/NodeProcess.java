@@ -6,8 +6,8 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.core.recovery.BackupFolder;
 import io.weft.core.recovery.Restore;
+import io.weft.node.watch.HttpHandler;
 import io.weft.node.watch.Site;
-import io.weft.node.watch.WebDoor;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.Transport;
@@ -61,12 +61,12 @@ public final class NodeProcess {
         ProcessHost host = new ProcessHost(configuration);
         Node node = new Node(host);
         Gate gate = configuration.isSecure()
-                ? new SecureGate(node.doorman(), RevokedKeys.start(host, configuration, node))
+                ? new SecureGate(node.authenticator(), RevokedKeys.start(host, configuration, node))
                 : Gate.OPEN;
         host.listen(gate);
         KafkaRole.startIfSet(host, configuration, gate, node);
         Site site = new Site(host, host.metrics(), node);
-        host.serveHttp(new WebDoor(site, gate, exposure(configuration)));
+        host.serveHttp(new HttpHandler(site, gate, exposure(configuration)));
         node.start();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, site), "stop"));
         LOG.info(
@@ -76,13 +76,13 @@ public final class NodeProcess {
                 host.settings().get(NodeSettings.LISTEN));
     }
 
-    private static WebDoor.Exposure exposure(Configuration configuration) {
+    private static HttpHandler.Exposure exposure(Configuration configuration) {
         if (configuration.isSecure()) {
-            return WebDoor.Exposure.TLS;
+            return HttpHandler.Exposure.TLS;
         }
         return configuration.bindAddress().getAddress().isLoopbackAddress()
-                ? WebDoor.Exposure.LOOPBACK
-                : WebDoor.Exposure.INSECURE;
+                ? HttpHandler.Exposure.LOOPBACK
+                : HttpHandler.Exposure.INSECURE;
     }
 
     private static void stop(Node node, Site site) {

@@ -1,6 +1,6 @@
 package io.weft.node;
 
-import io.weft.core.access.Doorman;
+import io.weft.core.access.Authenticator;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.Hello;
@@ -20,12 +20,12 @@ public final class SecureGate implements Gate {
             denied("this certificate's key was revoked, as when its node is removed or gets"
                     + " another key. Get a new one with `weft certificate`");
 
-    private final Doorman doorman;
+    private final Authenticator authenticator;
     private final RevokedKeys revokedKeys;
 
-    SecureGate(Doorman doorman, RevokedKeys revokedKeys) {
+    SecureGate(Authenticator authenticator, RevokedKeys revokedKeys) {
         this.revokedKeys = revokedKeys;
-        this.doorman = doorman;
+        this.authenticator = authenticator;
     }
 
     @Override
@@ -42,7 +42,7 @@ public final class SecureGate implements Gate {
             visitor.refuse(denied(
                     "this cluster needs credentials. Give a token (--token-file or WEFT_TOKEN) or a certificate"));
         } else {
-            visitor.whenGone(doorman.check(hello.token(), name, visitor::admit, visitor::refuse));
+            visitor.whenGone(authenticator.check(hello.token(), name, visitor::admit, visitor::refuse));
         }
     }
 

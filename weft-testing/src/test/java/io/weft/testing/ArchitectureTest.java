@@ -55,11 +55,8 @@ class ArchitectureTest {
     }
 
     @Test
-    void theClientsPackagesHaveNoCycles() {
-        slices().matching("io.weft.(**)")
-                .should()
-                .beFreeOfCycles()
-                .check(WEFT.that(resideInAnyPackage("io.weft.client..")));
+    void packagesHaveNoCycles() {
+        slices().matching("io.weft.(**)").should().beFreeOfCycles().check(WEFT);
     }
 
     @Test

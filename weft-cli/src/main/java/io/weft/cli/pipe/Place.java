@@ -1,6 +1,6 @@
 package io.weft.cli.pipe;
 
-import io.weft.cli.UsageException;
+import io.weft.cli.common.UsageException;
 import io.weft.client.Log;
 import io.weft.client.ReaderBuilder;
 import java.time.Instant;

@@ -2,8 +2,8 @@ package io.weft.cli.pipe;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.weft.cli.ServerOptions;
-import io.weft.cli.UsageException;
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.UsageException;
 import io.weft.client.Publisher;
 import io.weft.client.PublisherBuilder;
 import io.weft.client.Weft;

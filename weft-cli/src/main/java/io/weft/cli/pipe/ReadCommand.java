@@ -1,7 +1,7 @@
 package io.weft.cli.pipe;
 
-import io.weft.cli.ServerOptions;
-import io.weft.cli.UsageException;
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.UsageException;
 import io.weft.client.GroupInfo;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;

@@ -1,6 +1,7 @@
 package io.weft.cli.setup;
 
-import io.weft.cli.UsageException;
+import io.weft.cli.common.UsageException;
+import io.weft.cli.keys.Authority;
 import io.weft.core.access.UserTable;
 import java.io.IOException;
 import java.nio.file.Files;

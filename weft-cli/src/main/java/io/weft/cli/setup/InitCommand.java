@@ -1,6 +1,7 @@
 package io.weft.cli.setup;
 
-import io.weft.cli.UsageException;
+import io.weft.cli.common.UsageException;
+import io.weft.cli.keys.Secrets;
 import io.weft.core.host.NodeSettings;
 import io.weft.node.Configuration;
 import io.weft.node.NodeProcess;

@@ -1,6 +1,6 @@
 package io.weft.cli.setup;
 
-import io.weft.cli.UsageException;
+import io.weft.cli.common.UsageException;
 import io.weft.core.recovery.Restore;
 import io.weft.node.Configuration;
 import io.weft.node.NodeProcess;

@@ -1,9 +1,10 @@
 package io.weft.cli.setup;
 
-import io.weft.cli.Caller;
-import io.weft.cli.Output;
-import io.weft.cli.ServerOptions;
-import io.weft.cli.UsageException;
+import io.weft.cli.common.Caller;
+import io.weft.cli.common.Output;
+import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.UsageException;
+import io.weft.cli.keys.Secrets;
 import io.weft.protocol.admin.AccessMessages;
 import io.weft.protocol.admin.AccessMessages.AddUser;
 import io.weft.protocol.admin.AccessMessages.ListUsers;

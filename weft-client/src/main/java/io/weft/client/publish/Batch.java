@@ -5,7 +5,7 @@ import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Crcs;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Failure;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;

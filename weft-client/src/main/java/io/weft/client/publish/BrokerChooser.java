@@ -2,7 +2,7 @@ package io.weft.client.publish;
 
 import io.weft.client.publish.BrokerHealth.State;
 import io.weft.protocol.front.Buckets;
-import io.weft.protocol.publish.Reports;
+import io.weft.protocol.publish.BrokerOutcomes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +76,7 @@ final class BrokerChooser {
             Link link = links.want(index, nowNs);
             if (!isGood(link, nowNs)) {
                 link.refreshDelay(nowNs);
-            } else if (brokers.loop.random().nextInt(Reports.FULL_WEIGHT) < link.weight()) {
+            } else if (brokers.loop.random().nextInt(BrokerOutcomes.FULL_WEIGHT) < link.weight()) {
                 return link;
             } else {
                 link.refreshWeight(nowNs);

@@ -6,7 +6,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.HedgeBudget;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
-import io.weft.protocol.publish.Reports;
+import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.wire.Failure;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,7 +79,7 @@ final class Brokers {
         List<Server> servers =
                 context.topology().servers().stream().filter(Server::broker).toList();
         addresses = servers.stream().map(Server::address).toList();
-        digest = Reports.digest(servers.stream().mapToInt(Server::id));
+        digest = BrokerOutcomes.digest(servers.stream().mapToInt(Server::id));
     }
 
     void onSend(boolean again, int bytes, long nowNs) {

@@ -1,8 +1,8 @@
 package io.weft.client.publish;
 
 import io.weft.protocol.batch.BatchReader;
+import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.Outcomes;
-import io.weft.protocol.publish.Reports;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Failure.Code;
 
@@ -41,20 +41,20 @@ final class Causes {
     /** For a broker's lasting refusal. */
     static Failure refusal(byte code, long value, Batch batch) {
         return switch (code) {
-            case Reports.DENIED ->
+            case BrokerOutcomes.DENIED ->
                 new Failure(
                         Code.DENIED,
                         "no right to publish to '" + topic(batch, value) + "': use credentials that have it");
-            case Reports.TOO_LARGE ->
+            case BrokerOutcomes.TOO_LARGE ->
                 new Failure(
                         Code.INVALID,
                         "the brokers take batches of up to " + value + " bytes: send less, or raise batch.max.bytes");
-            case Reports.TOO_MANY_TOPICS ->
+            case BrokerOutcomes.TOO_MANY_TOPICS ->
                 new Failure(
                         Code.FULL,
                         "no room for the new topic '" + topic(batch, value)
                                 + "': run `weft topics delete --empty`, or raise topics.max");
-            case Reports.DISKS_FULL ->
+            case BrokerOutcomes.DISKS_FULL ->
                 new Failure(
                         Code.FULL, "the brokers' disks are full: run `weft admin trim`, set retention, or add brokers");
             default ->

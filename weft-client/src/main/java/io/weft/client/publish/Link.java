@@ -10,8 +10,8 @@ import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Receiver;
+import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.Outcomes;
-import io.weft.protocol.publish.Reports;
 import io.weft.protocol.publish.Submissions;
 import io.weft.protocol.wire.Failure;
 import java.util.Objects;
@@ -190,7 +190,7 @@ final class Link implements Receiver {
         newest = batch;
         batch.link = this;
         batch.owner = owner;
-        batch.units = Reports.units(length, unitBytes);
+        batch.units = BrokerOutcomes.units(length, unitBytes);
         health.onSent(nowNs);
         unitsOutOfTurn = usedUnits < windowUnits ? 0 : unitsOutOfTurn + batch.units;
         usedUnits += batch.units;
@@ -257,22 +257,24 @@ final class Link implements Receiver {
     @Override
     public void onFrame(FrameType type, ByteBuf body) {
         int release = Objects.requireNonNull(connection).peerRelease();
-        int reportBytes = body.readableBytes() - Reports.headerBytes(release);
-        require(type == FrameType.OUTCOMES && reportBytes >= 0 && reportBytes % Reports.BYTES == 0, "bad outcomes");
-        windowUnits = Math.max(1, Reports.windowUnits(body));
-        unitBytes = Math.max(1, Reports.unitBytes(body));
-        brokers.compare(Reports.brokersDigest(body));
+        int reportBytes = body.readableBytes() - BrokerOutcomes.headerBytes(release);
+        require(
+                type == FrameType.OUTCOMES && reportBytes >= 0 && reportBytes % BrokerOutcomes.BYTES == 0,
+                "bad outcomes");
+        windowUnits = Math.max(1, BrokerOutcomes.windowUnits(body));
+        unitBytes = Math.max(1, BrokerOutcomes.unitBytes(body));
+        brokers.compare(BrokerOutcomes.brokersDigest(body));
         long nowNs = loop.nowNs();
         boolean wasUp = isUp();
         state = State.UP;
         reconnect.reset();
         quietSinceNs = nowNs;
         broker.onHeard(nowNs);
-        if (Reports.hasLoad(release)) {
-            onLoad(Reports.delayUs(body), Reports.residenceUs(body), Reports.weight(body), nowNs);
+        if (BrokerOutcomes.hasLoad(release)) {
+            onLoad(BrokerOutcomes.delayUs(body), BrokerOutcomes.residenceUs(body), BrokerOutcomes.weight(body), nowNs);
         } else {
             // All of its time counts as the way there and back.
-            onLoad(0, reportBytes == 0 ? Reports.PONG : 0, 0, nowNs);
+            onLoad(0, reportBytes == 0 ? BrokerOutcomes.PONG : 0, 0, nowNs);
         }
         dispatcher.onReports(this, body, body.writerIndex() - reportBytes, nowNs);
         if (!wasUp) {
@@ -296,7 +298,7 @@ final class Link implements Receiver {
 
     private void onLoad(int delayUs, int residenceUs, int newWeight, long nowNs) {
         health.onHeard(Math.max(0, delayUs) * 1000L);
-        if (residenceUs == Reports.PONG && pingedNs != DeadlineTimer.NEVER) {
+        if (residenceUs == BrokerOutcomes.PONG && pingedNs != DeadlineTimer.NEVER) {
             health.onPath(nowNs - pingedNs, nowNs);
         }
         pingedNs = DeadlineTimer.NEVER;

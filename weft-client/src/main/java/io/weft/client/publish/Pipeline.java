@@ -4,12 +4,12 @@ import io.weft.client.context.ClientContext;
 import io.weft.client.publish.Batch.State;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.OpenPublisher.Opened;
 import io.weft.protocol.publish.Outcomes;
-import io.weft.protocol.publish.Reports;
 import io.weft.protocol.publish.Submissions;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.Objects;
@@ -187,13 +187,13 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
             }
             case Outcomes.HELD, Outcomes.STILL_HELD -> onHeld(batch, current && code == Outcomes.HELD, value);
             case Outcomes.RESEND -> onResend(index, current, nowNs);
-            case Outcomes.RETRY, Reports.BUSY -> {
+            case Outcomes.RETRY, BrokerOutcomes.BUSY -> {
                 if (current) {
                     backOff(index, nowNs);
                 }
             }
             default -> {
-                if (current && code == Reports.DISKS_FULL && ++batch.fullRefusals < FULL_REFUSALS) {
+                if (current && code == BrokerOutcomes.DISKS_FULL && ++batch.fullRefusals < FULL_REFUSALS) {
                     backOff(index, nowNs);
                 } else if (current) {
                     onRefused(index, link, new Refusal(code, value), nowNs);

@@ -5,9 +5,9 @@ import io.netty.util.collection.LongObjectHashMap;
 import io.weft.client.context.ClientContext;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
+import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.Outcomes;
-import io.weft.protocol.publish.Reports;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -144,22 +144,23 @@ public final class PublishLoop implements Pipeline.Home {
     }
 
     private void onReports(Link link, ByteBuf frame, int from, long nowNs) {
-        int runBytes = Prefetcher.RUN * Reports.BYTES;
+        int runBytes = Prefetcher.RUN * BrokerOutcomes.BYTES;
         for (int at = from; at < frame.writerIndex(); at += runBytes) {
             onReports(link, frame, at, Math.min(at + runBytes, frame.writerIndex()), nowNs);
         }
     }
 
     private void onReports(Link link, ByteBuf frame, int from, int to, long nowNs) {
-        for (int at = from; at < to; at += Reports.BYTES) {
-            prefetcher.add(pipelines.get(key(Reports.publisher(frame, at))), Reports.sequence(frame, at));
+        for (int at = from; at < to; at += BrokerOutcomes.BYTES) {
+            prefetcher.add(pipelines.get(key(BrokerOutcomes.publisher(frame, at))), BrokerOutcomes.sequence(frame, at));
         }
         prefetcher.readForReports();
-        for (int at = from; at < to; at += Reports.BYTES) {
-            Pipeline pipeline = pipelines.get(key(Reports.publisher(frame, at)));
-            byte code = Reports.code(frame, at);
+        for (int at = from; at < to; at += BrokerOutcomes.BYTES) {
+            Pipeline pipeline = pipelines.get(key(BrokerOutcomes.publisher(frame, at)));
+            byte code = BrokerOutcomes.code(frame, at);
             if (pipeline != null && code != Outcomes.STALE) {
-                pipeline.onReport(link, code, Reports.sequence(frame, at), Reports.value(frame, at), nowNs);
+                pipeline.onReport(
+                        link, code, BrokerOutcomes.sequence(frame, at), BrokerOutcomes.value(frame, at), nowNs);
             }
             link.onReport(code, nowNs);
         }

@@ -1,6 +1,6 @@
 package io.weft.client.publish;
 
-import io.weft.protocol.publish.Reports;
+import io.weft.protocol.publish.BrokerOutcomes;
 
-/** A broker's lasting refusal, as in {@link Reports}. */
+/** A broker's lasting refusal, as in {@link BrokerOutcomes}. */
 record Refusal(byte code, long value) {}

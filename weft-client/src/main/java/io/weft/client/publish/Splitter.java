@@ -5,7 +5,7 @@ import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Body;
 import io.weft.protocol.batch.Compression;
-import io.weft.protocol.publish.Reports;
+import io.weft.protocol.publish.BrokerOutcomes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -36,8 +36,8 @@ final class Splitter {
     boolean helps() {
         return whole.receipt.isDivisible()
                 && switch (refusal.code()) {
-                    case Reports.DENIED, Reports.TOO_MANY_TOPICS -> reader.topicCount() > 1;
-                    case Reports.TOO_LARGE -> whole.messages > 1;
+                    case BrokerOutcomes.DENIED, BrokerOutcomes.TOO_MANY_TOPICS -> reader.topicCount() > 1;
+                    case BrokerOutcomes.TOO_LARGE -> whole.messages > 1;
                     default -> false;
                 };
     }
@@ -65,12 +65,12 @@ final class Splitter {
     }
 
     private boolean hasRefusedTopic(int message) {
-        return refusal.code() != Reports.TOO_LARGE
+        return refusal.code() != BrokerOutcomes.TOO_LARGE
                 && reader.topicNumber(message) == Math.floorMod(refusal.value(), reader.topicCount());
     }
 
     private boolean fits(int message, BatchBuilder builder) {
-        if (refusal.code() != Reports.TOO_LARGE) {
+        if (refusal.code() != BrokerOutcomes.TOO_LARGE) {
             return true;
         }
         Body body = reader.body(message);

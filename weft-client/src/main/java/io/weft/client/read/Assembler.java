@@ -43,14 +43,14 @@ public final class Assembler implements ChunkSource {
     private final ArrayDeque<Pending> pending = new ArrayDeque<>();
     private final OncePerTurn cutting;
     private final EntryFollower entries;
-    private final Ahead ahead;
+    private final PushedRecords ahead;
     private final Pushes pushes;
     private final @Nullable Filter filter;
     private final BooleanSupplier followsTail;
     private final Loop.Timer ticker;
 
     /** A window that has been cut, and has no memory yet. */
-    private @Nullable Window unstarted;
+    private @Nullable FetchWindow unstarted;
 
     private boolean awaitsMemory;
     private long cutPosition;
@@ -91,7 +91,7 @@ public final class Assembler implements ChunkSource {
         this.cutPosition = from;
         this.probedPosition = from;
         this.aheadBytes = Math.min(firstBytes, bufferBytes);
-        this.ahead = new Ahead(bufferBytes / 2, filter != null);
+        this.ahead = new PushedRecords(bufferBytes / 2, filter != null);
         this.pushes = new Pushes(workers, filter, ahead);
         this.filter = filter;
         this.followsTail = followsTail;
@@ -160,7 +160,7 @@ public final class Assembler implements ChunkSource {
             if (load(worker) >= BUSY_BYTES && !pending.isEmpty()) {
                 break;
             }
-            Window window = unstarted != null
+            FetchWindow window = unstarted != null
                     ? unstarted
                     : entries.take(cutPosition, (int) Math.max(1, Math.min(MAX_WINDOW_BYTES, aheadBytes / 8)));
             cutPosition = window.endPosition();
@@ -181,7 +181,7 @@ public final class Assembler implements ChunkSource {
         return unstarted != null || entries.hasEntries();
     }
 
-    private boolean takeMemory(Window window) {
+    private boolean takeMemory(FetchWindow window) {
         if (heldBytes > 0) {
             return memory.tryTakeSpare(cost(window));
         }
@@ -197,11 +197,11 @@ public final class Assembler implements ChunkSource {
         return !awaitsMemory;
     }
 
-    private static int cost(Window window) {
+    private static int cost(FetchWindow window) {
         return window.bytes() + WINDOW_OVERHEAD_BYTES;
     }
 
-    private void start(Window window, int worker) {
+    private void start(FetchWindow window, int worker) {
         unstarted = null;
         Pending next = new Pending(window, worker);
         pending.add(next);
@@ -243,14 +243,14 @@ public final class Assembler implements ChunkSource {
 
     /** A window from when it is cut until its chunk is released. Its fields belong to the assembler's loop. */
     private final class Pending {
-        private final Window window;
+        private final FetchWindow window;
         private final int worker;
         private int loadBytes;
         private int chargedBytes;
         private @Nullable Chunk chunk;
         private @Nullable Failure failure;
 
-        Pending(Window window, int worker) {
+        Pending(FetchWindow window, int worker) {
             this.window = window;
             this.worker = worker;
             chargedBytes = cost(window);

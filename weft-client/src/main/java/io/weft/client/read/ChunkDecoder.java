@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.feed.Chunks;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.MalformedException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -99,9 +99,9 @@ final class EntryFollower {
     }
 
     /** Takes entries until their records reach the given size. There must be some. */
-    Window take(long from, int bytes) {
+    FetchWindow take(long from, int bytes) {
         int end = queue.readerIndex();
-        int last = Math.min(queue.writerIndex(), end + Window.MAX_ENTRIES * Entries.BYTES);
+        int last = Math.min(queue.writerIndex(), end + FetchWindow.MAX_ENTRIES * Entries.BYTES);
         long position = queuedPosition;
         int taken = 0;
         for (; end < last && taken < bytes; end += Entries.BYTES) {
@@ -110,8 +110,8 @@ final class EntryFollower {
         }
         byte[] entries = new byte[end - queue.readerIndex()];
         queue.readBytes(entries).discardSomeReadBytes();
-        Window window =
-                new Window(Unpooled.wrappedBuffer(entries), taken, queuedPosition, from, Math.min(position, to));
+        FetchWindow window =
+                new FetchWindow(Unpooled.wrappedBuffer(entries), taken, queuedPosition, from, Math.min(position, to));
         queuedPosition = position;
         grantCredit();
         return window;

@@ -8,8 +8,8 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.FetchMessages;
-import io.weft.protocol.segment.Records;
 import io.weft.protocol.segment.Selections;
 import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayList;
@@ -34,13 +34,13 @@ final class Pushes {
 
     private final List<ReadContext> workers;
     private final @Nullable Filter filter;
-    private final Ahead ahead;
+    private final PushedRecords ahead;
     private final Map<String, Link> links = new LinkedHashMap<>();
     private int tailTicks;
     private int restTicks;
     private int nextRestTicks = FIRST_REST_TICKS;
 
-    Pushes(List<ReadContext> workers, @Nullable Filter filter, Ahead ahead) {
+    Pushes(List<ReadContext> workers, @Nullable Filter filter, PushedRecords ahead) {
         this.filter = filter;
         this.workers = workers;
         this.ahead = ahead;

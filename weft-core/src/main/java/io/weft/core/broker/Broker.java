@@ -3,11 +3,12 @@ package io.weft.core.broker;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
-import io.weft.core.cluster.Turnstile;
+import io.weft.core.cluster.RequestLimiter;
+import io.weft.core.cluster.ShardRequests;
+import io.weft.core.cluster.ShardRouter;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
-import io.weft.core.segment.Pusher;
-import io.weft.core.shard.ShardRequests;
+import io.weft.core.replica.Pusher;
 import io.weft.core.summary.RecentBatches;
 import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.net.FrameType;
@@ -64,7 +65,7 @@ public final class Broker {
         front.onRequest(DeleteName.class, broker::delete);
         front.onRequest(NameNote.class, broker::note);
         front.forwardAdmin(DeleteTopics.class, request -> new TopicRegistry.UnlistTopics(request.topics()));
-        front.onRequest(ListTopics.class, new Turnstile<>(1, Broker::listTopics));
+        front.onRequest(ListTopics.class, new RequestLimiter<>(1, Broker::listTopics));
     }
 
     private void open(Cluster cluster, OpenPublisher request, Reply<OpenPublisher.Result> reply) {

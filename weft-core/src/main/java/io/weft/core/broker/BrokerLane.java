@@ -9,21 +9,21 @@ import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
-import io.weft.core.segment.Pusher;
+import io.weft.core.replica.Pusher;
 import io.weft.core.segment.SegmentInfo;
-import io.weft.core.segment.SegmentWriter;
 import io.weft.core.shard.Descriptors;
 import io.weft.core.summary.RecentBatches;
+import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.index.Tags;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.Outcomes;
-import io.weft.protocol.publish.Reports;
 import io.weft.protocol.publish.Submissions;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.function.Function;
@@ -140,7 +140,7 @@ final class BrokerLane {
         }
         if (!ring.admitsBatch(principal, publisher, sequence == confirmed, shard)) {
             metrics.pushedBack++;
-            client.report(Reports.BUSY, publisher, sequence, 0);
+            client.report(BrokerOutcomes.BUSY, publisher, sequence, 0);
             return;
         }
         int crc = Submissions.batchCrc(frame, at);
@@ -167,19 +167,19 @@ final class BrokerLane {
     /** Tells the client if the current batch cannot be taken however long it waits, and returns whether it did. */
     private boolean refuse(Client client, int batchBytes) {
         if (batchBytes > maxBatchBytes) {
-            return refuse(client, Reports.TOO_LARGE, maxBatchBytes);
+            return refuse(client, BrokerOutcomes.TOO_LARGE, maxBatchBytes);
         }
         if (writer.isFull()) {
-            return refuse(client, Reports.DISKS_FULL, 0);
+            return refuse(client, BrokerOutcomes.DISKS_FULL, 0);
         }
         for (int topic = 0; topic < batch.topicCount(); topic++) {
             if (!client.principal().may(Principal.Right.PUBLISH, batch.topicName(topic))) {
-                return refuse(client, Reports.DENIED, topic);
+                return refuse(client, BrokerOutcomes.DENIED, topic);
             }
         }
         for (int topic = 0; topic < batch.topicCount(); topic++) {
             if (!topics.use(batch.topicName(topic))) {
-                return refuse(client, Reports.TOO_MANY_TOPICS, topic);
+                return refuse(client, BrokerOutcomes.TOO_MANY_TOPICS, topic);
             }
         }
         return false;
@@ -203,7 +203,7 @@ final class BrokerLane {
                     asks ? Descriptors.ASK : Descriptors.GIVE_UP, sequence, messages, Submissions.confirmed(frame, at));
             shard.send(slot);
         } else if (!asks) {
-            client.report(Reports.BUSY, publisher, sequence, 0);
+            client.report(BrokerOutcomes.BUSY, publisher, sequence, 0);
         }
     }
 
@@ -244,9 +244,10 @@ final class BrokerLane {
     }
 
     private void writeReportsHeader(ByteBuf frame, boolean withLoad, int residenceUs, long nowNs) {
-        Reports.writeHeader(frame, share.windowUnits(), ring.unitBytes(), brokersDigest);
+        BrokerOutcomes.writeHeader(frame, share.windowUnits(), ring.unitBytes(), brokersDigest);
         if (withLoad) {
-            Reports.writeLoad(frame, Reports.micros(delay.currentNs(nowNs)), residenceUs, consolidation.weight(nowNs));
+            BrokerOutcomes.writeLoad(
+                    frame, BrokerOutcomes.micros(delay.currentNs(nowNs)), residenceUs, consolidation.weight(nowNs));
         }
     }
 
@@ -257,7 +258,7 @@ final class BrokerLane {
         // Most changes of the view are about segments, and leave the same map of members.
         if (members != cluster.view().members()) {
             members = cluster.view().members();
-            brokersDigest = Reports.digest(members.values().stream()
+            brokersDigest = BrokerOutcomes.digest(members.values().stream()
                     .filter(member -> member.up() && !member.draining() && member.has(Role.BROKER))
                     .mapToInt(Member::id));
         }

@@ -7,7 +7,7 @@ import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Principal;
-import io.weft.protocol.publish.Reports;
+import io.weft.protocol.publish.BrokerOutcomes;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -47,13 +47,13 @@ final class Client {
     }
 
     void report(byte code, long publisher, long sequence, long value) {
-        Reports.write(frame(Reports.UNTIMED), code, publisher, sequence, value);
+        BrokerOutcomes.write(frame(BrokerOutcomes.UNTIMED), code, publisher, sequence, value);
     }
 
     /** Passes on a shard's answer. The first of a frame says how long it was here, which tells the client the rest. */
     void answer(Slot slot, byte code, long value) {
         if (frame == null && slot.kind == Descriptors.ORDER) {
-            frame(Reports.micros(loop.nowNs() - slot.admittedNs));
+            frame(BrokerOutcomes.micros(loop.nowNs() - slot.admittedNs));
         }
         report(code, slot.publisher, slot.sequence, value);
     }
@@ -64,7 +64,7 @@ final class Client {
      */
     void onHeard(boolean ping, long nowNs) {
         if (ping || (sentNs < nowNs - SIGN_OF_LIFE_NS && heardNs > sentNs)) {
-            frame(ping ? Reports.PONG : Reports.UNTIMED);
+            frame(ping ? BrokerOutcomes.PONG : BrokerOutcomes.UNTIMED);
         }
         heardNs = nowNs;
     }
@@ -72,8 +72,8 @@ final class Client {
     private ByteBuf frame(int residenceUs) {
         if (frame == null) {
             frame = connection.frame(
-                    FrameType.OUTCOMES, Math.max(lastFrameBytes, Reports.HEADER_BYTES + Reports.BYTES));
-            header.write(frame, Reports.hasLoad(connection.peerRelease()), residenceUs, loop.nowNs());
+                    FrameType.OUTCOMES, Math.max(lastFrameBytes, BrokerOutcomes.HEADER_BYTES + BrokerOutcomes.BYTES));
+            header.write(frame, BrokerOutcomes.hasLoad(connection.peerRelease()), residenceUs, loop.nowNs());
             flush.request();
         }
         return frame;

@@ -1,6 +1,6 @@
 package io.weft.core.broker;
 
-import io.weft.protocol.publish.Reports;
+import io.weft.protocol.publish.BrokerOutcomes;
 
 /**
  * The weight that a lane offers publishers: what part of their batches it wants when it is one of the preferred brokers.
@@ -50,7 +50,7 @@ final class Consolidation {
         lateSamples += evenDelayNs > 0 && delayNs > evenDelayNs + evenDelayNs / 4 + JITTER_NS ? 1 : 0;
     }
 
-    /** Out of {@link Reports#FULL_WEIGHT}. A burst ends the interval early. */
+    /** Out of {@link BrokerOutcomes#FULL_WEIGHT}. A burst ends the interval early. */
     int weight(long nowNs) {
         long elapsedNs = nowNs - startNs;
         if (elapsedNs >= (samples > 0 ? INTERVAL_NS : IDLE_NS) || bytes > 2 * MOST_BYTES_PER_NS * INTERVAL_NS) {
@@ -61,7 +61,7 @@ final class Consolidation {
             samples = 0;
             lateSamples = 0;
         }
-        return (int) (weight * Reports.FULL_WEIGHT);
+        return (int) (weight * BrokerOutcomes.FULL_WEIGHT);
     }
 
     private void steer(long elapsedNs) {

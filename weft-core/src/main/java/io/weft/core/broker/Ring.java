@@ -1,7 +1,7 @@
 package io.weft.core.broker;
 
 import io.weft.core.broker.Slot.State;
-import io.weft.protocol.publish.Reports;
+import io.weft.protocol.publish.BrokerOutcomes;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -98,7 +98,7 @@ final class Ring {
         slot.principal = principal;
         slot.publisher = publisher;
         slot.attach(client, shard);
-        change(slot, batchBytes == 0 ? State.ORDERING : State.WRITING, Reports.units(batchBytes, unitBytes));
+        change(slot, batchBytes == 0 ? State.ORDERING : State.WRITING, BrokerOutcomes.units(batchBytes, unitBytes));
         return slot;
     }
 

@@ -1,8 +1,8 @@
 package io.weft.core.broker;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.shard.Answers;
 import io.weft.core.shard.Descriptors;
+import io.weft.core.shard.ShardOutcomes;
 import io.weft.protocol.index.Tags;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Connection;
@@ -25,7 +25,7 @@ final class ShardLink implements Receiver {
     private static final long STALLED_NS = 100 * MS;
     private static final long SILENT_NS = 2_000 * MS;
     /** The slots of this many answers are read ahead of their use, so that their cache misses overlap. */
-    private static final int RUN_BYTES = 64 * Answers.BYTES;
+    private static final int RUN_BYTES = 64 * ShardOutcomes.BYTES;
 
     /** Gets what the shard says about a descriptor that is still in the ring or parked. */
     interface Listener {
@@ -137,33 +137,34 @@ final class ShardLink implements Receiver {
     @Override
     public void onFrame(FrameType type, ByteBuf body) {
         MalformedException.require(
-                type == FrameType.ANSWERS && body.readableBytes() % Answers.BYTES == 0, "bad answers");
+                type == FrameType.ANSWERS && body.readableBytes() % ShardOutcomes.BYTES == 0, "bad answers");
         for (int at = body.readerIndex(); at < body.writerIndex(); at += RUN_BYTES) {
             onAnswers(body, at, Math.min(at + RUN_BYTES, body.writerIndex()));
         }
     }
 
     private void onAnswers(ByteBuf body, int from, int to) {
-        for (int at = from; at < to; at += Answers.BYTES) {
-            sink += ring.touch(Answers.token(body, at));
+        for (int at = from; at < to; at += ShardOutcomes.BYTES) {
+            sink += ring.touch(ShardOutcomes.token(body, at));
         }
-        for (int at = from; at < to; at += Answers.BYTES) {
-            Slot slot = ring.find(Answers.token(body, at));
-            byte code = Answers.code(body, at);
+        for (int at = from; at < to; at += ShardOutcomes.BYTES) {
+            Slot slot = ring.find(ShardOutcomes.token(body, at));
+            byte code = ShardOutcomes.code(body, at);
             if (slot == null) {
                 continue;
             }
-            if (slot.publisher != Answers.publisher(body, at) || slot.sequence != Answers.sequence(body, at)) {
+            if (slot.publisher != ShardOutcomes.publisher(body, at)
+                    || slot.sequence != ShardOutcomes.sequence(body, at)) {
                 throw new IllegalStateException("a shard's answer is not for the batch in its ring slot");
             }
-            if (code == Answers.NOT_NOW) {
+            if (code == ShardOutcomes.NOT_NOW) {
                 deferred.add(slot.token);
                 retryLater();
             } else {
                 answered = true;
                 backoff.reset();
-                slot.released = Answers.isReleased(body, at);
-                listener.onAnswer(slot, code, Answers.value(body, at));
+                slot.released = ShardOutcomes.isReleased(body, at);
+                listener.onAnswer(slot, code, ShardOutcomes.value(body, at));
             }
         }
     }

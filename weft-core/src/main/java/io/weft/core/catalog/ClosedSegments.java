@@ -5,7 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.segment.SegmentInfo.Kind;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -170,7 +170,7 @@ final class ClosedSegments {
         return blocks;
     }
 
-    /** A row names its holders by their place among those of its page. The first row that has them spells them out. */
+    /** A row names its holders by their place among those of its page. The first row that has them leader terms them out. */
     private static byte[] encode(long number, Page page) {
         ByteBuf out = Unpooled.buffer().writeLong(number).writeShort(page.rows);
         List<Holders> named = new ArrayList<>();

@@ -7,7 +7,6 @@ import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
-import io.weft.core.segment.Placement;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.StoreMessages;
 import io.weft.core.segment.StoreSettings;
@@ -62,7 +61,7 @@ final class Repairs {
     private final Set<Member> resting = new HashSet<>();
 
     private Map<Integer, Member> members = Map.of();
-    private Placement placement = new Placement(List.of(), 1);
+    private ReplicaPlacement placement = new ReplicaPlacement(List.of(), 1);
     private long delayNs;
     private boolean lossReported;
 
@@ -113,7 +112,7 @@ final class Repairs {
     private void followMembers() {
         if (members != root.view().members()) {
             members = root.view().members();
-            placement = new Placement(members.values(), root.faults() + 1);
+            placement = new ReplicaPlacement(members.values(), root.faults() + 1);
             for (Member member : members.values()) {
                 if (member.up() && !member.draining()) {
                     leavingSinceNs.remove(member.id());
@@ -156,7 +155,7 @@ final class Repairs {
             if (copying.contains(need.group)) {
                 continue;
             }
-            int from = Placement.anywhere(need.group.nodes.hashCode() * TARGETS_FOR_A_GROUP
+            int from = ReplicaPlacement.anywhere(need.group.nodes.hashCode() * TARGETS_FOR_A_GROUP
                     + leadership.loop().random().nextInt(TARGETS_FOR_A_GROUP));
             List<Member> chosen = placement.extend(need.staying, from, member -> !resting.contains(member));
             if (chosen.size() > need.staying.size()

@@ -10,7 +10,7 @@ import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Failure;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;

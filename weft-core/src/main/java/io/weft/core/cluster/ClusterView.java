@@ -18,7 +18,7 @@ import org.pcollections.TreePMap;
  * @param unclosedSegments those that are open or closing
  * @param nextSegment every segment with a lower id is either listed here or closed
  * @param start the trim point: the first position that is kept
- * @param spell that of the leader under which this version was committed
+ * @param leader term that of the leader under which this version was committed
  * @param leader that leader's node, which may have lost the lead since
  * @param facts by their tags. There are none until the cluster is {@link #upgraded}
  */
@@ -29,7 +29,7 @@ public record ClusterView(
         SortedMap<Long, SegmentInfo> unclosedSegments,
         long nextSegment,
         long start,
-        long spell,
+        long leaderTerm,
         int leader,
         SortedMap<Integer, ViewChange.FactSet> facts) {
     public static final ClusterView EMPTY =
@@ -77,7 +77,7 @@ public record ClusterView(
         SortedMap<Long, SegmentInfo> newSegments = unclosedSegments;
         long newNextSegment = nextSegment;
         long newStart = start;
-        long newSpell = spell;
+        long newLeaderTerm = leaderTerm;
         int newLeader = leader;
         SortedMap<Integer, ViewChange.FactSet> newFacts = facts;
         if (change instanceof ViewChange.MemberSet set) {
@@ -91,8 +91,8 @@ public record ClusterView(
             newNextSegment = Math.max(nextSegment, set.segment().id() + 1);
         } else if (change instanceof ViewChange.SegmentClosed closed) {
             newSegments = persistent(unclosedSegments).minus(closed.segment());
-        } else if (change instanceof ViewChange.SpellBegan began) {
-            newSpell = began.spell();
+        } else if (change instanceof ViewChange.TermBegan began) {
+            newLeaderTerm = began.leaderTerm();
             newLeader = began.leader();
         } else if (change instanceof ViewChange.FactSet fact) {
             newFacts = persistent(facts).plus(fact.tag(), fact);
@@ -106,7 +106,7 @@ public record ClusterView(
                 newSegments,
                 newNextSegment,
                 newStart,
-                newSpell,
+                newLeaderTerm,
                 newLeader,
                 newFacts);
     }

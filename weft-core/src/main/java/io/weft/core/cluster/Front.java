@@ -33,7 +33,7 @@ public final class Front implements FrontRoutes {
 
     private final Host host;
     private final ClusterHandle cluster;
-    private final StatusDesk status;
+    private final StatusService status;
     private final Routes routes = new Routes();
     private SortedMap<Integer, Member> described = ClusterView.EMPTY.members();
     private List<Describe.Server> servers = List.of();
@@ -42,7 +42,7 @@ public final class Front implements FrontRoutes {
         this.host = host;
         routes.limitRequests(MAX_REQUEST_BYTES, host.memory().share(MemoryUse.REQUESTS));
         this.cluster = agent.handle(agent.controlLoop());
-        this.status = new StatusDesk(host.settings(), cluster);
+        this.status = new StatusService(host.settings(), cluster);
         routes.onRequest(Status.class, (request, reply) -> status.answer(reply));
         routes.onRequest(Recover.class, this::recover);
         routes.onRequest(

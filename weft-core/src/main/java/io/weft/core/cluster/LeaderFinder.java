@@ -48,15 +48,15 @@ final class LeaderFinder {
     }
 
     void learn(Leader other) {
-        if (other.spell() > leader.spell()) {
+        if (other.leaderTerm() > leader.leaderTerm()) {
             leader = other;
             backoff.reset();
             onChange.run();
         }
     }
 
-    void onPong(Member peer, long spell) {
-        if (spell > leader.spell() && !comparing) {
+    void onPong(Member peer, long leaderTerm) {
+        if (leaderTerm > leader.leaderTerm() && !comparing) {
             comparing = true;
             compareWith(peer.address(), () -> comparing = false);
         }

@@ -71,7 +71,7 @@ public final class NodeAgent implements Agent {
     public void start() {
         routes.onNotice(Ping.class, (session, ping) -> {
                     if (ping.incarnation() == joiner.granted()) {
-                        session.tell(new Pong(finder.leader().spell()));
+                        session.tell(new Pong(finder.leader().leaderTerm()));
                     }
                 })
                 .onRequest(CompareLeaders.class, (compare, reply) -> {
@@ -188,10 +188,10 @@ public final class NodeAgent implements Agent {
         }
     }
 
-    /** No earlier spell can have reached the version at which a later one began, unless the root lost commits. */
+    /** No earlier leader term can have reached the version at which a later one began, unless the root lost commits. */
     private boolean knowsWhatTheRootHasLost() {
         ClusterView view = views.view();
-        return view.spell() < finder.leader().spell()
+        return view.leaderTerm() < finder.leader().leaderTerm()
                 && view.version() >= finder.leader().viewVersion();
     }
 

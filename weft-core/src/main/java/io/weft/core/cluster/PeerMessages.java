@@ -13,18 +13,18 @@ public final class PeerMessages {
     @Tag(0x0025F592)
     public record Ping(long incarnation) {}
 
-    /** {@code spell} is that of the latest leader that the sender knows. */
+    /** {@code leaderTerm} is that of the latest leader that the sender knows. */
     @Tag(0x00260C18)
-    public record Pong(long spell) {}
+    public record Pong(long leaderTerm) {}
 
     /**
-     * One spell of a node as the root's leader.
+     * One leader term of a node as the root's leader.
      *
-     * @param spell higher for every later leader
-     * @param viewVersion the first version of this spell
-     * @param voters their addresses when the spell began: where to ask for the next leader
+     * @param leader term higher for every later leader
+     * @param viewVersion the first version of this leader term
+     * @param voters their addresses when the leader term began: where to ask for the next leader
      */
-    public record Leader(long spell, long viewVersion, int node, String address, List<String> voters) {
+    public record Leader(long leaderTerm, long viewVersion, int node, String address, List<String> voters) {
         public static final Leader UNKNOWN = new Leader(0, 0, 0, "", List.of());
     }
 

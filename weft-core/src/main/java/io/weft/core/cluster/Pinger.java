@@ -42,7 +42,7 @@ public final class Pinger {
     /**
      * @param node the watcher's own id
      * @param onSilence runs when a member is found gone between ticks
-     * @param onPong gets the leader's spell that a member knows
+     * @param onPong gets the leader's leader term that a member knows
      */
     public Pinger(Loop loop, int node, long timeoutNs, Runnable onSilence, ObjLongConsumer<Member> onPong) {
         this.loop = loop;
@@ -187,7 +187,7 @@ public final class Pinger {
             hasAnswered = true;
             missed = 0;
             breaks = 0;
-            onPong.accept(member, pong.spell());
+            onPong.accept(member, pong.leaderTerm());
         }
 
         private void onClose(Session closed, Failure cause) {

@@ -26,7 +26,7 @@ public sealed interface ViewChange {
 
     /** A new leader's first change. */
     @Tag(0x1AD4DB89)
-    record SpellBegan(long spell, int leader) implements ViewChange {}
+    record TermBegan(long leaderTerm, int leader) implements ViewChange {}
 
     /** Moves the trim point. */
     @Tag(0x5256F0C0)

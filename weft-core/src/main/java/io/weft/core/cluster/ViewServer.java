@@ -37,7 +37,7 @@ final class ViewServer {
     private final class Child {
         private final Session session;
         private long version;
-        private long spell;
+        private long leaderTerm;
 
         Child(Session session, long version) {
             this.session = session;
@@ -47,11 +47,11 @@ final class ViewServer {
         void send(boolean heartbeat) {
             Leader leader = finder.leader();
             long latest = views.view().version();
-            if ((heartbeat || latest > version || leader.spell() > spell)
+            if ((heartbeat || latest > version || leader.leaderTerm() > leaderTerm)
                     && session.connection().isWritable()) {
-                session.tell(views.since(version, leader.spell() > spell ? leader : null));
+                session.tell(views.since(version, leader.leaderTerm() > leaderTerm ? leader : null));
                 version = Math.max(version, latest);
-                spell = leader.spell();
+                leaderTerm = leader.leaderTerm();
             }
         }
     }

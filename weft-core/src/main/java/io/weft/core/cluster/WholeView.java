@@ -16,7 +16,7 @@ public record WholeView(
         List<SegmentInfo> unclosedSegments,
         long nextSegment,
         long start,
-        long spell,
+        long leaderTerm,
         int leader) {
     public static WholeView of(ClusterView view) {
         return new WholeView(
@@ -26,7 +26,7 @@ public record WholeView(
                 List.copyOf(view.unclosedSegments().values()),
                 view.nextSegment(),
                 view.start(),
-                view.spell(),
+                view.leaderTerm(),
                 view.leader());
     }
 
@@ -38,7 +38,7 @@ public record WholeView(
                 index(unclosedSegments, SegmentInfo::id),
                 nextSegment,
                 start,
-                spell,
+                leaderTerm,
                 leader,
                 index(facts.stream().map(ViewChange.FactSet.class::cast).toList(), ViewChange.FactSet::tag));
     }

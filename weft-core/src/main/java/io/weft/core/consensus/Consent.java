@@ -5,32 +5,32 @@ package io.weft.core.consensus;
  * and ends after a few seconds or once there is a leader, so that it cannot be applied to a later outage.
  */
 final class Consent {
-    private static final int TICKS = 40 * Parts.TIMEOUT_TICKS;
+    private static final int TICKS = 40 * RaftContext.TIMEOUT_TICKS;
 
-    private final Parts parts;
+    private final RaftContext context;
     private long untilNs;
 
-    Consent(Parts parts) {
-        this.parts = parts;
+    Consent(RaftContext context) {
+        this.context = context;
         end();
     }
 
     void give() {
-        untilNs = parts.loop().nowNs() + TICKS * parts.tickNs();
+        untilNs = context.loop().nowNs() + TICKS * context.tickNs();
     }
 
     /** Takes over what is left of it on another node. Passing it back and forth does not prolong it. */
     void adopt(long leftNs) {
         if (leftNs() == 0 && leftNs > 0) {
-            untilNs = parts.loop().nowNs() + leftNs / 2;
+            untilNs = context.loop().nowNs() + leftNs / 2;
         }
     }
 
     void end() {
-        untilNs = parts.loop().nowNs();
+        untilNs = context.loop().nowNs();
     }
 
     long leftNs() {
-        return Math.max(0, untilNs - parts.loop().nowNs());
+        return Math.max(0, untilNs - context.loop().nowNs());
     }
 }

@@ -1,6 +1,6 @@
 package io.weft.core.consensus;
 
-import static io.weft.core.consensus.Parts.TIMEOUT_TICKS;
+import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
 import io.weft.core.consensus.Messages.Beat;
 import io.weft.core.consensus.Messages.Body;
@@ -34,11 +34,11 @@ final class Leader {
 
     private record Heard(long tick, long round) {}
 
-    private final Parts parts;
-    private final Library library;
+    private final RaftContext context;
+    private final RaftInstance instance;
     private final Runnable onChange;
     private final Seats seats;
-    private final Quorum quorum;
+    private final EagerFollowers eagerFollowers;
     private final long firstIndex;
     private final OncePerTurn broadcast;
     private final OncePerTurn confirm;
@@ -65,20 +65,20 @@ final class Leader {
 
     private boolean ended;
 
-    Leader(Parts parts, Library library, Runnable onChange) {
-        this.parts = parts;
-        this.library = library;
+    Leader(RaftContext context, RaftInstance instance, Runnable onChange) {
+        this.context = context;
+        this.instance = instance;
         this.onChange = onChange;
-        this.seats = new Seats(library, this);
-        this.quorum = new Quorum(parts, library);
-        this.firstIndex = library.lastIndex();
-        this.broadcast = new OncePerTurn(parts.loop(), library::broadcast);
-        this.confirm = new OncePerTurn(parts.loop(), this::beat);
+        this.seats = new Seats(instance, this);
+        this.eagerFollowers = new EagerFollowers(context, instance);
+        this.firstIndex = instance.lastIndex();
+        this.broadcast = new OncePerTurn(context.loop(), instance::broadcast);
+        this.confirm = new OncePerTurn(context.loop(), this::beat);
     }
 
     /** Whether an entry of this term has committed, and the lead is not being handed over. */
     boolean isReady() {
-        return library.leads() && library.commitIndex() >= firstIndex && handOverTicksLeft == 0;
+        return instance.leads() && instance.commitIndex() >= firstIndex && handOverTicksLeft == 0;
     }
 
     Seats seats() {
@@ -86,21 +86,21 @@ final class Leader {
     }
 
     boolean replicate(byte[] entry, Consumer<Boolean> onDone) {
-        long index = isReady() ? library.append(entry) : 0;
+        long index = isReady() ? instance.append(entry) : 0;
         if (index != 0) {
             entries.add(new Waiter(index, onDone));
-            quorum.onAppend();
+            eagerFollowers.onAppend();
             broadcast.request();
         }
         return index != 0;
     }
 
     boolean isDue(Identity follower) {
-        return !quiet && (handOverTicksLeft > 0 || quorum.includes(follower));
+        return !quiet && (handOverTicksLeft > 0 || eagerFollowers.includes(follower));
     }
 
     void onApply(long index) {
-        quorum.onCommit(index);
+        eagerFollowers.onCommit(index);
         Waiter first = entries.peek();
         if (first != null && first.mark == index) {
             entries.remove().onDone.accept(true);
@@ -124,7 +124,7 @@ final class Leader {
         }
         round++;
         for (Identity peer : seats.audience()) {
-            if (!peer.equals(library.self())) {
+            if (!peer.equals(instance.self())) {
                 send(peer, new Beat(round));
             }
         }
@@ -138,7 +138,7 @@ final class Leader {
     }
 
     private void passBarriers() {
-        List<Identity> voters = library.members().seats();
+        List<Identity> voters = instance.members().seats();
         long[] rounds = voters.stream().mapToLong(this::echoedRound).sorted().toArray();
         confirmedRound = Math.max(confirmedRound, rounds[rounds.length / 2]);
         if (unconfirmed.removeIf(sent -> sent <= confirmedRound)) {
@@ -155,12 +155,12 @@ final class Leader {
 
     private long echoedRound(Identity voter) {
         Heard last = heard.get(voter);
-        return voter.equals(library.self()) ? round : last == null ? 0 : last.round;
+        return voter.equals(instance.self()) ? round : last == null ? 0 : last.round;
     }
 
     /** For how many ticks a member has not echoed, counting from when this leader first knew of it. */
     long silentTicks(Identity member) {
-        if (member.equals(library.self())) {
+        if (member.equals(instance.self())) {
             return 0;
         }
         return member.isVacant()
@@ -174,24 +174,24 @@ final class Leader {
 
     /** Whether a member on this node still answers from another address, so that a second process claims to be it. */
     boolean isLiveElsewhere(int node, String address) {
-        return library.members().all().stream()
+        return instance.members().all().stream()
                 .anyMatch(member -> member.node() == node
                         && isLive(member)
-                        && !parts.links().address(member).equals(address));
+                        && !context.links().address(member).equals(address));
     }
 
     /** Whether the committed members leave this identity out. */
     boolean hasRemoved(Identity identity) {
         return isReady()
-                && !library.isChangingMembers()
-                && !library.members().all().contains(identity);
+                && !instance.isChangingMembers()
+                && !instance.members().all().contains(identity);
     }
 
     void tick() {
         ticks++;
-        Members members = library.members();
+        Members members = instance.members();
         if (members.seats().stream().filter(v -> silentTicks(v) < LOST_TICKS).count() < members.majority()) {
-            library.stepDown(library.term());
+            instance.stepDown(instance.term());
             return;
         }
         quiet |= unconfirmed.size() - leastLagTicks >= OVERDUE_TICKS;
@@ -201,9 +201,9 @@ final class Leader {
         heard.keySet().retainAll(members.all());
         unconfirmed.add(round + 1);
         beat();
-        if (ticks % TIMEOUT_TICKS == 0 || announcedIndex < library.lastIndex()) {
-            announcedIndex = library.commitIndex();
-            library.announce();
+        if (ticks % TIMEOUT_TICKS == 0 || announcedIndex < instance.lastIndex()) {
+            announcedIndex = instance.commitIndex();
+            instance.announce();
         }
         if (handOverTicksLeft == 0) {
             seats.step();
@@ -223,8 +223,8 @@ final class Leader {
         if (successor != null && handOverTicksLeft == 0) {
             heirs = eligible;
             handOverTicksLeft = HAND_OVER_TICKS;
-            parts.loop().execute(onChange);
-            library.announce();
+            context.loop().execute(onChange);
+            instance.announce();
             firstAsked = successor;
             askToTakeOver(successor);
         }
@@ -247,23 +247,23 @@ final class Leader {
     }
 
     private boolean hasWholeLog(Identity follower) {
-        return library.matchIndex(follower) == library.lastIndex();
+        return instance.matchIndex(follower) == instance.lastIndex();
     }
 
     private void askToTakeOver(Identity successor) {
-        send(successor, new TakeOver(library.term(), library.lastIndex()));
+        send(successor, new TakeOver(instance.term(), instance.lastIndex()));
     }
 
     private @Nullable Identity successor(IntPredicate eligible) {
-        return library.members().seats().stream()
+        return instance.members().seats().stream()
                 .filter(voter ->
-                        !voter.equals(library.self()) && (quiet || isLive(voter)) && eligible.test(voter.node()))
-                .max(Comparator.comparingLong(library::matchIndex))
+                        !voter.equals(instance.self()) && (quiet || isLive(voter)) && eligible.test(voter.node()))
+                .max(Comparator.comparingLong(instance::matchIndex))
                 .orElse(null);
     }
 
     private void send(Identity to, Body body) {
-        parts.links().send(new Envelope(library.self(), to, library.term(), body));
+        context.links().send(new Envelope(instance.self(), to, instance.term(), body));
     }
 
     /** Callers hear of it in a later task, after those who listen for a change of leader. */
@@ -271,6 +271,6 @@ final class Leader {
         ended = true;
         entries.addAll(barriers);
         barriers.clear();
-        parts.loop().execute(() -> entries.forEach(waiter -> waiter.onDone.accept(false)));
+        context.loop().execute(() -> entries.forEach(waiter -> waiter.onDone.accept(false)));
     }
 }

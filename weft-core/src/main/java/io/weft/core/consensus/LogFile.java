@@ -5,7 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import io.weft.core.host.StoredRecords;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
 import java.io.IOException;

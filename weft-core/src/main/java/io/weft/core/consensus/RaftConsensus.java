@@ -1,6 +1,6 @@
 package io.weft.core.consensus;
 
-import static io.weft.core.consensus.Parts.TIMEOUT_TICKS;
+import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
 import io.weft.core.consensus.Messages.Admitted;
 import io.weft.core.consensus.Messages.Envelope;
@@ -50,7 +50,7 @@ public final class RaftConsensus implements Consensus {
     private static final int HAND_OVER_TICKS = 6 * TIMEOUT_TICKS;
     private static final int REPORT_TICKS = 8 * TIMEOUT_TICKS;
 
-    private final Parts parts;
+    private final RaftContext context;
     private final Consent consent;
     private final Voter self;
     private final List<String> seeds;
@@ -77,9 +77,10 @@ public final class RaftConsensus implements Consensus {
         long tickNs = Math.max(1, settings.get(ELECTION_TIMEOUT) / TIMEOUT_TICKS);
         int entries = settings.get(SNAPSHOT_ENTRIES);
         LogStore store = new LogStore(host, loop, (long) entries * PREALLOCATED_BYTES_AN_ENTRY);
-        Links links = new Links(loop, NodeSettings.address(settings), LINK_PATIENCE_TICKS * tickNs, this::onEnvelope);
-        this.parts = new Parts(loop, store, links, new Applier(machine), tickNs, entries);
-        this.consent = new Consent(parts);
+        VoterConnections links = new VoterConnections(
+                loop, NodeSettings.address(settings), LINK_PATIENCE_TICKS * tickNs, this::onEnvelope);
+        this.context = new RaftContext(loop, store, links, new Applier(machine), tickNs, entries);
+        this.consent = new Consent(context);
         this.self = new Voter(settings.get(NodeSettings.NODE_ID), NodeSettings.address(settings));
         this.seeds = settings.get(NodeSettings.SEEDS);
         links.seen(self.node(), self.address());
@@ -88,7 +89,7 @@ public final class RaftConsensus implements Consensus {
     /** Starts on a node with the root role, voter or spare. No callback runs before this returns. */
     public static Consensus start(Host host, Loop loop, StateMachine machine) {
         RaftConsensus consensus = new RaftConsensus(host, loop, machine);
-        loop.execute(() -> consensus.parts.store().read(found -> consensus.onRead(host, found)));
+        loop.execute(() -> consensus.context.store().read(found -> consensus.onRead(host, found)));
         return consensus;
     }
 
@@ -127,17 +128,17 @@ public final class RaftConsensus implements Consensus {
                 .onRequest(JoinVoters.class, this::onJoin)
                 .onRequest(NewLog.Declare.class, this::onDeclare)
                 .onRequest(FetchImage.class, (request, reply) -> ImageCopy.serve(request, reply, this::image));
-        parts.links().accept(routes, node -> {
+        context.links().accept(routes, node -> {
             if (replica != null) {
                 replica.onHangUp(node);
             }
         });
-        host.serve(Service.RAFT, List.of(new Host.Lane(parts.loop(), routes)));
-        parts.loop().every(REPORT_TICKS * parts.tickNs(), this::report);
+        host.serve(Service.RAFT, List.of(new Host.Lane(context.loop(), routes)));
+        context.loop().every(REPORT_TICKS * context.tickNs(), this::report);
     }
 
     private void await(@Nullable Image own) {
-        restart = new Restart(parts, self, seeds, consent, own, lost, (image, identity) -> {
+        restart = new Restart(context, self, seeds, consent, own, lost, (image, identity) -> {
             lost = Objects.requireNonNull(restart).standing().lost();
             restart = null;
             lost &= !image.summary().members().seats().contains(identity);
@@ -148,7 +149,7 @@ public final class RaftConsensus implements Consensus {
 
     private void run(Image image, Identity identity, @Nullable Identity votedFor) {
         starting = image;
-        parts.store().replace(image, () -> {
+        context.store().replace(image, () -> {
             LOG.info(
                     "Node {} runs the root's log as {}, from term {} and entry {}",
                     self.node(),
@@ -156,7 +157,7 @@ public final class RaftConsensus implements Consensus {
                     image.term(),
                     image.summary().lastIndex());
             starting = null;
-            replica = new Replica(parts, image, identity, votedFor, owner);
+            replica = new Replica(context, image, identity, votedFor, owner);
             replica.start();
         });
     }
@@ -170,14 +171,14 @@ public final class RaftConsensus implements Consensus {
     }
 
     private @Nullable Image image() {
-        return replica != null ? replica.library().image() : restart != null ? restart.image() : starting;
+        return replica != null ? replica.instance().image() : restart != null ? restart.image() : starting;
     }
 
     private void onEnvelope(Envelope envelope) {
-        if (replica != null && envelope.to().equals(replica.library().self())) {
+        if (replica != null && envelope.to().equals(replica.instance().self())) {
             replica.receive(envelope);
         } else if (restart != null) {
-            restart.wake(envelope.from().node(), parts.links().address(envelope.from()));
+            restart.wake(envelope.from().node(), context.links().address(envelope.from()));
         }
     }
 
@@ -188,9 +189,9 @@ public final class RaftConsensus implements Consensus {
             consent.adopt(survey.consentNs());
             reply.send(restart.standing());
         } else if (replica != null) {
-            Library library = replica.library();
+            RaftInstance instance = replica.instance();
             reply.send(new Standing(
-                    self.node(), boot, library.summary(), lost, library.self(), isLeader(), consent.leftNs()));
+                    self.node(), boot, instance.summary(), lost, instance.self(), isLeader(), consent.leftNs()));
         } else {
             reply.send(new Standing(
                     self.node(),
@@ -221,7 +222,7 @@ public final class RaftConsensus implements Consensus {
         } else {
             Identity identity = leader.seats().admit(join);
             if (identity != null) {
-                parts.links().seen(join.node(), join.address());
+                context.links().seen(join.node(), join.address());
             }
             reply.send(new Admitted(identity));
         }
@@ -255,7 +256,7 @@ public final class RaftConsensus implements Consensus {
     public void replicate(byte[] entry, Consumer<Boolean> onDone) {
         Leader leader = leading();
         if (leader == null || !leader.replicate(entry, onDone)) {
-            parts.loop().execute(() -> onDone.accept(false));
+            context.loop().execute(() -> onDone.accept(false));
         }
     }
 
@@ -263,7 +264,7 @@ public final class RaftConsensus implements Consensus {
     public void barrier(Consumer<Boolean> onDone) {
         Leader leader = leading();
         if (leader == null || !leader.barrier(onDone)) {
-            parts.loop().execute(() -> onDone.accept(false));
+            context.loop().execute(() -> onDone.accept(false));
         }
     }
 
@@ -275,7 +276,7 @@ public final class RaftConsensus implements Consensus {
         if (replica == null) {
             return "its disk";
         }
-        return replica.library().isVoter() ? "" : "the leader to seat it among the root's voters";
+        return replica.instance().isVoter() ? "" : "the leader to seat it among the root's voters";
     }
 
     @Override
@@ -293,7 +294,7 @@ public final class RaftConsensus implements Consensus {
     }
 
     private void awaitSuccessor(int ticks, Consumer<Boolean> onDone) {
-        parts.loop().schedule(ticks == 0 ? 0 : parts.tickNs(), () -> {
+        context.loop().schedule(ticks == 0 ? 0 : context.tickNs(), () -> {
             boolean done = knownLeader != 0 && knownLeader != self.node();
             if (done || ticks == 0) {
                 onDone.accept(done);
@@ -327,15 +328,16 @@ public final class RaftConsensus implements Consensus {
 
     @Override
     public int era() {
-        return replica == null ? 0 : replica.library().term() / Restart.ERA_TERMS;
+        return replica == null ? 0 : replica.instance().term() / Restart.ERA_TERMS;
     }
 
     private final class Lifecycle implements Replica.Owner {
         @Override
         public void onSettled() {
             Leader leader = leading();
-            Identity current = replica == null ? null : replica.library().leader();
-            Members members = replica == null ? knownMembers : replica.library().members();
+            Identity current = replica == null ? null : replica.instance().leader();
+            Members members =
+                    replica == null ? knownMembers : replica.instance().members();
             boolean leads = leader != null && leader.isReady();
             int node = current == null ? 0 : current.node();
             if (leads == wasLeader && node == knownLeader && members == knownMembers) {
@@ -350,10 +352,10 @@ public final class RaftConsensus implements Consensus {
             wasLeader = leads;
             knownLeader = node;
             knownMembers = members;
-            lost &= replica == null || !replica.library().isVoter();
+            lost &= replica == null || !replica.instance().isVoter();
             if (members != null) {
                 voters = members.seats().stream()
-                        .map(seat -> new Voter(seat.node(), parts.links().address(seat)))
+                        .map(seat -> new Voter(seat.node(), context.links().address(seat)))
                         .toList();
             }
             List.copyOf(listeners).forEach(Runnable::run);
@@ -367,11 +369,11 @@ public final class RaftConsensus implements Consensus {
         /** The voter keeps its identity, term and vote, since it has forgotten nothing. */
         @Override
         public void onImage(Replica behind, Image image) {
-            Library library = behind.library();
-            if (behind == replica && image.summary().isBetterThan(library.summary())) {
+            RaftInstance instance = behind.instance();
+            if (behind == replica && image.summary().isBetterThan(instance.summary())) {
                 stop(behind);
-                Identity votedFor = image.term() > library.term() ? null : library.votedFor();
-                run(image.withTermAtLeast(library.term()), library.self(), votedFor);
+                Identity votedFor = image.term() > instance.term() ? null : instance.votedFor();
+                run(image.withTermAtLeast(instance.term()), instance.self(), votedFor);
             }
         }
 
@@ -379,7 +381,7 @@ public final class RaftConsensus implements Consensus {
             replica = null;
             stopping.stop();
             onSettled();
-            return stopping.library().image();
+            return stopping.instance().image();
         }
     }
 }

@@ -1,6 +1,6 @@
 package io.weft.core.consensus;
 
-import static io.weft.core.consensus.Parts.TIMEOUT_TICKS;
+import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
 import io.weft.core.consensus.Messages.Append;
 import io.weft.core.consensus.Messages.Appended;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A running voter or learner. It owns the library's instance, decides when to stand for election, and has a {@link
  * Leader} for exactly as long as the library leads in one term. Nothing here bears on safety but {@link #onBeat}.
  */
-final class Replica implements Library.Listener {
+final class Replica implements RaftInstance.Listener {
     private static final int LEARNER_PATIENCE_TICKS = 3 * TIMEOUT_TICKS;
     private static final int MAX_ELECTION_TICKS = 8 * TIMEOUT_TICKS;
 
@@ -33,11 +33,11 @@ final class Replica implements Library.Listener {
         void onImage(Replica replica, Image image);
     }
 
-    private final Parts parts;
+    private final RaftContext context;
     private final Owner owner;
-    private final Library library;
+    private final RaftInstance instance;
     private final Loop.Timer ticker;
-    private final Silence silence = new Silence();
+    private final ElectionTimeout silence = new ElectionTimeout();
     private @Nullable Leader leader;
     private Loop.@Nullable Timer earlyStand;
     private int ticksLeft;
@@ -45,28 +45,28 @@ final class Replica implements Library.Listener {
     private int leaderlessTerms;
     private @Nullable Identity copyingFrom;
 
-    Replica(Parts parts, Image image, Identity self, @Nullable Identity votedFor, Owner owner) {
-        this.parts = parts;
+    Replica(RaftContext context, Image image, Identity self, @Nullable Identity votedFor, Owner owner) {
+        this.context = context;
         this.owner = owner;
         this.term = image.term();
-        this.library = new Library(parts, image, self, votedFor, this);
-        this.ticker = parts.loop().every(parts.tickNs(), this::tick);
+        this.instance = new RaftInstance(context, image, self, votedFor, this);
+        this.ticker = context.loop().every(context.tickNs(), this::tick);
     }
 
     void start() {
-        library.start();
-        ticksLeft = library.isVoter() ? 1 + parts.loop().random().nextInt(4) : LEARNER_PATIENCE_TICKS;
+        instance.start();
+        ticksLeft = instance.isVoter() ? 1 + context.loop().random().nextInt(4) : LEARNER_PATIENCE_TICKS;
     }
 
     void stop() {
         ticker.cancel();
         cancelEarlyStand();
-        library.stop();
+        instance.stop();
         resign();
     }
 
-    Library library() {
-        return library;
+    RaftInstance instance() {
+        return instance;
     }
 
     @Nullable
@@ -80,24 +80,24 @@ final class Replica implements Library.Listener {
         if (body instanceof Beat beat) {
             onBeat(from, envelope.term(), beat);
         } else if (body instanceof Echo echo) {
-            if (envelope.term() > library.term()) {
-                library.stepDown(envelope.term());
-            } else if (leader != null && envelope.term() == library.term()) {
+            if (envelope.term() > instance.term()) {
+                instance.stepDown(envelope.term());
+            } else if (leader != null && envelope.term() == instance.term()) {
                 leader.onEcho(from, echo.round());
             }
         } else if (body instanceof Dismiss) {
-            if (envelope.term() >= library.term() && library.leader() == null) {
+            if (envelope.term() >= instance.term() && instance.leader() == null) {
                 owner.onUnwanted(this);
             }
         } else if (body instanceof AskVote && leader != null && leader.hasRemoved(from)) {
-            parts.links().send(new Envelope(library.self(), from, library.term(), new Dismiss()));
+            context.links().send(new Envelope(instance.self(), from, instance.term(), new Dismiss()));
         } else {
-            library.receive(from, envelope.term(), body);
-            if (body instanceof Append && from.equals(library.leader())) {
+            instance.receive(from, envelope.term(), body);
+            if (body instanceof Append && from.equals(instance.leader())) {
                 onLeaderHeard(from);
             } else if (body instanceof Appended && leader != null) {
                 leader.onAppended();
-            } else if (body instanceof AskVote ask && library.isAheadOf(ask)) {
+            } else if (body instanceof AskVote ask && instance.isAheadOf(ask)) {
                 standEarly();
             } else if (body instanceof AskVote) {
                 cancelEarlyStand();
@@ -107,31 +107,31 @@ final class Replica implements Library.Listener {
 
     /** An echo in the leader's term says that this voter had voted for no later leader when the beat came. */
     private void onBeat(Identity from, int beatTerm, Beat beat) {
-        if (beatTerm > library.term()) {
-            library.stepDown(beatTerm);
+        if (beatTerm > instance.term()) {
+            instance.stepDown(beatTerm);
         }
-        if (beatTerm == library.term()) {
-            library.follow(from);
+        if (beatTerm == instance.term()) {
+            instance.follow(from);
             onLeaderHeard(from);
-            parts.links().send(new Envelope(library.self(), from, beatTerm, new Echo(beat.round())));
+            context.links().send(new Envelope(instance.self(), from, beatTerm, new Echo(beat.round())));
         } else {
             silence.onHeard(from, false);
-            parts.links().send(new Envelope(library.self(), from, library.term(), new Echo(0)));
+            context.links().send(new Envelope(instance.self(), from, instance.term(), new Echo(0)));
         }
     }
 
     private void onLeaderHeard(Identity from) {
         silence.onHeard(from, true);
-        library.setLoyalty(silence.allowedTicks() - 2);
-        ticksLeft = library.isVoter() ? silence.allowedTicks() + 2 * rank(from) : LEARNER_PATIENCE_TICKS;
+        instance.setLoyalty(silence.allowedTicks() - 2);
+        ticksLeft = instance.isVoter() ? silence.allowedTicks() + 2 * rank(from) : LEARNER_PATIENCE_TICKS;
         cancelEarlyStand();
     }
 
     /** A leader that was killed need not time out. If only this connection broke, the others refuse the pre-vote. */
     void onHangUp(int node) {
-        Identity current = library.leader();
-        if (current != null && current.node() == node && library.isVoter()) {
-            library.setLoyalty(0);
+        Identity current = instance.leader();
+        if (current != null && current.node() == node && instance.isVoter()) {
+            instance.setLoyalty(0);
             ticksLeft = Math.min(ticksLeft, 2 + 2 * rank(current));
             standEarly();
         }
@@ -142,9 +142,9 @@ final class Replica implements Library.Listener {
      * lost, so a voter that keeps asking and cannot win does not upset an election.
      */
     private void standEarly() {
-        Identity lost = library.leader();
-        if (earlyStand == null && lost != null && leader == null && library.isVoter() && !library.isLoyal()) {
-            earlyStand = parts.loop().schedule((1 + 3 * rank(lost)) * parts.tickNs() / 8, this::stand);
+        Identity lost = instance.leader();
+        if (earlyStand == null && lost != null && leader == null && instance.isVoter() && !instance.isLoyal()) {
+            earlyStand = context.loop().schedule((1 + 3 * rank(lost)) * context.tickNs() / 8, this::stand);
         }
     }
 
@@ -157,15 +157,15 @@ final class Replica implements Library.Listener {
 
     private void stand() {
         cancelEarlyStand();
-        ticksLeft = 2 + parts.loop().random().nextInt(4);
-        library.preVote();
+        ticksLeft = 2 + context.loop().random().nextInt(4);
+        instance.preVote();
     }
 
     /** Voters stand in the order of their seats, so that votes seldom split. */
     private int rank(Identity lostLeader) {
         int rank = 0;
-        for (Identity seat : library.members().seats()) {
-            if (seat.equals(library.self())) {
+        for (Identity seat : instance.members().seats()) {
+            if (seat.equals(instance.self())) {
                 break;
             }
             rank += seat.equals(lostLeader) || seat.isVacant() ? 0 : 1;
@@ -174,12 +174,12 @@ final class Replica implements Library.Listener {
     }
 
     private void tick() {
-        library.tick();
+        instance.tick();
         silence.tick();
         if (leader != null) {
             leader.tick();
         } else if (--ticksLeft <= 0) {
-            if (library.isVoter()) {
+            if (instance.isVoter()) {
                 stand();
             } else {
                 owner.onUnwanted(this);
@@ -189,26 +189,26 @@ final class Replica implements Library.Listener {
 
     @Override
     public void onSettled() {
-        if (library.term() != term) {
-            term = library.term();
+        if (instance.term() != term) {
+            term = instance.term();
             resign();
             cancelEarlyStand();
             // An election takes two syncs. Each one that fails doubles the time allowed, in case the disks are slow.
             int ticks = (int) Backoff.pauseNs(4, MAX_ELECTION_TICKS, leaderlessTerms++);
-            ticksLeft = library.isVoter() ? ticks + parts.loop().random().nextInt(ticks) : LEARNER_PATIENCE_TICKS;
+            ticksLeft = instance.isVoter() ? ticks + context.loop().random().nextInt(ticks) : LEARNER_PATIENCE_TICKS;
         }
-        Identity elected = library.leader();
+        Identity elected = instance.leader();
         if (elected != null && leaderlessTerms > 0) {
             silence.onElected(elected);
             leaderlessTerms = 0;
         }
-        if (!library.leads()) {
+        if (!instance.leads()) {
             resign();
         } else if (leader == null) {
-            leader = new Leader(parts, library, owner::onSettled);
+            leader = new Leader(context, instance, owner::onSettled);
             leader.beat();
         }
-        parts.store().mayWait(isBeyondMajority());
+        context.store().mayWait(isBeyondMajority());
         owner.onSettled();
     }
 
@@ -217,11 +217,11 @@ final class Replica implements Library.Listener {
      * have the longest logs. The leader and the other f are a majority that no disk can silence.
      */
     private boolean isBeyondMajority() {
-        Identity current = library.leader();
+        Identity current = instance.leader();
         return current != null
                 && leader == null
-                && library.isVoter()
-                && rank(current) < library.members().majority() - 1;
+                && instance.isVoter()
+                && rank(current) < instance.members().majority() - 1;
     }
 
     private void resign() {
@@ -233,7 +233,7 @@ final class Replica implements Library.Listener {
 
     @Override
     public void onApply(long index) {
-        if (leader != null && library.leads() && library.term() == term) {
+        if (leader != null && instance.leads() && instance.term() == term) {
             leader.onApply(index);
         }
     }
@@ -248,7 +248,7 @@ final class Replica implements Library.Listener {
         // A copy from the last leader may hang for long.
         if (!source.equals(copyingFrom)) {
             copyingFrom = source;
-            ImageCopy.fetch(parts.loop(), parts.links().address(source), image -> {
+            ImageCopy.fetch(context.loop(), context.links().address(source), image -> {
                 copyingFrom = source.equals(copyingFrom) ? null : copyingFrom;
                 if (image != null) {
                     owner.onImage(this, image);

@@ -1,6 +1,6 @@
 package io.weft.core.consensus;
 
-import static io.weft.core.consensus.Parts.TIMEOUT_TICKS;
+import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
 import io.weft.core.consensus.Image.Summary;
 import io.weft.core.consensus.Messages.JoinVoters;
@@ -53,7 +53,7 @@ final class Restart {
     /** For how many rounds a majority that is running gets to elect a leader undisturbed. */
     private static final int ELECTION_ROUNDS = 20;
 
-    private final Parts parts;
+    private final RaftContext context;
     private final Loop loop;
     private final Consensus.Voter self;
     private final List<String> seeds;
@@ -71,15 +71,15 @@ final class Restart {
     private boolean lost;
 
     Restart(
-            Parts parts,
+            RaftContext context,
             Consensus.Voter self,
             List<String> seeds,
             Consent consent,
             @Nullable Image image,
             boolean lost,
             BiConsumer<Image, Identity> onDone) {
-        this.parts = parts;
-        this.loop = parts.loop();
+        this.context = context;
+        this.loop = context.loop();
         this.self = self;
         this.seeds = seeds;
         this.onDone = onDone;
@@ -150,7 +150,7 @@ final class Restart {
     }
 
     private void pause() {
-        loop.schedule(PAUSE_TICKS * parts.tickNs(), () -> new Round().start());
+        loop.schedule(PAUSE_TICKS * context.tickNs(), () -> new Round().start());
     }
 
     private void waitFor(String what) {
@@ -161,7 +161,7 @@ final class Restart {
     private void sleep() {
         waitingFor = "";
         sessions.close();
-        asleep = loop.schedule(SPARE_TICKS * parts.tickNs(), () -> {
+        asleep = loop.schedule(SPARE_TICKS * context.tickNs(), () -> {
             asleep = null;
             new Round().start();
         });
@@ -175,7 +175,7 @@ final class Restart {
         Session session = session(Objects.requireNonNull(contacts.get(leader)));
         session.call(
                 new JoinVoters(self.node(), boot, self.address()),
-                ANSWER_TICKS * parts.tickNs(),
+                ANSWER_TICKS * context.tickNs(),
                 admitted -> {
                     Identity identity = admitted.identity();
                     if (identity == null) {
@@ -308,7 +308,7 @@ final class Restart {
             Session session = session(address);
             session.call(
                     new Survey(self.node(), self.address(), consent.leftNs()),
-                    ANSWER_TICKS * parts.tickNs(),
+                    ANSWER_TICKS * context.tickNs(),
                     standing -> onAnswer(address, standing),
                     failure -> {
                         session.close();
@@ -322,7 +322,7 @@ final class Restart {
                 contacts.put(node, address);
                 heard.put(node, standing);
                 consent.adopt(standing.consentNs());
-                parts.links().seen(node, address);
+                context.links().seen(node, address);
                 if (standing.log() != null) {
                     learnContacts(standing.log());
                     lost |= replacesLostLog(standing().log(), standing.log());

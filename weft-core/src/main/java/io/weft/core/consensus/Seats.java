@@ -1,6 +1,6 @@
 package io.weft.core.consensus;
 
-import static io.weft.core.consensus.Parts.TIMEOUT_TICKS;
+import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
 import io.weft.core.consensus.Messages.JoinVoters;
 import java.util.ArrayList;
@@ -20,7 +20,7 @@ final class Seats {
     private static final int CAUGHT_UP_ENTRIES = 256;
     private static final int ABANDONED_TICKS = 20 * TIMEOUT_TICKS;
 
-    private final Library library;
+    private final RaftInstance instance;
     private final Leader leader;
 
     /** By node: those admitted but not yet learners. There are at most two for each seat. */
@@ -29,14 +29,14 @@ final class Seats {
     /** By the node whose seat they are to take: spares that are called until they ask to join. */
     private final SortedMap<Integer, Identity> invited = new TreeMap<>();
 
-    Seats(Library library, Leader leader) {
-        this.library = library;
+    Seats(RaftInstance instance, Leader leader) {
+        this.instance = instance;
         this.leader = leader;
     }
 
     /** Those who get beats. A beat also wakes a spare. */
     List<Identity> audience() {
-        List<Identity> audience = new ArrayList<>(library.members().all());
+        List<Identity> audience = new ArrayList<>(instance.members().all());
         audience.removeIf(Identity::isVacant);
         audience.addAll(admitted.values());
         audience.addAll(invited.values());
@@ -44,7 +44,7 @@ final class Seats {
     }
 
     void invite(int oldNode, Consensus.Voter spare) {
-        Members members = library.members();
+        Members members = instance.members();
         if (members.seatOf(oldNode) != null
                 && members.all().stream().noneMatch(member -> member.node() == spare.node())) {
             invited.values().removeIf(other -> other.node() == spare.node());
@@ -55,7 +55,7 @@ final class Seats {
     /** Returns the identity that the node is to run as, or null if there is no seat for it. */
     @Nullable
     Identity admit(JoinVoters join) {
-        Identity known = library.members().seatOf(join.node());
+        Identity known = instance.members().seatOf(join.node());
         int seat = known != null
                 ? join.node()
                 : audience().stream()
@@ -63,12 +63,12 @@ final class Seats {
                         .mapToInt(Identity::seat)
                         .findFirst()
                         .orElse(0);
-        if (library.members().seatOf(seat) == null) {
+        if (instance.members().seatOf(seat) == null) {
             return null;
         }
         invited.values().removeIf(spare -> spare.node() == join.node());
         Identity identity = new Identity(join.node(), join.serial(), join.address(), seat);
-        if (!library.members().all().contains(identity)) {
+        if (!instance.members().all().contains(identity)) {
             admitted.put(join.node(), identity);
         }
         return identity;
@@ -76,21 +76,21 @@ final class Seats {
 
     /** Takes the next step, if the last one has committed. */
     void step() {
-        if (!leader.isReady() || library.isChangingMembers()) {
+        if (!leader.isReady() || instance.isChangingMembers()) {
             return;
         }
-        Members members = library.members();
+        Members members = instance.members();
         invited.keySet().removeIf(node -> members.seatOf(node) == null);
         admitted.values().removeAll(members.all());
         if (!admitted.isEmpty()) {
-            library.changeMembers(
+            instance.changeMembers(
                     members.withLearner(admitted.values().iterator().next()));
             return;
         }
         for (Identity learner : members.learners()) {
             Members next = stepFor(learner, members);
             if (next != null) {
-                library.changeMembers(next);
+                instance.changeMembers(next);
                 return;
             }
         }
@@ -102,14 +102,14 @@ final class Seats {
         if (seat == null || leader.silentTicks(learner) > ABANDONED_TICKS) {
             return members.withoutLearner(learner.node());
         }
-        long needed = Math.max(library.membersIndex(), library.commitIndex() - CAUGHT_UP_ENTRIES);
-        if (!leader.isLive(learner) || library.matchIndex(learner) < needed) {
+        long needed = Math.max(instance.membersIndex(), instance.commitIndex() - CAUGHT_UP_ENTRIES);
+        if (!leader.isLive(learner) || instance.matchIndex(learner) < needed) {
             return null;
         }
         if (seat.isVacant()) {
             return members.withSeat(seat, learner);
         }
-        if (seat.equals(library.self())) {
+        if (seat.equals(instance.self())) {
             leader.handOver(node -> true);
             return null;
         }

@@ -23,11 +23,11 @@ final class Snapshots {
     private long bytes;
 
     /** Voters' periods differ, so that they seldom write an image together. */
-    Snapshots(Parts parts, int node, long base) {
-        this.store = parts.store();
-        this.applier = parts.applier();
-        this.mostBytes = parts.snapshotEntries() * BYTES_AN_ENTRY;
-        int tried = parts.snapshotEntries() + node % 8 * (parts.snapshotEntries() / 32);
+    Snapshots(RaftContext context, int node, long base) {
+        this.store = context.store();
+        this.applier = context.applier();
+        this.mostBytes = context.snapshotEntries() * BYTES_AN_ENTRY;
+        int tried = context.snapshotEntries() + node % 8 * (context.snapshotEntries() / 32);
         // The state machine may be ahead of a log that is being replayed, and cannot be saved as it once was.
         while (lastDroppable(base, tried) < Math.max(base, applier.applied())) {
             tried++;
@@ -63,12 +63,12 @@ final class Snapshots {
             if (kept >= mostBytes / 4 && dropped <= lastDroppable(index, period)) {
                 break;
             }
-            kept += Model.entry(log.getLogEntry(dropped)).weight();
+            kept += RaftModels.entry(log.getLogEntry(dropped)).weight();
         }
         RaftGroupMembersState named = state.committedGroupMembers();
-        Members members = Model.members(named.getMembers(), named.getVotingMembers());
+        Members members = RaftModels.members(named.getMembers(), named.getVotingMembers());
         Base base = new Base(index, log.getLogEntry(index).getTerm(), named.getLogIndex(), members);
-        log.setSnapshot(Model.snapshot(base, applier.save(index)), dropped);
+        log.setSnapshot(RaftModels.snapshot(base, applier.save(index)), dropped);
         return true;
     }
 }

@@ -1,7 +1,7 @@
 package io.weft.core.group;
 
+import io.weft.core.cluster.Shortage;
 import io.weft.core.root.Refusal;
-import io.weft.core.segment.Shortage;
 import io.weft.core.shard.Tenant;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.front.Buckets;

@@ -1,10 +1,10 @@
 package io.weft.core.group;
 
-import io.weft.core.broker.ShardRouter;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
+import io.weft.core.cluster.RequestLimiter;
 import io.weft.core.cluster.ShardInfo;
-import io.weft.core.cluster.Turnstile;
+import io.weft.core.cluster.ShardRouter;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
@@ -55,9 +55,9 @@ public final class GroupRoutes {
         routes.forward(ReadFence.class);
         front.onRequest(
                 DescribeGroup.class,
-                new Turnstile<DescribeGroup, GroupState>(
+                new RequestLimiter<DescribeGroup, GroupState>(
                         DESCRIPTIONS_AT_ONCE, routes.forwarder(Right.WATCH, (request, sender) -> request)));
-        front.onRequest(ListGroups.class, new Turnstile<>(1, routes::list));
+        front.onRequest(ListGroups.class, new RequestLimiter<>(1, routes::list));
     }
 
     private <R, Q extends GroupRequest<R>> void forward(Class<Q> type) {

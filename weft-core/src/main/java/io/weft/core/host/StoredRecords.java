@@ -2,7 +2,7 @@ package io.weft.core.host;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import java.io.IOException;
 
 /** Checks the {@link Records} of a file a run at a time, so that a long file takes little memory. */

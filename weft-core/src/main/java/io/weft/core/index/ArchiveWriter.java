@@ -5,7 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Host;
 import io.weft.core.segment.SegmentInfo;
-import io.weft.core.segment.SegmentWriter;
+import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Wire;
 import java.util.Objects;

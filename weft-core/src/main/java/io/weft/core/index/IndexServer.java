@@ -47,7 +47,7 @@ public final class IndexServer {
     private final Map<Session, EntryFollower> readers = new LinkedHashMap<>();
     private final List<ShardFollower> shards;
     private final Epochs epochs;
-    private final Questions questions;
+    private final BoundsQueries questions;
     private final OncePerTurn pump;
     private final Upstream upstream;
     private final TagScan filteredReaders;
@@ -60,12 +60,12 @@ public final class IndexServer {
         this.shards = shards;
         this.window = new EpochWindow(cluster.loop().allocator());
         this.children = new EpochFeed(window, nodeRoutes);
-        Places places = new Places(cluster, readerRoutes);
+        SegmentLocator places = new SegmentLocator(cluster, readerRoutes);
         this.epochs =
                 new Epochs(cluster, places, window, host.settings().get(IndexSettings.CACHE_BYTES), this::onFetched);
         this.filteredReaders = new TagScan(epochs);
         this.filters = host.memory().share(MemoryUse.FILTERS);
-        this.questions = new Questions(cluster, epochs, readerRoutes);
+        this.questions = new BoundsQueries(cluster, epochs, readerRoutes);
         this.pump = new OncePerTurn(cluster.loop(), this::pump);
         this.upstream = new Upstream(cluster, window, this::demand, this::needsHistory, this::onEpochs);
     }

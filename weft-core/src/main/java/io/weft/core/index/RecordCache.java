@@ -1,9 +1,9 @@
 package io.weft.core.index;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
-import io.weft.protocol.segment.Records;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;

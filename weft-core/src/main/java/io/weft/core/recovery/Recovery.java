@@ -124,12 +124,12 @@ public final class Recovery implements RootPart {
     }
 
     @Override
-    public void lead(Leadership spell) {
-        leadership = spell;
-        spell.onEnd(this::dropJob);
-        spell.every(TIDY_NS, () -> {
+    public void lead(Leadership leaderTerm) {
+        leadership = leaderTerm;
+        leaderTerm.onEnd(this::dropJob);
+        leaderTerm.every(TIDY_NS, () -> {
             if (isOutlived()) {
-                spell.submit(new ForgetGivenUp());
+                leaderTerm.submit(new ForgetGivenUp());
             }
             if (job != null && root.loop().nowNs() - job.askedNs > 6 * TIDY_NS) {
                 dropJob();

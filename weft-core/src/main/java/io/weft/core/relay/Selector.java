@@ -2,11 +2,11 @@ package io.weft.core.relay;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.weft.core.segment.MessageSelector;
+import io.weft.core.replica.MessageSelector;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Principal;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import java.io.IOException;
 
 /** Picks the wanted messages out of pieces, for one loop. */

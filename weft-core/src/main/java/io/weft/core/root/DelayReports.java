@@ -68,7 +68,7 @@ final class DelayReports {
         return chosen;
     }
 
-    /** It is dead or starting, which is for the {@link Coroner} to tell. */
+    /** It is dead or starting, which is for the {@link FailureDetector} to tell. */
     private boolean answersNobody(long member) {
         return !reports.containsKey(member)
                 && reports.values().stream().allMatch(report -> report.silent().contains(member));

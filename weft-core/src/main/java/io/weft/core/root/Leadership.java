@@ -5,12 +5,12 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.function.Consumer;
 
-/** One unbroken spell of this node as the root's leader. The state holds all that earlier leaders committed. */
+/** One unbroken leader term of this node as the root's leader. The state holds all that earlier leaders committed. */
 public interface Leadership {
     /** The root's loop. */
     Loop loop();
 
-    /** False once this spell has ended. True may be out of date: only a commit or a barrier proves it. */
+    /** False once this leader term has ended. True may be out of date: only a commit or a barrier proves it. */
     boolean isActive();
 
     /** Puts a command in the log. One callback follows, later. A passing failure leaves its fate unknown. */
@@ -24,12 +24,12 @@ public interface Leadership {
     /** {@code onDone} gets true if this node still led, and held all that was committed, at some time after the call. */
     void barrier(Consumer<Boolean> onDone);
 
-    /** Runs a task again and again until this spell ends. */
+    /** Runs a task again and again until this leader term ends. */
     default void every(long periodNs, Runnable task) {
         onEnd(loop().every(periodNs, task)::cancel);
     }
 
-    /** Runs after entries that changed the view, once a turn, until this spell ends. It may submit commands. */
+    /** Runs after entries that changed the view, once a turn, until this leader term ends. It may submit commands. */
     void onViewChange(Runnable task);
 
     void onEnd(Runnable task);

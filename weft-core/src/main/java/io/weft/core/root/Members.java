@@ -30,7 +30,7 @@ final class Members implements RootPart {
     @Tag(0xDD6910A3)
     record TakeLead(int node, String clusterId, int faults) implements Request<Led> {}
 
-    record Led(long spell, long viewVersion) {}
+    record Led(long leaderTerm, long viewVersion) {}
 
     /** {@link Remove}, once the leader has checked that the node does not vote. */
     @Tag(0x7DC4CE0D)
@@ -111,14 +111,14 @@ final class Members implements RootPart {
     }
 
     private Led takeLead(TakeLead command) {
-        long earlier = machine.view().spell();
+        long earlier = machine.view().leaderTerm();
         if (earlier == 0) {
             clusterId = command.clusterId;
             machine.setFaults(command.faults);
         }
-        // The time of day keeps spells rising even past a recovery that has lost the latest ones.
-        long spell = Math.max(earlier + 1, machine.wallMs());
-        return new Led(spell, machine.change(new ViewChange.SpellBegan(spell, command.node)));
+        // The time of day keeps leader terms rising even past a recovery that has lost the latest ones.
+        long leaderTerm = Math.max(earlier + 1, machine.wallMs());
+        return new Led(leaderTerm, machine.change(new ViewChange.TermBegan(leaderTerm, command.node)));
     }
 
     private Joined join(Join join) {
@@ -148,7 +148,7 @@ final class Members implements RootPart {
 
     private void checkBelongs(Join join, @Nullable Member known) {
         int id = join.node().id();
-        if (machine.view().spell() == 0) {
+        if (machine.view().leaderTerm() == 0) {
             throw new Refusal(Failure.Code.UNAVAILABLE, "the cluster has not formed yet");
         }
         if (!join.clusterId().equals(clusterId)) {

@@ -15,8 +15,8 @@ import io.weft.core.cluster.MemberMessages.Waiting;
 import io.weft.core.cluster.NodeAgent;
 import io.weft.core.cluster.PeerMessages.Leader;
 import io.weft.core.cluster.Pinger;
-import io.weft.core.cluster.Reports;
 import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.cluster.StatusViews;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.Consensus.Voter;
@@ -65,8 +65,8 @@ public final class Root implements Requests, LocalRoot {
     private final ShardProbe probe;
     private Consumer<Root> addParts = blank -> {};
     private List<Voter> voters = List.of();
-    private @Nullable Spell spell;
-    private @Nullable Coroner coroner;
+    private @Nullable LeaderTerm leaderTerm;
+    private @Nullable FailureDetector failureDetector;
 
     public Root(Host host, NodeAgent agent) {
         this(host, agent, host.newLoop("root"));
@@ -92,19 +92,19 @@ public final class Root implements Requests, LocalRoot {
 
     @Override
     public void beforeEpoch(Runnable task) {
-        if (spell == null) {
+        if (leaderTerm == null) {
             loop.afterTurn(task);
         } else {
-            spell.beforeEpoch(task);
+            leaderTerm.beforeEpoch(task);
         }
     }
 
     @Override
     public void propose(Propose slice, Consumer<Propose.Grant> onGrant, Consumer<Failure> onFailure) {
-        if (spell == null || histories.isPending()) {
-            loop.execute(() -> onFailure.accept(Spell.NOT_LEADER));
+        if (leaderTerm == null || histories.isPending()) {
+            loop.execute(() -> onFailure.accept(LeaderTerm.NOT_LEADER));
         } else {
-            spell.propose(slice, onGrant, onFailure);
+            leaderTerm.propose(slice, onGrant, onFailure);
         }
     }
 
@@ -150,7 +150,7 @@ public final class Root implements Requests, LocalRoot {
 
     /** {@code open} is called on the root's loop. */
     public void start(Function<Consensus.StateMachine, Consensus> open) {
-        Gauge.builder("weft.root.leader", () -> spell == null ? 0 : 1).register(host.metrics());
+        Gauge.builder("weft.root.leader", () -> leaderTerm == null ? 0 : 1).register(host.metrics());
         Gauge.builder("weft.root.epochs", machine::nextEpoch).register(host.metrics());
         Gauge.builder("weft.root.end", machine::end).register(host.metrics());
         loop.execute(() -> {
@@ -168,19 +168,21 @@ public final class Root implements Requests, LocalRoot {
     @Override
     public <R, Q extends Request<R>> void command(Class<Q> type, Function<Q, R> apply) {
         machine.addCommand(type, apply);
-        onLeader(type, (Spell leading, Q request, Reply<R> reply) -> leading.submit(request, reply::send, reply::fail));
+        onLeader(
+                type,
+                (LeaderTerm leading, Q request, Reply<R> reply) -> leading.submit(request, reply::send, reply::fail));
     }
 
     @Override
     public <R, Q extends Request<R>> void query(Class<Q> type, Function<Q, R> answer) {
         onLeader(
                 type,
-                (Spell leading, Q request, Reply<R> reply) -> leading.barrier(passed -> {
+                (LeaderTerm leading, Q request, Reply<R> reply) -> leading.barrier(passed -> {
                     try {
                         if (passed) {
                             reply.send(answer.apply(request));
                         } else {
-                            reply.fail(Spell.NOT_LEADER);
+                            reply.fail(LeaderTerm.NOT_LEADER);
                         }
                     } catch (Refusal refusal) {
                         reply.fail(refusal.failure());
@@ -194,32 +196,32 @@ public final class Root implements Requests, LocalRoot {
     }
 
     private interface LeaderHandler<Q, R> {
-        void handle(Spell leading, Q request, Reply<R> reply);
+        void handle(LeaderTerm leading, Q request, Reply<R> reply);
     }
 
     private <R, Q extends Request<R>> void onLeader(Class<Q> type, LeaderHandler<Q, R> handler) {
         routes.onRequest(type, (Q request, Reply<R> reply) -> {
-            if (spell == null || histories.isPending()) {
-                reply.fail(Spell.NOT_LEADER);
+            if (leaderTerm == null || histories.isPending()) {
+                reply.fail(LeaderTerm.NOT_LEADER);
             } else {
-                handler.handle(spell, request, reply);
+                handler.handle(leaderTerm, request, reply);
             }
         });
     }
 
     private void route(Consensus consensus) {
         routes.onEncodedRequest(Propose.class, (ByteBuf proposal, Reply<Propose.Grant> reply) -> {
-            if (spell == null || histories.isPending()) {
-                reply.fail(Spell.NOT_LEADER);
+            if (leaderTerm == null || histories.isPending()) {
+                reply.fail(LeaderTerm.NOT_LEADER);
             } else {
-                spell.propose(proposal, reply);
+                leaderTerm.propose(proposal, reply);
             }
         });
         onLeader(
                 Accuse.class,
-                (Spell leading, Accuse report, Reply<Heard> reply) ->
-                        reply.send(Objects.requireNonNull(coroner).hear(report)));
-        onLeader(Remove.class, (Spell leading, Remove remove, Reply<Done> reply) -> {
+                (LeaderTerm leading, Accuse report, Reply<Heard> reply) ->
+                        reply.send(Objects.requireNonNull(failureDetector).hear(report)));
+        onLeader(Remove.class, (LeaderTerm leading, Remove remove, Reply<Done> reply) -> {
             if (isVoter(consensus, remove.node())) {
                 reply.fail(
                         Failure.Code.INVALID,
@@ -229,12 +231,12 @@ public final class Root implements Requests, LocalRoot {
                 leading.submit(new Members.Forget(remove.node()), reply::send, reply::fail);
             }
         });
-        onLeader(AskReport.class, (Spell leading, AskReport ask, Reply<Status.Report> reply) -> {
+        onLeader(AskReport.class, (LeaderTerm leading, AskReport ask, Reply<Status.Report> reply) -> {
             Consumer<String> answer = shardsWaitFor -> leading.barrier(passed -> {
                 if (passed) {
                     reply.send(report(consensus, shardsWaitFor));
                 } else {
-                    reply.fail(Spell.NOT_LEADER);
+                    reply.fail(LeaderTerm.NOT_LEADER);
                 }
             });
             String obstacle = waitingFor();
@@ -264,7 +266,7 @@ public final class Root implements Requests, LocalRoot {
             }
         });
         routes.onRequest(StepDown.class, (stepDown, reply) -> {
-            if (spell == null) {
+            if (leaderTerm == null) {
                 reply.send(new Done());
             } else {
                 consensus.handOver(done -> reply.send(new Done()));
@@ -282,7 +284,7 @@ public final class Root implements Requests, LocalRoot {
                 .map(RootPart::waitingFor)
                 .filter(reason -> !reason.isEmpty())
                 .findFirst()
-                .orElseGet(() -> Reports.waitingFor(machine.view(), machine.faults()));
+                .orElseGet(() -> StatusViews.waitingFor(machine.view(), machine.faults()));
     }
 
     private Status.Report report(Consensus consensus, String foundEarlier) {
@@ -298,11 +300,11 @@ public final class Root implements Requests, LocalRoot {
                 machine.end(),
                 waitingFor.isEmpty(),
                 waitingFor,
-                Reports.nodes(
+                StatusViews.nodes(
                         view,
                         member -> isVoter(consensus, member.id()),
                         member -> member.draining() ? members.dependents(member.id()) : 0),
-                Reports.shards(view),
+                StatusViews.shards(view),
                 shards.wanted(),
                 machine.parts().stream()
                         .mapToLong(RootPart::underReplicatedSegments)
@@ -311,25 +313,25 @@ public final class Root implements Requests, LocalRoot {
     }
 
     private void onApplied(long entryId, List<Object> outcomes, List<ViewChange> changes) {
-        if (spell != null) {
-            spell.onApplied(entryId, outcomes);
+        if (leaderTerm != null) {
+            leaderTerm.onApplied(entryId, outcomes);
         }
         if (!changes.isEmpty() || entryId == 0) {
             feed.add(changes);
-            if (spell != null) {
-                spell.viewChanged();
+            if (leaderTerm != null) {
+                leaderTerm.viewChanged();
             }
         }
     }
 
     private void onConsensusChange(Consensus consensus) {
         voters = consensus.voters();
-        if (consensus.isLeader() && spell == null) {
+        if (consensus.isLeader() && leaderTerm == null) {
             lead(consensus);
-        } else if (!consensus.isLeader() && spell != null) {
+        } else if (!consensus.isLeader() && leaderTerm != null) {
             LOG.info("Node {} no longer leads the root", node);
-            Spell ended = spell;
-            spell = null;
+            LeaderTerm ended = leaderTerm;
+            leaderTerm = null;
             ended.end();
             agent.onLeadEnded();
         }
@@ -337,14 +339,15 @@ public final class Root implements Requests, LocalRoot {
 
     private void lead(Consensus consensus) {
         Settings settings = SettingsInForce.over(host.settings(), machine.view());
-        Spell leading = new Spell(loop, consensus, machine, host.metrics().timer("weft.root.commit"));
-        spell = leading;
+        LeaderTerm leading =
+                new LeaderTerm(loop, consensus, machine, host.metrics().timer("weft.root.commit"));
+        leaderTerm = leading;
         histories.onElected(consensus.era());
         announce(leading, consensus);
         long timeoutNs = settings.get(ClusterSettings.FAILURE_TIMEOUT);
-        Coroner detector = new Coroner(
+        FailureDetector detector = new FailureDetector(
                 leading, machine, consensus, timeoutNs, host.metrics().counter("weft.root.deaths"));
-        coroner = detector;
+        failureDetector = detector;
         detector.start();
         agent.onJoined(
                 loop, cluster -> new SlowNodeDetector(leading, cluster, machine, consensus, detector, host).start());
@@ -353,7 +356,7 @@ public final class Root implements Requests, LocalRoot {
                 host.memory(),
                 shards.loads().totalBytes());
         new ShardPlanner(leading, machine, shards, consensus, settings.get(ClusterSettings.SHARDS), policy).start();
-        VoterKeeper keeper = new VoterKeeper(
+        VoterReplacer keeper = new VoterReplacer(
                 leading, machine, members, consensus, settings.get(ClusterSettings.VOTER_REPLACE_AFTER));
         keeper.start();
         SettingsInForce.Follower changes = new SettingsInForce.Follower(host.settings(), inForce -> {
@@ -365,8 +368,8 @@ public final class Root implements Requests, LocalRoot {
         machine.parts().forEach(part -> part.lead(leading));
     }
 
-    /** The spell's number comes from the log, so that nodes can tell the later of two leaders. */
-    private void announce(Spell leading, Consensus consensus) {
+    /** The leader term's number comes from the log, so that nodes can tell the later of two leaders. */
+    private void announce(LeaderTerm leading, Consensus consensus) {
         Settings settings = host.settings();
         leading.submit(
                 new Members.TakeLead(node, settings.get(NodeSettings.CLUSTER_ID), settings.get(NodeSettings.FAULTS)),
@@ -374,7 +377,7 @@ public final class Root implements Requests, LocalRoot {
                     List<String> addresses =
                             consensus.voters().stream().map(Voter::address).toList();
                     agent.onLeading(new Leader(
-                            led.spell(), led.viewVersion(), node, NodeSettings.address(settings), addresses));
+                            led.leaderTerm(), led.viewVersion(), node, NodeSettings.address(settings), addresses));
                 },
                 failure -> loop.schedule(settings.get(ClusterSettings.FAILURE_TIMEOUT) / Pinger.TICKS, () -> {
                     if (leading.isActive()) {

@@ -38,7 +38,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
 
     private final List<RootPart> parts = new ArrayList<>();
     private final Map<Integer, Function<byte[], Object>> commands = new HashMap<>();
-    private final Turns turns = new Turns();
+    private final SliceLedger ledger = new SliceLedger();
     private final List<ViewChange> changes = new ArrayList<>();
     private final List<Object> outcomes = new ArrayList<>();
     private final Proposal proposal = new Proposal();
@@ -65,7 +65,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
             long end,
             long wallMs,
             int faults,
-            List<Turns.Saved> turns,
+            List<SliceLedger.Saved> ledger,
             List<String> parts) {}
 
     private record SavedFacts(List<ViewChange.FactSet> facts) {}
@@ -90,7 +90,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
 
     /** How many slices a shard has had granted in its present generation. */
     long grantedSlices(ShardInfo shard) {
-        return turns.grantedSlices(shard);
+        return ledger.grantedSlices(shard);
     }
 
     void setFaults(int clusterFaults) {
@@ -124,7 +124,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     }
 
     private Object order(Proposal slice) {
-        Turns.Turn turn = turns.of(slice);
+        SliceLedger.Turn turn = ledger.of(slice);
         if (turn == null) {
             return new Failure(Failure.Code.FENCED, "shard " + slice.shard() + " has a new generation");
         }
@@ -160,7 +160,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     private void finishEpoch() {
         Epoch epoch = Epoch.finish(epochBytes, grantedSlices);
         nextEpoch++;
-        viewConfirmedByShards = turns.lowestViewVersion();
+        viewConfirmedByShards = ledger.lowestViewVersion();
         for (RootPart part : parts) {
             part.onEpoch(epoch);
         }
@@ -185,7 +185,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         changes.add(change);
         if (change instanceof ViewChange.ShardsSet set) {
             checkBucketsCovered();
-            turns.follow(view);
+            ledger.follow(view);
             generationBegan |= set.changed().stream().anyMatch(shard -> shard.firstEpoch() == nextEpoch);
         }
         return view.version();
@@ -206,7 +206,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         List<String> names = savedParts().stream().map(RootPart::name).toList();
         out.writeByte(view.upgraded() ? SNAPSHOT_VERSION : 1);
         Wire.write(
-                out, Saved.class, new Saved(WholeView.of(view), nextEpoch, end, wallMs, faults, turns.save(), names));
+                out, Saved.class, new Saved(WholeView.of(view), nextEpoch, end, wallMs, faults, ledger.save(), names));
         if (view.upgraded()) {
             Wire.write(
                     out,
@@ -244,8 +244,8 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         end = saved.end;
         wallMs = saved.wallMs;
         faults = saved.faults;
-        turns.load(saved.turns);
-        viewConfirmedByShards = turns.lowestViewVersion();
+        ledger.load(saved.ledger);
+        viewConfirmedByShards = ledger.lowestViewVersion();
         saved.parts.forEach(name -> part(name).load(in.readSlice(in.readInt())));
         saved.parts.forEach(name -> part(name).loadBlocks(in));
         observer.onApplied(0, List.of(), List.of());

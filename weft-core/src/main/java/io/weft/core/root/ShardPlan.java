@@ -93,7 +93,7 @@ final class ShardPlan {
         if (leaving.isEmpty()) {
             return null;
         }
-        Placement placement = placementWithout(leaving);
+        ShardPlacement placement = placementWithout(leaving);
         List<Slot> slots = new ArrayList<>();
         for (ShardInfo shard : leaving) {
             Member owner = placement.takeOwner(shard.standby());
@@ -122,7 +122,7 @@ final class ShardPlan {
     }
 
     private @Nullable Rearrange recut(List<ShardInfo> run, int firstBucket, int endBucket) {
-        Placement placement = placementWithout(run);
+        ShardPlacement placement = placementWithout(run);
         List<Slot> slots = new ArrayList<>();
         int id = -1;
         for (int i = boundaryAt(firstBucket); i < boundaryAt(endBucket); i++) {
@@ -158,7 +158,7 @@ final class ShardPlan {
     }
 
     private @Nullable Rearrange balance(Predicate<Member> isSteady) {
-        Placement placement = new Placement(
+        ShardPlacement placement = new ShardPlacement(
                 SlowNodes.shardTakers(view).stream().filter(isSteady).toList(), view.shards(), view.leader());
         ShardInfo crowded = view.shards().stream()
                 .filter(this::isMovable)
@@ -210,10 +210,10 @@ final class ShardPlan {
         return member != null && member.takes(Role.SEQUENCER) && !slow.includes(member) ? member : null;
     }
 
-    private Placement placementWithout(List<ShardInfo> shards) {
+    private ShardPlacement placementWithout(List<ShardInfo> shards) {
         List<ShardInfo> others =
                 view.shards().stream().filter(shard -> !shards.contains(shard)).toList();
-        return new Placement(SlowNodes.shardTakers(view), others, view.leader());
+        return new ShardPlacement(SlowNodes.shardTakers(view), others, view.leader());
     }
 
     private static Rearrange move(ShardInfo shard, Member target) {

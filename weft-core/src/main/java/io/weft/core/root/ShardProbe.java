@@ -4,7 +4,7 @@ import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.OneCall;
 import io.weft.core.cluster.ShardInfo;
-import io.weft.core.shard.ShardRequests;
+import io.weft.core.cluster.ShardRequests;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.publish.ClosePublisher;

@@ -222,7 +222,7 @@ final class Shards implements RootPart {
 
     /** Replaces the standbys that are missing, and those that are closer to their owner than a newcomer is. */
     private void chooseStandbys(@Nullable Member newcomer) {
-        Placement placement = null;
+        ShardPlacement placement = null;
         List<ShardInfo> changed = new ArrayList<>();
         for (ShardInfo shard : state.view().shards()) {
             Member owner = state.view().members().get(shard.node());
@@ -255,11 +255,11 @@ final class Shards implements RootPart {
                 && !SlowNodes.in(state.view()).includes(standby)
                 && (newcomer == null
                         || !newcomer.takes(Role.SEQUENCER)
-                        || Placement.closeness(owner, standby) <= Placement.closeness(owner, newcomer));
+                        || ShardPlacement.closeness(owner, standby) <= ShardPlacement.closeness(owner, newcomer));
     }
 
-    private Placement placement() {
-        return new Placement(
+    private ShardPlacement placement() {
+        return new ShardPlacement(
                 SlowNodes.shardTakers(state.view()),
                 state.view().shards(),
                 state.view().leader());

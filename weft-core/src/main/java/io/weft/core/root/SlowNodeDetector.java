@@ -59,7 +59,7 @@ final class SlowNodeDetector {
     private final Cluster cluster;
     private final RootState state;
     private final Consensus consensus;
-    private final Coroner coroner;
+    private final FailureDetector failureDetector;
     private final Counter findings;
     private final SettingsInForce.Follower settings;
     private final RoundTrips trips;
@@ -78,13 +78,18 @@ final class SlowNodeDetector {
     private record Trend(long usualNs, int lateTicks) {}
 
     SlowNodeDetector(
-            Leadership leadership, Cluster cluster, RootState state, Consensus consensus, Coroner coroner, Host host) {
+            Leadership leadership,
+            Cluster cluster,
+            RootState state,
+            Consensus consensus,
+            FailureDetector failureDetector,
+            Host host) {
         this.leadership = leadership;
         this.loop = leadership.loop();
         this.cluster = cluster;
         this.state = state;
         this.consensus = consensus;
-        this.coroner = coroner;
+        this.failureDetector = failureDetector;
         this.findings = host.metrics().counter("weft.root.slow.nodes");
         this.settings = new SettingsInForce.Follower(host.settings(), inForce -> {
             long timeoutNs = inForce.get(ClusterSettings.FAILURE_TIMEOUT);
@@ -132,7 +137,7 @@ final class SlowNodeDetector {
 
     /** One that a round does not settle is measured less and less often. */
     private boolean isDisputeDue() {
-        if (!coroner.hasDispute()) {
+        if (!failureDetector.hasDispute()) {
             disputes.reset();
             return false;
         }

@@ -1,7 +1,7 @@
 package io.weft.core.segment;
 
 import io.weft.core.segment.SegmentInfo.Kind;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -17,8 +17,8 @@ public final class StoreMessages {
     /** The lane for all but batches, so that small records never wait behind bulk syncs. Repair orders use it too. */
     public static final int SYSTEM_LANE = 1 << Records.LANE_BITS;
 
-    static final int APPEND_HEADER_BYTES = 20;
-    static final int SYNCED_BYTES = 12;
+    public static final int APPEND_HEADER_BYTES = 20;
+    public static final int SYNCED_BYTES = 12;
 
     private StoreMessages() {}
 

@@ -81,7 +81,7 @@ public final class StoreSettings {
     }
 
     /** A broker holds f+1 open segments for each lane and up to twice as many detours, in under a fifth of its retention. */
-    static long mostSegmentBytes(Settings settings) {
+    public static long mostSegmentBytes(Settings settings) {
         return retentionBytes(settings, settings.get(NodeSettings.NODE_ID))
                 / 16
                 / ((settings.get(NodeSettings.FAULTS) + 1L) * settings.get(NodeSettings.LANES));

@@ -4,8 +4,8 @@ import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.Member;
+import io.weft.core.cluster.RequestLimiter;
 import io.weft.core.cluster.SettingsInForce;
-import io.weft.core.cluster.Turnstile;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Setting;
@@ -44,7 +44,7 @@ public final class SettingsAgent {
     public SettingsAgent(Settings own, Agent agent, FrontRoutes front) {
         this.own = own;
         this.inForce = own;
-        front.onRequest(ListSettings.class, new Turnstile<>(4, SettingsAgent::list));
+        front.onRequest(ListSettings.class, new RequestLimiter<>(4, SettingsAgent::list));
         front.onRequest(ChangeSettings.class, SettingsAgent::change);
         agent.onJoined(front.loop(), cluster -> {
             SettingsInForce.follow(cluster, own, this::onChange);

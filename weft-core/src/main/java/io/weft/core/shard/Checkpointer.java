@@ -2,7 +2,7 @@ package io.weft.core.shard;
 
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.segment.SegmentInfo;
-import io.weft.core.segment.SegmentWriter;
+import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Failure;

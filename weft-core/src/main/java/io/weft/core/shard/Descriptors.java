@@ -8,7 +8,7 @@ import io.weft.protocol.index.Tags;
  * service of the bucket's owner, with the shard's id as the lane.
  *
  * <p>While the connection lasts, each descriptor gets exactly one last answer on it, in any order, and perhaps a {@code
- * HELD} before that: see {@link Answers}. When the connection closes or the bucket's generation changes, the broker sends
+ * HELD} before that: see {@link ShardOutcomes}. When the connection closes or the bucket's generation changes, the broker sends
  * all its unanswered and parked descriptors again. A repeat does no harm.
  *
  * <p>The shard trusts the principal and the record's place, and that an order's message count is that of its record. It

@@ -1,11 +1,12 @@
 package io.weft.core.shard;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.ShardRequests;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.epoch.Granted;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
-import io.weft.protocol.segment.Records;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;

@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import io.weft.core.cluster.ShardRequests;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.publish.DeleteName;

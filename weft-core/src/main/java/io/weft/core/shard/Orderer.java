@@ -35,7 +35,7 @@ final class Orderer {
     private final Slices slices;
     private final OpenSegments segments;
     private final Holds holds;
-    private final AnswerFrames hints;
+    private final ShardOutcomeFrames hints;
     private final Descriptor descriptor = new Descriptor();
     private final Prefetcher prefetcher;
     private final LongPredicate keepHolding = this::keepHolding;
@@ -66,7 +66,7 @@ final class Orderer {
         this.slices = slices;
         this.segments = segments;
         this.holds = new Holds(context.brokers());
-        this.hints = new AnswerFrames(context.brokers());
+        this.hints = new ShardOutcomeFrames(context.brokers());
         this.prefetcher = new Prefetcher(buckets);
         this.startNs = startNs;
         this.firstId = context.firstIdentity();
@@ -84,7 +84,7 @@ final class Orderer {
             for (; at < end; at += Descriptors.BYTES) {
                 descriptor.read(from, frame, at);
                 if (slices.isFull()) {
-                    hints.add(descriptor, Answers.NOT_NOW, 0);
+                    hints.add(descriptor, ShardOutcomes.NOT_NOW, 0);
                 } else {
                     decideWithFollowers();
                 }
@@ -107,7 +107,7 @@ final class Orderer {
         for (int queue = 0; queue < holds.endQueue(); queue++) {
             while (holds.count(queue) > 0) {
                 holds.readLowest(queue, descriptor);
-                hints.add(descriptor, Answers.NOT_NOW, 0);
+                hints.add(descriptor, ShardOutcomes.NOT_NOW, 0);
                 holds.removeLowest(queue);
             }
             if (hints.size() >= Slices.MAX_ANSWERS) {
@@ -164,7 +164,7 @@ final class Orderer {
             boolean held = holds.contains(table.holds(row), descriptor.sequence);
             hints.add(descriptor, held ? Outcomes.STILL_HELD : Outcomes.RESEND, next);
         } else if (!isSegmentOpen()) {
-            hints.add(descriptor, segments.isKnown(descriptor.segment) ? Outcomes.RESEND : Answers.NOT_NOW, next);
+            hints.add(descriptor, segments.isKnown(descriptor.segment) ? Outcomes.RESEND : ShardOutcomes.NOT_NOW, next);
         } else if (descriptor.sequence > next) {
             hold(row);
         } else if (!hasRoomForOutcome(row)) {
@@ -196,7 +196,7 @@ final class Orderer {
         } else if (table.position(row, index) == Grants.LOST) {
             slices.answer(descriptor, Outcomes.LOST, 0);
         } else {
-            byte code = segments.isUpgraded() ? Answers.ORDERED_BEFORE : Outcomes.ORDERED;
+            byte code = segments.isUpgraded() ? ShardOutcomes.ORDERED_BEFORE : Outcomes.ORDERED;
             slices.answer(descriptor, code, table.position(row, index));
         }
     }

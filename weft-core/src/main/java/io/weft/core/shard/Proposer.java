@@ -5,7 +5,7 @@ import io.weft.core.cluster.ShardInfo;
 import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.SliceBody;
 import io.weft.core.segment.SegmentInfo;
-import io.weft.core.segment.SegmentWriter;
+import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Routes;

@@ -13,7 +13,7 @@ record SealedSlice(
         long viewVersion,
         long[] segments,
         int[] segmentEnds,
-        AnswerFrames answers,
+        ShardOutcomeFrames answers,
         List<Waiter> waiters,
         long sealedNs) {
     /** Exactly one of the two runs. */

@@ -3,11 +3,12 @@ package io.weft.core.shard;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.cluster.ShardRequests;
+import io.weft.core.cluster.Shortage;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.epoch.LocalRoot;
 import io.weft.core.host.Host;
 import io.weft.core.root.AskWarm;
-import io.weft.core.segment.Shortage;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -37,10 +38,10 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
     private final Loop loop;
     private final Descriptor stray = new Descriptor();
     private final SessionNumbers brokers = new SessionNumbers();
-    private final AnswerFrames strays = new AnswerFrames(brokers);
+    private final ShardOutcomeFrames strays = new ShardOutcomeFrames(brokers);
     private ShardSettings settings;
     /** Null until the node has joined. */
-    private @Nullable Placements placements;
+    private @Nullable ShardRunner placements;
 
     private Sequencer(Loop loop, ShardSettings settings) {
         this.settings = settings;
@@ -67,7 +68,7 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
                         cluster, host.settings(), inForce -> sequencer.settings = ShardSettings.of(inForce));
                 SequencerContext context = new SequencerContext(
                         host, cluster, epochs, tenant, () -> sequencer.settings, metrics, sequencer.brokers, shared);
-                sequencer.placements = new Placements(context, shard -> shard % loops == lane);
+                sequencer.placements = new ShardRunner(context, shard -> shard % loops == lane);
                 sequencer.placements.reconcile();
             });
         }
@@ -134,7 +135,7 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
                 at = shard.orderer.onDescriptors(from, frame, at);
             } else {
                 stray.read(from, frame, at);
-                strays.add(stray, Answers.NOT_NOW, 0);
+                strays.add(stray, ShardOutcomes.NOT_NOW, 0);
                 at += Descriptors.BYTES;
             }
         }

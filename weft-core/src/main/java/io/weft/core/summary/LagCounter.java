@@ -2,8 +2,8 @@ package io.weft.core.summary;
 
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.KafkaGroups;
-import io.weft.core.broker.ShardRouter;
 import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.ShardRouter;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.GroupState;

@@ -2,7 +2,7 @@ package io.weft.core.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.protocol.publish.Reports;
+import io.weft.protocol.publish.BrokerOutcomes;
 import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,7 +62,7 @@ class LaneSteeringTest {
             int clusterMbPerS, int fixedMs, int laneMbPerS, double least, double most) {
         Consolidation consolidation = new Consolidation(0);
         for (int ms = 0; ms < 30_000; ms++) {
-            double weight = (double) consolidation.weight(ms * MS) / Reports.FULL_WEIGHT;
+            double weight = (double) consolidation.weight(ms * MS) / BrokerOutcomes.FULL_WEIGHT;
             double mbPerS = clusterMbPerS * (weight + (1 - weight) / 12);
             consolidation.onBatch((int) (mbPerS * 1000));
             consolidation.onStored((long) (fixedMs * MS / Math.max(0.01, 1 - mbPerS / laneMbPerS)));

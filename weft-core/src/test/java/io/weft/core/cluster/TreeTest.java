@@ -11,7 +11,7 @@ class TreeTest {
     /** Ids are sparse, and every 25th node is down. */
     @Test
     void noNodeFeedsManyMoreThanTheFanoutAndEveryParentIsUpAndEarlier() {
-        ClusterView view = ClusterView.EMPTY.with(new ViewChange.SpellBegan(1, 3 * 2));
+        ClusterView view = ClusterView.EMPTY.with(new ViewChange.TermBegan(1, 3 * 2));
         for (int i = 1; i <= 1000; i++) {
             view = view.with(new ViewChange.MemberSet(
                     new Member(3 * i, i, "", "", "", "", List.of(), i % 25 != 1, false, false)));

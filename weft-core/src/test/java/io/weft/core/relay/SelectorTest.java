@@ -15,7 +15,7 @@ import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Principal;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -6,9 +6,9 @@ import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
 import io.weft.client.WeftException;
 import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.FencedOffsets;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
-import io.weft.kafka.common.Register;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.HistoryGate;
@@ -135,7 +135,9 @@ public final class Coordinator {
 
     /** Reads a group for a caller, without taking it. */
     static CompletableFuture<Optional<GroupInfo>> read(Groups store, Caller caller, String name) {
-        return completedFuture(name).thenRun(() -> check(caller, name)).thenCompose(ok -> Register.read(store, name));
+        return completedFuture(name)
+                .thenRun(() -> check(caller, name))
+                .thenCompose(ok -> FencedOffsets.read(store, name));
     }
 
     /** Refuses a name that the caller may not use. */
@@ -225,13 +227,13 @@ public final class Coordinator {
     }
 
     private CompletableFuture<Void> takeOver(String name, boolean create) {
-        return Register.read(store, name)
+        return FencedOffsets.read(store, name)
                 .thenCompose(seen -> seen.isEmpty() && !create
                         ? completedFuture(null)
-                        : Register.take(store, name, listeners.selfId()).thenAccept(taken -> hold(name, taken)));
+                        : FencedOffsets.take(store, name, listeners.selfId()).thenAccept(taken -> hold(name, taken)));
     }
 
-    private void hold(String name, Register.Taken taken) {
+    private void hold(String name, FencedOffsets.Taken taken) {
         if (!listeners.coordinates(name)) {
             throw Errors.NOT_COORDINATOR.exception();
         }

@@ -6,8 +6,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.KafkaGroups;
 import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.FencedOffsets;
 import io.weft.kafka.common.Futures;
-import io.weft.kafka.common.Register;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
@@ -66,7 +66,7 @@ final class Group {
     }
 
     private final Loop loop;
-    private final Register register;
+    private final FencedOffsets register;
     private final Idleness idleness;
     private final CommitOrder order;
     private final Map<String, Member> members = new LinkedHashMap<>();
@@ -80,7 +80,7 @@ final class Group {
     private boolean assigned;
     private boolean deposed;
 
-    Group(Loop loop, long process, Register.Taken taken) {
+    Group(Loop loop, long process, FencedOffsets.Taken taken) {
         this.loop = loop;
         this.register = taken.register();
         this.order = new CommitOrder(process, taken.offsets());

@@ -7,8 +7,8 @@ import io.weft.client.GroupInfo;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Weft;
+import io.weft.kafka.common.FencedOffsets;
 import io.weft.kafka.common.Futures;
-import io.weft.kafka.common.Register;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Loop;
@@ -84,10 +84,11 @@ public final class TopicTable {
         this.nodeId = nodeId;
         this.shared = shared;
         this.published = Futures.shared(weft::topicsAsync);
-        this.stored = Futures.shared(() -> Register.read(weft.groups(), GROUP).thenApply(info -> {
-            info.ifPresent(group -> learn(group.offsets()));
-            return info;
-        }));
+        this.stored =
+                Futures.shared(() -> FencedOffsets.read(weft.groups(), GROUP).thenApply(info -> {
+                    info.ifPresent(group -> learn(group.offsets()));
+                    return info;
+                }));
     }
 
     /** 0 for a topic that has not been resolved, or does not exist. */
@@ -198,7 +199,7 @@ public final class TopicTable {
         return stored.get()
                 .thenCompose(seen -> admissible(wanted).isEmpty()
                         ? completedFuture(Set.<String>of())
-                        : Register.take(weft.groups(), GROUP, nodeId).thenCompose(taken -> store(wanted, taken)))
+                        : FencedOffsets.take(weft.groups(), GROUP, nodeId).thenCompose(taken -> store(wanted, taken)))
                 .exceptionallyCompose(thrown -> {
                     if (!Futures.is(thrown, Failure.Code.FENCED) || attempt == ATTEMPTS) {
                         return failedFuture(thrown);
@@ -209,7 +210,7 @@ public final class TopicTable {
                 });
     }
 
-    private CompletableFuture<Set<String>> store(Map<String, Shape> wanted, Register.Taken taken) {
+    private CompletableFuture<Set<String>> store(Map<String, Shape> wanted, FencedOffsets.Taken taken) {
         learn(taken.offsets());
         Map<String, Offset> added = admissible(wanted);
         return taken.register().write(added).thenApply(done -> {

@@ -34,11 +34,11 @@ final class Survey {
     private final Loop loop;
     private final Sessions sessions;
     private final Weft weft;
-    private final Recent<Optional<Status.Report>> status;
-    private final Recent<List<GroupInfo>> groups;
-    private final Recent<Map<String, Lag>> lags;
-    private final Recent<Totals> totals;
-    private final Recent<Sample> sample;
+    private final CachedAnswer<Optional<Status.Report>> status;
+    private final CachedAnswer<List<GroupInfo>> groups;
+    private final CachedAnswer<Map<String, Lag>> lags;
+    private final CachedAnswer<Totals> totals;
+    private final CachedAnswer<Sample> sample;
 
     /** The vitals of the nodes that answered, and when they were asked by this node's monotonic clock. */
     record Sample(long atMs, List<Vitals> nodes) {}
@@ -59,18 +59,19 @@ final class Survey {
         this.loop = loop;
         sessions = new Sessions(loop, new Routes());
         weft = Weft.inNode(List.of(loop), ownAddress);
-        status = new Recent<>(() -> ask(ownAddress, new Status(), STATUS_NS), Optional.empty());
-        groups = new Recent<>(
+        status = new CachedAnswer<>(() -> ask(ownAddress, new Status(), STATUS_NS), Optional.empty());
+        groups = new CachedAnswer<>(
                 () -> weft.groups().listAsync().thenCompose(names -> describe(names, 0, new ArrayList<>())), List.of());
-        lags = new Recent<>(
+        lags = new CachedAnswer<>(
                 () -> groups.get().thenComposeAsync(all -> weft.groups().lagsAsync(all, false), loop), Map.of());
-        totals = new Recent<>(
+        totals = new CachedAnswer<>(
                 () -> {
                     long atMs = loop.nowNs() / 1_000_000;
                     return weft.log().topicTotalsAsync().thenApply(topics -> new Totals(atMs, topics));
                 },
                 new Totals(0, Map.of()));
-        sample = new Recent<>(() -> status.get().thenComposeAsync(this::takeSample, loop), new Sample(0, List.of()));
+        sample = new CachedAnswer<>(
+                () -> status.get().thenComposeAsync(this::takeSample, loop), new Sample(0, List.of()));
     }
 
     /** Empty while this node has not started, or does not answer. */

@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledHeapByteBuf;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

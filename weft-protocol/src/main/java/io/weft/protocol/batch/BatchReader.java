@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.MalformedException;
 import java.util.Arrays;
 import java.util.function.IntPredicate;

@@ -1,7 +1,7 @@
 package io.weft.protocol.index;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 
 /**
  * The layout of an entry, which says where one ordered batch lies and how many positions it takes, and has its

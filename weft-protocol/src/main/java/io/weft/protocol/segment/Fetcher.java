@@ -8,6 +8,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayList;

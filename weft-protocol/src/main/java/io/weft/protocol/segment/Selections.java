@@ -3,6 +3,7 @@ package io.weft.protocol.segment;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Batches;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.MalformedException;
 import java.nio.ByteBuffer;
 

@@ -8,7 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.MalformedException;
 import java.util.List;
 import java.util.Random;

@@ -1,9 +1,9 @@
 package io.weft.testing.process;
 
-import io.weft.cli.Caller;
 import io.weft.cli.bench.Bench;
 import io.weft.cli.bench.Result;
 import io.weft.cli.bench.Workload;
+import io.weft.cli.common.Caller;
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
 import io.weft.cli.local.LocalNode;

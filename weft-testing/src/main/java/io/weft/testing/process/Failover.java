@@ -1,8 +1,8 @@
 package io.weft.testing.process;
 
-import io.weft.cli.Output;
 import io.weft.cli.bench.Result;
 import io.weft.cli.bench.Workload;
+import io.weft.cli.common.Output;
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalNode;
 import io.weft.protocol.front.Status;

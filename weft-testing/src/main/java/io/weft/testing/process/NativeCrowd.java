@@ -3,7 +3,7 @@ package io.weft.testing.process;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofSeconds;
 
-import io.weft.cli.Caller;
+import io.weft.cli.common.Caller;
 import io.weft.cli.local.LocalCluster;
 import io.weft.cli.local.LocalNode;
 import io.weft.client.BatchCallback;

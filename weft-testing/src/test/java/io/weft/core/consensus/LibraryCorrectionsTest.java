@@ -25,13 +25,13 @@ class LibraryCorrectionsTest {
     void anAcknowledgementFromAnEarlierTermCommitsNothing() {
         ScriptedPeers peers = new ScriptedPeers(log(2, 5));
         peers.elect();
-        Library library = peers.library();
+        RaftInstance instance = peers.instance();
 
-        peers.send(SECOND, 2, new Appended(library.lastIndex(), 0));
+        peers.send(SECOND, 2, new Appended(instance.lastIndex(), 0));
         peers.run(2, Append.class);
         assertThat(peers.applied).isEmpty();
 
-        peers.send(SECOND, library.term(), new Appended(library.lastIndex(), 0));
+        peers.send(SECOND, instance.term(), new Appended(instance.lastIndex(), 0));
         peers.run(2, Append.class);
         assertThat(peers.applied).hasSize(4);
     }
@@ -47,9 +47,9 @@ class LibraryCorrectionsTest {
             }
         };
 
-        peers.await("it leads", peers.library()::leads);
+        peers.await("it leads", peers.instance()::leads);
 
-        assertThat(peers.library().term()).isEqualTo(10);
+        assertThat(peers.instance().term()).isEqualTo(10);
     }
 
     @Test
@@ -57,35 +57,35 @@ class LibraryCorrectionsTest {
         ScriptedPeers peers = new ScriptedPeers(log(2, 1));
         Entry vacating = new Entry(2, 2, null, SEATS.withSeat(SELF, SELF.vacated()));
         peers.send(SECOND, 2, new Append(1, 1, 1, List.of(vacating), 1, false));
-        peers.await("it has no seat", () -> !peers.library().isVoter());
+        peers.await("it has no seat", () -> !peers.instance().isVoter());
         peers.script = peers::support;
 
-        peers.onLoop(peers.library()::preVote);
+        peers.onLoop(peers.instance()::preVote);
 
         assertThat(peers.run(4, AskVote.class)).isEmpty();
-        assertThat(peers.library().leads()).isFalse();
+        assertThat(peers.instance().leads()).isFalse();
     }
 
     @Test
     void aLeaderDoesNotCommitAloneWhileASeatChangesHands() {
         ScriptedPeers peers = new ScriptedPeers(log(2, 1));
         peers.elect();
-        Library library = peers.library();
+        RaftInstance instance = peers.instance();
         peers.script = envelope -> {
             peers.support(envelope);
-            if (library.members().seats().contains(THIRD)) {
+            if (instance.members().seats().contains(THIRD)) {
                 peers.acknowledge(envelope);
             }
         };
 
         peers.onLoop(() -> peers.replica.leader().seats().admit(new JoinVoters(3, 2, THIRD.address())));
         peers.await(
-                "the old identity has left", () -> !library.members().seats().contains(THIRD));
+                "the old identity has left", () -> !instance.members().seats().contains(THIRD));
         peers.onLoop(() -> peers.replica.leader().replicate(new byte[1], done -> {}));
         peers.run(4, Append.class);
 
-        assertThat(library.commitIndex()).isLessThan(library.membersIndex());
-        assertThat(library.members().seats()).hasSize(3);
+        assertThat(instance.commitIndex()).isLessThan(instance.membersIndex());
+        assertThat(instance.members().seats()).hasSize(3);
     }
 
     @Test
@@ -106,7 +106,7 @@ class LibraryCorrectionsTest {
         peers.elect();
 
         assertThat(peers.run(30, Beat.class)).hasSizeGreaterThanOrEqualTo(2 * 29);
-        assertThat(peers.library().leads()).isTrue();
+        assertThat(peers.instance().leads()).isTrue();
     }
 
     @Test
@@ -121,7 +121,7 @@ class LibraryCorrectionsTest {
             peers.support(envelope);
             if (envelope.body() instanceof Append append
                     && append.prevIndex() > 5
-                    && peers.library().matchIndex(envelope.to()) == 0) {
+                    && peers.instance().matchIndex(envelope.to()) == 0) {
                 peers.answer(envelope, new Mismatch(append.prevIndex() + 1, 5, append.flow()));
             } else {
                 peers.acknowledge(envelope);

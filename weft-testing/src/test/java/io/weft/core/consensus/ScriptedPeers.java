@@ -61,12 +61,13 @@ final class ScriptedPeers implements Replica.Owner, Consensus.StateMachine {
         others.serve(Service.RAFT, List.of(new Host.Lane(peers, peerRoutes)));
         SimHost host = world.machine(SELF.address()).start(new Settings(Map.of("cluster.id", "test", "node.id", "1")));
         loop = host.newLoop("root");
-        Links links = new Links(loop, SELF.address(), Long.MAX_VALUE, envelope -> replica.receive(envelope));
+        VoterConnections links =
+                new VoterConnections(loop, SELF.address(), Long.MAX_VALUE, envelope -> replica.receive(envelope));
         host.serve(Service.RAFT, List.of(new Host.Lane(loop, links.accept(new Routes(), node -> {}))));
         LogStore store = new LogStore(host, loop, 1 << 16);
-        Parts parts = new Parts(loop, store, links, new Applier(this), TICK.toNanos(), 1024);
+        RaftContext context = new RaftContext(loop, store, links, new Applier(this), TICK.toNanos(), 1024);
         loop.execute(() -> store.read(found -> store.replace(image, () -> {
-            replica = new Replica(parts, image, SELF, null, this);
+            replica = new Replica(context, image, SELF, null, this);
             replica.start();
         })));
         await("it runs", () -> replica != null);
@@ -80,14 +81,14 @@ final class ScriptedPeers implements Replica.Owner, Consensus.StateMachine {
         return new Image(term, new Change.Base(1, 1, 1, SEATS), List.of(), entries);
     }
 
-    Library library() {
-        return replica.library();
+    RaftInstance instance() {
+        return replica.instance();
     }
 
     /** Has the peers elect it and echo its beats. They acknowledge no entry. */
     void elect() {
         script = this::support;
-        await("it leads", library()::leads);
+        await("it leads", instance()::leads);
     }
 
     void support(Envelope envelope) {

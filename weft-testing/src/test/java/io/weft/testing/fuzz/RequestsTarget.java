@@ -20,7 +20,7 @@ import io.weft.protocol.net.Session;
 import io.weft.protocol.net.Sessions;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.Submissions;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Request;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.formats.WireTypes;

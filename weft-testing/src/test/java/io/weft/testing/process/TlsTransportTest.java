@@ -7,7 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import io.weft.cli.setup.Authority;
+import io.weft.cli.keys.Authority;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Connection;

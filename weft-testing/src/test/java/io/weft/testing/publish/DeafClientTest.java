@@ -12,7 +12,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
-import io.weft.protocol.publish.Reports;
+import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.Submissions;
 import io.weft.testing.cluster.SimCluster;
 import java.util.List;
@@ -49,7 +49,8 @@ class DeafClientTest {
 
     private void connect() {
         Routes routes = new Routes()
-                .onFrame(FrameType.OUTCOMES, (session, body) -> answered += body.readableBytes() / Reports.BYTES);
+                .onFrame(
+                        FrameType.OUTCOMES, (session, body) -> answered += body.readableBytes() / BrokerOutcomes.BYTES);
         connection = Session.connect(loop, new Endpoint(cluster.machine(1).address(), Service.BROKER), routes)
                 .connection();
         connection.setReading(false);

@@ -21,8 +21,8 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.ListTopics;
-import io.weft.protocol.publish.Reports;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimNetwork.Verdict;
@@ -267,7 +267,7 @@ class PublisherTest {
         cluster.world()
                 .network()
                 .intercept(frame -> frame.type() == FrameType.OUTCOMES
-                                && frame.body().readableBytes() > Reports.HEADER_BYTES
+                                && frame.body().readableBytes() > BrokerOutcomes.HEADER_BYTES
                                 && delays[0]-- > 0
                         ? Verdict.delay(ofMillis(1000))
                         : frame.service() == Service.FRONT ? Verdict.delay(ofMillis(200)) : Verdict.DELIVER);

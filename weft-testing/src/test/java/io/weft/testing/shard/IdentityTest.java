@@ -7,7 +7,7 @@ import static io.weft.testing.shard.ShardRig.ask;
 import static io.weft.testing.shard.ShardRig.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.core.shard.ShardRequests;
+import io.weft.core.cluster.ShardRequests;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.DeleteName;

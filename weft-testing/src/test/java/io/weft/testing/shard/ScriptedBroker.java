@@ -8,9 +8,9 @@ import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.host.Host;
 import io.weft.core.segment.SegmentInfo;
-import io.weft.core.segment.SegmentWriter;
-import io.weft.core.shard.Answers;
 import io.weft.core.shard.Descriptors;
+import io.weft.core.shard.ShardOutcomes;
+import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -185,22 +185,22 @@ final class ScriptedBroker {
     }
 
     private void onAnswers(Session from, ByteBuf frame) {
-        for (int at = frame.readerIndex(); at < frame.writerIndex(); at += Answers.BYTES) {
-            long token = Answers.token(frame, at);
-            byte code = Answers.code(frame, at);
+        for (int at = frame.readerIndex(); at < frame.writerIndex(); at += ShardOutcomes.BYTES) {
+            long token = ShardOutcomes.token(frame, at);
+            byte code = ShardOutcomes.code(frame, at);
             Sent sent = unanswered.get(token);
             if (sent == null) {
                 continue;
             }
-            assertThat(Answers.publisher(frame, at)).isEqualTo(sent.publisher);
-            assertThat(Answers.sequence(frame, at)).isEqualTo(sent.sequence);
-            if (code == Answers.NOT_NOW && !sent.once) {
+            assertThat(ShardOutcomes.publisher(frame, at)).isEqualTo(sent.publisher);
+            assertThat(ShardOutcomes.sequence(frame, at)).isEqualTo(sent.sequence);
+            if (code == ShardOutcomes.NOT_NOW && !sent.once) {
                 sent.session = null;
             } else if (sent.persistent && (code == Outcomes.RESEND || code == Outcomes.RETRY)) {
                 unanswered.remove(token);
                 loop.schedule(PAUSE_NS, () -> start(sent));
             } else {
-                sent.answers.add(new Answer(code, Answers.value(frame, at)));
+                sent.answers.add(new Answer(code, ShardOutcomes.value(frame, at)));
                 if (code != Outcomes.HELD) {
                     unanswered.remove(token);
                 }

@@ -8,8 +8,8 @@ import static io.weft.testing.shard.ShardRig.giveUp;
 import static io.weft.testing.shard.ShardRig.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.core.shard.Answers;
 import io.weft.core.shard.Checkpoints;
+import io.weft.core.shard.ShardOutcomes;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.FrameType;
 import io.weft.testing.shard.ScriptedBroker.Answer;
@@ -108,7 +108,7 @@ class TakeoverTest {
 
         owner.resume();
 
-        assertThat(rig.lastAnswer(batch).code()).isIn(Answers.NOT_NOW, RESEND);
+        assertThat(rig.lastAnswer(batch).code()).isIn(ShardOutcomes.NOT_NOW, RESEND);
         assertThat(rig.log()).isEmpty();
     }
 

@@ -3,22 +3,22 @@ package io.weft.testing.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
+import io.weft.core.Store;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Member;
 import io.weft.core.host.Settings;
+import io.weft.core.replica.Pusher;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
-import io.weft.core.segment.Pusher;
 import io.weft.core.segment.SegmentInfo.Kind;
-import io.weft.core.segment.SegmentWriter;
-import io.weft.core.segment.Store;
+import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
-import io.weft.protocol.segment.Records;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.testing.sim.SimHost;
@@ -315,7 +315,7 @@ final class StoreRig {
 
         @Override
         public void onEnd(Runnable task) {
-            // This spell never ends.
+            // This leader term never ends.
         }
     }
 }

@@ -166,7 +166,7 @@ public final class Listener {
             try {
                 Sockets.tune(channel);
                 channel.config().setRecvByteBufAllocator(new ReadPlan());
-                channel.pipeline().addLast(new Greeter(Listener.this, loop, channel));
+                channel.pipeline().addLast(new Handshake(Listener.this, loop, channel));
                 loop.eventLoop().register(channel);
             } catch (RuntimeException e) {
                 channel.unsafe().closeForcibly();

@@ -13,7 +13,7 @@ import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
-import io.weft.protocol.segment.Records;
+import io.weft.protocol.record.Records;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;

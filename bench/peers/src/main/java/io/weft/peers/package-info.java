@@ -1,0 +1,2 @@
+/** Drivers with which the benchmark measures other replicated logs. */
+package io.weft.peers;

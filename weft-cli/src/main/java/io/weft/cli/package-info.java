@@ -1,0 +1,2 @@
+/** The {@code weft} command and its subcommands for operators. */
+package io.weft.cli;

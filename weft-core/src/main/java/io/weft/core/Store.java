@@ -1,0 +1,250 @@
+package io.weft.core;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.weft.core.cluster.Agent;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.Lineage;
+import io.weft.core.cluster.MemberMessages.AcceptRollback;
+import io.weft.core.host.Host;
+import io.weft.core.host.NodeSettings;
+import io.weft.core.repair.CopyChecker;
+import io.weft.core.repair.CopyManager;
+import io.weft.core.repair.Repairer;
+import io.weft.core.repair.Scrubber;
+import io.weft.core.replica.AppendLane;
+import io.weft.core.replica.DiskLoops;
+import io.weft.core.replica.FetchLane;
+import io.weft.core.replica.FreeFiles.Use;
+import io.weft.core.replica.JournalFiles;
+import io.weft.core.replica.LocalCopies;
+import io.weft.core.replica.Pusher;
+import io.weft.core.segment.StoreMessages;
+import io.weft.core.segment.StoreMessages.AskIntact;
+import io.weft.core.segment.StoreMessages.AskReplayed;
+import io.weft.core.segment.StoreMessages.Intact;
+import io.weft.core.segment.StoreSettings;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Wires a broker's replica of the segment store: a loop for appends and a few for fetches in each lane, and a system loop
+ * for the appends that are not batches and for keeping, repair and scrubbing.
+ */
+public final class Store {
+    private static final Logger LOG = LoggerFactory.getLogger(Store.class);
+
+    /** One append lane can feed many readers, whose sends cost more than its writes. */
+    private static final int FETCH_LOOPS_FOR_A_LANE = 4;
+
+    private static final long RETRY_NS = 50_000_000;
+    private static final long REPLAY_AGAIN_NS = 2_000_000_000L;
+
+    private final Host host;
+    private final Agent agent;
+    private final LocalCopies localCopies;
+    private final Pusher pusher;
+    private final int lanes;
+    private final boolean replayed;
+    /** Why the journals have not been replayed yet. It belongs to the system loop. */
+    private @Nullable Failure unreplayed;
+
+    private final List<Host.Lane> appendLanes = new ArrayList<>();
+
+    private Store(Host host, Agent agent, LocalCopies localCopies, Pusher pusher) {
+        this.host = host;
+        this.agent = agent;
+        this.localCopies = localCopies;
+        this.pusher = pusher;
+        this.replayed = replayJournals();
+        this.lanes = host.settings().get(NodeSettings.LANES);
+        Gauge.builder("weft.store.segments", localCopies, LocalCopies::size).register(host.metrics());
+        FunctionCounter.builder("weft.store.written.bytes", localCopies, LocalCopies::writtenBytes)
+                .register(host.metrics());
+    }
+
+    /** Reads the folder of segments, and serves {@code STORE} and {@code FETCH} once the node has joined. */
+    public static void start(Host host, Agent agent, Pusher pusher) {
+        Loop system = host.newLoop("store-system");
+        // The loop serves nobody yet, so it may block.
+        system.execute(() -> {
+            try {
+                LocalCopies localCopies = new LocalCopies(host.disk().folder("segments"), host.settings());
+                agent.onJoined(system, new Store(host, agent, localCopies, pusher)::startSystem);
+            } catch (IOException e) {
+                host.halt("cannot read the folder of segments: " + e.getMessage());
+            }
+        });
+    }
+
+    /** A node must start on a full disk. The copies that it could not complete count as missing until there is room. */
+    private boolean replayJournals() {
+        try {
+            new JournalFiles().replay(localCopies);
+            return true;
+        } catch (IOException e) {
+            LOG.warn("Cannot replay the journal, so its copies count as missing until that works: {}", e.getMessage());
+            onReplayFailed(e);
+            return false;
+        }
+    }
+
+    private void onReplayFailed(IOException cause) {
+        unreplayed = new Failure(
+                Failure.Code.FULL,
+                "its journal still holds data, and cannot be replayed (" + cause.getMessage()
+                        + "). Free 16 MiB for each lane or mend its disk, and it goes on by itself");
+    }
+
+    /** The keeper's disk loop does it, so no copy is sealed or replaced meanwhile. */
+    private void replayLater(Loop loop, DiskLoops managerDisk) {
+        loop.schedule(
+                REPLAY_AGAIN_NS,
+                () -> managerDisk.submit(
+                        () -> {
+                            new JournalFiles().replay(localCopies);
+                            return new Done();
+                        },
+                        done -> {
+                            unreplayed = null;
+                            LOG.info("The journal has been replayed");
+                        },
+                        failure -> {
+                            onReplayFailed(failure);
+                            replayLater(loop, managerDisk);
+                        }));
+    }
+
+    private void startSystem(Cluster cluster) {
+        boolean rolledBack = Arrays.stream(localCopies.segments())
+                .anyMatch(segment -> segment >= cluster.view().nextSegment());
+        Lineage lineage = cluster.view().fact(Lineage.class);
+        if (rolledBack && lineage != null && host.settings().get(StoreSettings.ACCEPT_LOSS)) {
+            // The new history skips the forgotten segments' ids, so the keeper finds them gone.
+            Runnable again = () -> cluster.loop().schedule(RETRY_NS, () -> startSystem(cluster));
+            cluster.askRoot(
+                    new AcceptRollback(
+                            lineage.history(), cluster.loop().random().nextLong(1, Long.MAX_VALUE)),
+                    done -> again.run(),
+                    failure -> again.run());
+            return;
+        }
+        if (!agreesWithRoot(cluster.view())) {
+            return;
+        }
+        Loop loop = cluster.loop();
+        DiskLoops managerDisk = new DiskLoops(host, loop, "store-keeper", 1);
+        DiskLoops bulkDisk = new DiskLoops(host, loop, "store-repair", 1);
+        CopyChecker checker = new CopyChecker(localCopies, loop.allocator());
+        long retentionBytes = host.settings().get(StoreSettings.RETENTION_BYTES);
+        CopyManager manager = new CopyManager(cluster, localCopies, checker, managerDisk, retentionBytes);
+        Scrubber scrubber = new Scrubber(host, loop, localCopies, manager, checker, bulkDisk);
+        Repairer repairer = new Repairer(host, cluster, localCopies, manager, checker, managerDisk, bulkDisk);
+        Routes routes = new AppendLane(host, cluster, localCopies, Use.SYSTEM, "store-system", AppendLane.NO_JOURNAL)
+                .routes()
+                .onRequest(StoreMessages.Repair.class, repairer::onOrder)
+                .onRequest(AskReplayed.class, (AskReplayed ask, Reply<Done> reply) -> {
+                    if (unreplayed == null) {
+                        reply.send(new Done());
+                    } else {
+                        reply.fail(unreplayed);
+                    }
+                })
+                .onRequest(AskIntact.class, (AskIntact ask, Reply<Intact> reply) -> {
+                    if (unreplayed != null && localCopies.has(ask.segment())) {
+                        // A recovery would cut the segment where the copy ends, and the journal may have the rest.
+                        reply.fail(
+                                Failure.Code.INVALID,
+                                "nothing is given up while node "
+                                        + cluster.self().id() + " runs: " + unreplayed.message());
+                        return;
+                    }
+                    bulkDisk.submit(
+                            () -> new Intact(checker.intactEnd(ask.segment(), ask.offset(), ask.length())),
+                            reply::send,
+                            failure -> reply.fail(AppendLane.failure(failure)));
+                });
+        if (!replayed) {
+            replayLater(loop, managerDisk);
+        }
+        serveFetches(segment -> loop.execute(() -> scrubber.suspect(segment)));
+        for (int i = 0; i < lanes; i++) {
+            startAppendLane(i, new Host.Lane(loop, routes));
+        }
+    }
+
+    /**
+     * A segment is written only after its registration has committed, and the view is from after this node joined. So a
+     * copy that the view has never heard of proves that the root has lost state, and would give positions out again.
+     */
+    private boolean agreesWithRoot(ClusterView view) {
+        long[] unknown = Arrays.stream(localCopies.segments())
+                .filter(segment -> segment >= view.nextSegment())
+                .toArray();
+        if (unknown.length > 0 && !host.settings().get(StoreSettings.ACCEPT_LOSS)) {
+            host.halt("the root has forgotten " + unknown.length
+                    + " segments that this broker has, so all its voters were"
+                    + " restored from old copies or recovered without the latest one. Bring back the voters' latest disks,"
+                    + " or start once with accept.root.loss=true to give those messages up");
+            return false;
+        }
+        try {
+            for (long segment : unknown) {
+                localCopies.discard(segment);
+            }
+            if (unknown.length > 0) {
+                localCopies.tend(0);
+            }
+            return true;
+        } catch (IOException e) {
+            host.halt("cannot delete a segment that the root has forgotten: " + e.getMessage());
+            return false;
+        }
+    }
+
+    private void serveFetches(LongConsumer onSuspect) {
+        List<Host.Lane> fetchLanes = new ArrayList<>();
+        for (int i = 0; i < FETCH_LOOPS_FOR_A_LANE * lanes; i++) {
+            Loop loop = host.newLoop("fetch-" + i);
+            Routes routes = new FetchLane(host, loop, localCopies, "fetch-" + i, onSuspect).routes();
+            fetchLanes.add(new Host.Lane(loop, pusher.addTo(routes, loop)));
+        }
+        host.serve(Service.FETCH, fetchLanes);
+    }
+
+    private void startAppendLane(int lane, Host.Lane system) {
+        String name = "store-" + lane;
+        int journal = replayed ? lane : AppendLane.NO_JOURNAL;
+        Loop loop = host.newLoop(name);
+        loop.execute(() -> {
+            Routes routes = new AppendLane(host, agent.cluster(loop), localCopies, Use.BATCHES, name, journal).routes();
+            system.loop().execute(() -> onAppendLane(new Host.Lane(loop, routes), system));
+        });
+    }
+
+    /** A writer does not know how many lanes a replica has, so every lane number is given its loop here. */
+    private void onAppendLane(Host.Lane lane, Host.Lane system) {
+        appendLanes.add(lane);
+        if (appendLanes.size() == lanes) {
+            List<Host.Lane> byNumber = new ArrayList<>();
+            for (int number = 0; number < StoreMessages.SYSTEM_LANE; number++) {
+                byNumber.add(appendLanes.get(number % lanes));
+            }
+            byNumber.add(system);
+            host.serve(Service.STORE, byNumber);
+        }
+    }
+}

@@ -1,0 +1,240 @@
+package io.weft.core.access;
+
+import io.weft.core.cluster.Agent;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.FrontRoutes;
+import io.weft.core.cluster.RequestLimiter;
+import io.weft.protocol.admin.AccessMessages;
+import io.weft.protocol.admin.AccessMessages.AddUser;
+import io.weft.protocol.admin.AccessMessages.ListUsers;
+import io.weft.protocol.admin.AccessMessages.RevokeUser;
+import io.weft.protocol.admin.AccessMessages.Rights;
+import io.weft.protocol.admin.AccessMessages.User;
+import io.weft.protocol.admin.AccessMessages.Users;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's copy of the {@link UserTable}, and the clients that it has admitted.
+ *
+ * <p>Credentials that the copy lacks are denied only after the root has been asked since they arrived, so a new token works
+ * at once on every node. While anyone is admitted the copy is refreshed twice a second, and the connections of a revoked
+ * user end then. With nobody admitted it is not kept up, and not believed. A node that cannot reach the root goes on with
+ * the copy that it has. Too many undecided clients are refused as unavailable.
+ *
+ * <p>Every node keeps all users, so the one that is asked to add a user refuses if its own memory would not hold them.
+ */
+public final class Authenticator {
+    private static final long REFRESH_NS = 500_000_000;
+    /** Wrong credentials cannot make a node ask the root more often than this. */
+    private static final long ASK_PAUSE_NS = 20_000_000;
+
+    private static final int MAX_WAITING = 50_000;
+    private static final String WITHOUT_ROOT =
+            ". Users are kept by the root. While that has no leader, `weft status` and `weft admin recover` work with a node's certificate in place of a token: --tls-cert node-1.pem --tls-key node-1.key";
+
+    // What a user takes on the heap, here and in the root together.
+    private static final int USER_BYTES = 1024;
+    private static final int NAME_BYTES = 128;
+
+    private final Loop loop;
+    private final MemoryShare memory;
+    private final Set<Visit> admitted = new LinkedHashSet<>();
+    private Map<String, UserPrincipal> byProof = Map.of();
+    private List<Visit> waiting = new ArrayList<>();
+    private @Nullable Cluster cluster;
+    private long version = -1;
+    private boolean keptUp;
+    private boolean asking;
+
+    /** One connection of a client. */
+    private static final class Visit {
+        final String proof;
+        final Consumer<Principal> onAdmitted;
+        final Consumer<Failure> onRefused;
+
+        @Nullable
+        UserPrincipal principal;
+
+        boolean gone;
+
+        Visit(String proof, Consumer<Principal> onAdmitted, Consumer<Failure> onRefused) {
+            this.proof = proof;
+            this.onAdmitted = onAdmitted;
+            this.onRefused = onRefused;
+        }
+    }
+
+    /** Also routes the requests that manage users. */
+    public Authenticator(Agent agent, FrontRoutes front, MemoryShare memory) {
+        this.loop = front.loop();
+        this.memory = memory;
+        front.onRequest(AddUser.class, new RequestLimiter<>(1, this::add));
+        front.forwardAdmin(RevokeUser.class, request -> request);
+        front.onRequest(
+                ListUsers.class, new RequestLimiter<ListUsers, Users>(1, FrontRoutes.asAdmin(request -> request)));
+        agent.onJoined(loop, joined -> {
+            cluster = joined;
+            loop.every(REFRESH_NS, () -> {
+                keptUp &= !admitted.isEmpty();
+                if (keptUp) {
+                    ask(joined);
+                }
+            });
+        });
+    }
+
+    /**
+     * Decides on a client, from any thread. {@code onRefused} can also follow {@code onAdmitted}, at a revocation.
+     *
+     * @param certificateName the common name in a certificate that the cluster's CA signed. It counts if there is no token
+     * @return what to run when the connection has ended
+     */
+    public Runnable check(
+            String token, String certificateName, Consumer<Principal> onAdmitted, Consumer<Failure> onRefused) {
+        String proof = proof(token.isEmpty() ? "" : AccessMessages.hash(token), certificateName);
+        Visit visit = new Visit(proof, onAdmitted, onRefused);
+        loop.execute(() -> arrive(visit));
+        return () -> loop.execute(() -> {
+            visit.gone = true;
+            admitted.remove(visit);
+        });
+    }
+
+    private void add(Cluster joined, AddUser request, Reply<Done> reply) {
+        if (!FrontRoutes.isAdmin(reply)) {
+            return;
+        }
+        refresh(
+                joined,
+                () -> {
+                    User user = request.user();
+                    boolean isRepeat = byProof.containsKey(proof(user.tokenHash(), user.name()));
+                    if (!isRepeat && memory.usedBytes() + bytes(user) > memory.limitBytes()) {
+                        reply.fail(memory.refusal(Failure.Code.FULL, "revoke some, or use prefixes such as orders.*"));
+                    } else {
+                        joined.askRoot(request, reply::send, reply::fail);
+                    }
+                },
+                reply::fail);
+    }
+
+    private static long bytes(User user) {
+        Rights rights = user.rights();
+        return USER_BYTES
+                + Stream.of(rights.publish(), rights.read(), rights.groups())
+                        .flatMap(List::stream)
+                        .mapToLong(name -> NAME_BYTES + 2L * name.length())
+                        .sum();
+    }
+
+    private static String proof(String tokenHash, String name) {
+        return tokenHash.isEmpty() ? "certificate " + name : "token " + tokenHash;
+    }
+
+    private void arrive(Visit visit) {
+        if (admit(visit)) {
+            return;
+        }
+        if (cluster == null || waiting.size() >= MAX_WAITING) {
+            visit.onRefused.accept(
+                    cannotCheck(cluster == null ? "it has not joined its cluster" + WITHOUT_ROOT : "it is busy"));
+            return;
+        }
+        waiting.add(visit);
+        ask(cluster);
+    }
+
+    private boolean admit(Visit visit) {
+        UserPrincipal principal = keptUp ? byProof.get(visit.proof) : null;
+        if (principal != null && !visit.gone) {
+            visit.principal = principal;
+            admitted.add(visit);
+            visit.onAdmitted.accept(principal);
+        }
+        return principal != null;
+    }
+
+    private void ask(Cluster joined) {
+        if (asking) {
+            return;
+        }
+        asking = true;
+        List<Visit> asked = waiting;
+        waiting = new ArrayList<>();
+        refresh(
+                joined,
+                () -> {
+                    keptUp = true;
+                    decide(
+                            joined,
+                            asked,
+                            new Failure(
+                                    Failure.Code.DENIED,
+                                    "the token or certificate is not known here, or was revoked. See `weft tokens list`"));
+                },
+                failure -> decide(joined, asked, cannotCheck(failure.message() + WITHOUT_ROOT)));
+    }
+
+    private void decide(Cluster joined, List<Visit> asked, Failure ifUnknown) {
+        for (Visit visit : asked) {
+            if (!admit(visit)) {
+                visit.onRefused.accept(ifUnknown);
+            }
+        }
+        loop.schedule(ASK_PAUSE_NS, () -> {
+            asking = false;
+            if (!waiting.isEmpty()) {
+                ask(joined);
+            }
+        });
+    }
+
+    /** A reply may be overtaken by that of a later question. */
+    private void refresh(Cluster joined, Runnable onDone, Consumer<Failure> onFailure) {
+        long known = version;
+        joined.askRoot(
+                new ListUsers(known),
+                users -> {
+                    if (users.version() != known && (version == known || users.version() > version)) {
+                        adopt(users);
+                    }
+                    onDone.run();
+                },
+                onFailure);
+    }
+
+    private void adopt(Users users) {
+        memory.take(users.users().stream().mapToLong(Authenticator::bytes).sum() - memory.usedBytes());
+        version = users.version();
+        byProof = new HashMap<>();
+        for (User user : users.users()) {
+            byProof.put(proof(user.tokenHash(), user.name()), new UserPrincipal(user));
+        }
+        for (Visit visit : List.copyOf(admitted)) {
+            UserPrincipal now = byProof.get(visit.proof);
+            if (now == null || !now.equals(visit.principal)) {
+                admitted.remove(visit);
+                visit.onRefused.accept(
+                        new Failure(Failure.Code.DENIED, "the credentials were revoked. Ask for new ones"));
+            }
+        }
+    }
+
+    private static Failure cannotCheck(String reason) {
+        return new Failure(Failure.Code.UNAVAILABLE, "this node cannot check credentials now: " + reason);
+    }
+}

@@ -1,0 +1,2 @@
+/** Users, their rights, and the keys of nodes. */
+package io.weft.core.access;

@@ -1,0 +1,2 @@
+/** Admits batches, has them stored, and describes them to their shards. */
+package io.weft.core.broker;

@@ -1,0 +1,128 @@
+package io.weft.core.catalog;
+
+import io.weft.core.cluster.Member;
+import io.weft.core.host.NodeSettings.Role;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses replicas. The brokers stand in a ring that alternates racks and machines, and a writer takes itself and its
+ * successors. So the groups are few and fixed, each broker has 2f peers, and all carry the same load. A stand-in for one of
+ * those comes from a far part of the ring, another for each start, so that load can leave a neighbourhood.
+ *
+ * <p>Brokers that are down keep their place. Their machines still count, as do those of brokers that are stopping: copies
+ * share a machine only in a cluster that has too few, never because some have failed or are being restarted.
+ */
+public final class ReplicaPlacement {
+    private final List<Member> ring;
+    private final int copies;
+    private final long machinesNeeded;
+
+    public ReplicaPlacement(Collection<Member> members, int copies) {
+        List<Member> brokers = members.stream()
+                .filter(member -> member.has(Role.BROKER) && (!member.draining() || member.departing()))
+                .toList();
+        List<Member> taking =
+                brokers.stream().filter(member -> !member.draining()).toList();
+        this.ring = alternate(alternate(taking, Member::machine), Member::rack);
+        this.copies = copies;
+        this.machinesNeeded = Math.min(copies, machines(brokers));
+    }
+
+    /**
+     * Completes a set of replicas with brokers that are up and pass a test.
+     *
+     * @param from the search starts at this node if it is a broker, and otherwise at a place that the number picks
+     * @return those given and then those added, or null if there are not enough
+     */
+    public @Nullable List<Member> complete(List<Member> given, int from, Predicate<Member> usable) {
+        List<Member> chosen = extend(given, from, usable);
+        return chosen.size() >= copies && isSpread(chosen) ? chosen : null;
+    }
+
+    /** A start for a search that is no node's id, so that the number alone picks the place. */
+    public static int anywhere(int number) {
+        return number | Integer.MIN_VALUE;
+    }
+
+    /** Whether replicas lie on enough machines. That can end when a machine joins the cluster. */
+    public boolean isSpread(List<Member> replicas) {
+        return machines(replicas) >= machinesNeeded;
+    }
+
+    /** As {@link #complete}, but returns as many as there are. */
+    public List<Member> extend(List<Member> given, int from, Predicate<Member> usable) {
+        List<Member> candidates = new ArrayList<>();
+        int first = indexOf(from);
+        int far = Math.max(1, ring.size() - copies);
+        int leap = Math.floorMod(HashCommon.murmurHash3(from), far);
+        for (int i = 0; i < ring.size(); i++) {
+            Member member = ring.get((first + (i < copies ? i : copies + (i + leap) % far)) % ring.size());
+            if (member.up() && usable.test(member)) {
+                candidates.add(member);
+            }
+        }
+        List<Member> chosen = new ArrayList<>(given);
+        // Looking far for another rack would send a small rack far more than its share.
+        List<Member> near = candidates.subList(0, Math.min(candidates.size(), 2 * copies));
+        add(chosen, near, copies, next -> isNew(chosen, next, Member::rack) && isNew(chosen, next, Member::machine));
+        add(chosen, candidates, copies, next -> isNew(chosen, next, Member::machine));
+        int sharing = chosen.size() - (int) machines(chosen);
+        add(
+                chosen,
+                candidates,
+                Math.min(copies, chosen.size() + copies - (int) machinesNeeded - sharing),
+                next -> isNew(chosen, next, Member::id));
+        return chosen;
+    }
+
+    private int indexOf(int node) {
+        for (int i = 0; i < ring.size(); i++) {
+            if (ring.get(i).id() == node) {
+                return i;
+            }
+        }
+        return ring.isEmpty() ? 0 : Math.floorMod(HashCommon.mix(node), ring.size());
+    }
+
+    private static void add(List<Member> chosen, List<Member> candidates, int limit, Predicate<Member> fits) {
+        for (int i = 0; i < candidates.size() && chosen.size() < limit; i++) {
+            if (fits.test(candidates.get(i))) {
+                chosen.add(candidates.get(i));
+            }
+        }
+    }
+
+    private static boolean isNew(List<Member> chosen, Member next, Function<Member, Object> key) {
+        return chosen.stream().noneMatch(member -> key.apply(member).equals(key.apply(next)));
+    }
+
+    private static long machines(List<Member> members) {
+        return members.stream().map(Member::machine).distinct().count();
+    }
+
+    /** Takes one member of each group in turn. */
+    private static List<Member> alternate(List<Member> members, Function<Member, String> group) {
+        Map<String, List<Member>> groups = new TreeMap<>();
+        for (Member member : members) {
+            groups.computeIfAbsent(group.apply(member), key -> new ArrayList<>())
+                    .add(member);
+        }
+        List<Member> result = new ArrayList<>();
+        for (int round = 0; result.size() < members.size(); round++) {
+            for (List<Member> each : groups.values()) {
+                if (round < each.size()) {
+                    result.add(each.get(round));
+                }
+            }
+        }
+        return result;
+    }
+}

@@ -1,0 +1,52 @@
+package io.weft.core.cluster;
+
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.wire.Failure;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Lets only a few requests of one kind be under way on a node, because their answers can be large. So neither this node nor
+ * the shard or root that it asks ever holds many of them. The others wait, and beyond {@link #MAX_WAITING} they are refused
+ * as unavailable.
+ */
+public final class RequestLimiter<Q, R> implements FrontRoutes.Handler<Q, R> {
+    private static final int MAX_WAITING = 1024;
+
+    private final FrontRoutes.Handler<Q, R> handler;
+    private final Queue<Runnable> waiting = new ArrayDeque<>();
+    private int free;
+
+    public RequestLimiter(int atOnce, FrontRoutes.Handler<Q, R> handler) {
+        this.free = atOnce;
+        this.handler = handler;
+    }
+
+    @Override
+    public void handle(Cluster cluster, Q request, Reply<R> reply) {
+        if (waiting.size() >= MAX_WAITING) {
+            reply.fail(Failure.Code.UNAVAILABLE, "too many such requests wait on this node: try again later");
+            return;
+        }
+        waiting.add(() -> {
+            if (reply.session().isOpen()) {
+                free--;
+                handler.handle(cluster, request, reply.then(() -> cluster.loop().execute(this::leave)));
+            } else {
+                reply.onUsed().run();
+            }
+        });
+        admit();
+    }
+
+    private void leave() {
+        free++;
+        admit();
+    }
+
+    private void admit() {
+        while (free > 0 && !waiting.isEmpty()) {
+            waiting.remove().run();
+        }
+    }
+}

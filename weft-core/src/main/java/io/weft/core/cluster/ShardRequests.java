@@ -1,0 +1,38 @@
+package io.weft.core.cluster;
+
+import io.weft.protocol.publish.ClosePublisher;
+import io.weft.protocol.publish.DeleteName;
+import io.weft.protocol.publish.NameNote;
+import io.weft.protocol.publish.OpenPublisher;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
+
+/**
+ * A client's requests as a broker passes them to the owner of {@code request.bucket()}, with who sent them. Each fails
+ * as unavailable if the node does not own the bucket or is not ready, and may then be repeated.
+ */
+public final class ShardRequests {
+    private ShardRequests() {}
+
+    /** A recovery asks a standby for a bucket that it has in memory. */
+    @Tag(0x237995DF)
+    public record CopyBucket(int bucket) implements Request<BucketCopy> {}
+
+    /** A checkpoint's payload, with every slice below an epoch. */
+    public record BucketCopy(long epoch, byte[] payload) {
+        public static final BucketCopy NONE = new BucketCopy(0, new byte[0]);
+    }
+
+    @Tag(0x00259A6A)
+    public record Open(long principal, OpenPublisher request) implements Request<OpenPublisher.Result> {}
+
+    @Tag(0x03E2EDD8)
+    public record Close(long principal, ClosePublisher request) implements Request<Done> {}
+
+    @Tag(0x00252412)
+    public record Note(long principal, NameNote request) implements Request<NameNote.Kept> {}
+
+    @Tag(0x79CB71CB)
+    public record Delete(long principal, boolean admin, DeleteName request) implements Request<DeleteName.Remaining> {}
+}

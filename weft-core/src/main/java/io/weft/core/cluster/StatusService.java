@@ -1,0 +1,209 @@
+package io.weft.core.cluster;
+
+import io.weft.core.cluster.MemberMessages.AskReport;
+import io.weft.core.cluster.MemberMessages.AskWaiting;
+import io.weft.core.cluster.MemberMessages.Waiting;
+import io.weft.core.host.NodeSettings;
+import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.host.Settings;
+import io.weft.core.segment.StoreMessages;
+import io.weft.core.segment.StoreMessages.AskRoom;
+import io.weft.protocol.front.Status;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.SharedQuestion;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Answers {@link Status}: from the root's leader if it answers, and otherwise from the cached view and from what the
+ * voters say that they wait for. Requests that arrive during one inquiry share the next, so clients cannot load the root.
+ */
+final class StatusService {
+    private static final long LEADER_NS = 1_200_000_000L;
+    private static final long VOTERS_NS = 300_000_000L;
+
+    /** Beyond this, a request is refused as unavailable. */
+    private static final int MAX_WAITING = 1024;
+
+    private final Settings settings;
+    private final ClusterHandle cluster;
+    private final SharedQuestion<Status.Report> status = new SharedQuestion<>(this::inquire);
+
+    StatusService(Settings settings, ClusterHandle cluster) {
+        this.settings = settings;
+        this.cluster = cluster;
+    }
+
+    void answer(Reply<Status.Report> reply) {
+        if (status.waiting() >= MAX_WAITING) {
+            reply.fail(Failure.Code.UNAVAILABLE, "too many requests for the status: try again later");
+            return;
+        }
+        status.ask(reply::send);
+    }
+
+    private void inquire(Consumer<Status.Report> onReport) {
+        if (cluster.rootLeader() == null) {
+            askVoters(onReport);
+        } else {
+            cluster.root()
+                    .ask(
+                            new AskReport(),
+                            LEADER_NS,
+                            report -> addAbsentVoters(report, next -> addBarredBrokers(next, onReport)),
+                            failure -> askVoters(onReport));
+        }
+    }
+
+    /** A restarted node is up a little before it votes again, and only the voter itself knows when that is. */
+    private void addAbsentVoters(Status.Report report, Consumer<Status.Report> onReport) {
+        List<Status.Node> voters =
+                report.nodes().stream().filter(Status.Node::voter).toList();
+        List<String> asked = voters.stream()
+                .filter(Status.Node::up)
+                .map(Status.Node::address)
+                .toList();
+        OneCall.sendToAll(
+                cluster.loop(),
+                asked,
+                Service.ROOT,
+                new AskWaiting(),
+                VOTERS_NS,
+                answers -> onReport.accept(report.withAbsentVoters(voters.stream()
+                        .filter(voter -> !answers.containsValue(new Waiting(voter.id(), "")))
+                        .map(Status.Node::id)
+                        .toList())));
+    }
+
+    /** Only a broker knows whether it can store. Asking f+1 is enough, unless one of them cannot. */
+    private void addBarredBrokers(Status.Report report, Consumer<Status.Report> onReport) {
+        if (!report.ready()) {
+            addUnreplayedJournals(report, onReport);
+            return;
+        }
+        List<Member> brokers = cluster.view().members().values().stream()
+                .filter(member -> member.takes(Role.BROKER))
+                .toList();
+        Consumer<SortedMap<Integer, Failure>> judge = barred -> onReport.accept(
+                barred.isEmpty() || brokers.size() - barred.size() > report.faults()
+                        ? report
+                        : report.notReady(describe(barred)));
+        findBarred(brokers.subList(0, Math.min(brokers.size(), report.faults() + 1)), 0, new AskRoom(), barred -> {
+            if (barred.isEmpty()) {
+                judge.accept(barred);
+            } else {
+                findBarred(brokers, 0, new AskRoom(), judge);
+            }
+        });
+    }
+
+    /** To the root, a copy whose end is still in a journal is missing. Giving it up would be the wrong advice. */
+    private void addUnreplayedJournals(Status.Report report, Consumer<Status.Report> onReport) {
+        if (!report.waitingFor().contains("`weft admin recover`")
+                || !cluster.view().upgraded()) {
+            onReport.accept(report);
+            return;
+        }
+        List<Member> brokers = cluster.view().members().values().stream()
+                .filter(member -> member.up() && member.has(Role.BROKER))
+                .toList();
+        findBarred(brokers, StoreMessages.SYSTEM_LANE, new StoreMessages.AskReplayed(), barred -> {
+            barred.values().removeIf(failure -> failure.code() != Failure.Code.FULL);
+            onReport.accept(
+                    barred.isEmpty()
+                            ? report
+                            : report.notReady("brokers " + barred.keySet() + " to complete their copies. Node "
+                                    + barred.firstKey() + " says: "
+                                    + barred.values().iterator().next().message()));
+        });
+    }
+
+    private static String describe(SortedMap<Integer, Failure> barred) {
+        return barred.entrySet().stream()
+                .filter(broker -> broker.getValue().code() != Failure.Code.FULL)
+                .findFirst()
+                .map(broker -> "brokers " + barred.keySet() + ", which can store nothing. Node " + broker.getKey()
+                        + " says: " + broker.getValue().message())
+                .orElse("disk space: brokers " + barred.keySet() + " are full, so publishes are refused. Trim the log,"
+                        + " set retention.bytes or add brokers");
+    }
+
+    /** A broker that does not answer this node is left to the root, which declares it dead if it is. */
+    private void findBarred(
+            List<Member> brokers, int lane, Request<Done> question, Consumer<SortedMap<Integer, Failure>> onDone) {
+        SortedMap<Integer, Failure> barred = new TreeMap<>();
+        Set<Member> unanswered = new HashSet<>(brokers);
+        for (Member broker : brokers) {
+            Runnable onEnded = () -> {
+                if (unanswered.remove(broker) && unanswered.isEmpty()) {
+                    onDone.accept(barred);
+                }
+            };
+            Endpoint store = new Endpoint(broker.address(), Service.STORE, lane);
+            OneCall.send(cluster.loop(), store, question, VOTERS_NS, done -> onEnded.run(), failure -> {
+                if (failure.code() != Failure.Code.UNREACHABLE) {
+                    barred.put(broker.id(), failure);
+                }
+                onEnded.run();
+            });
+        }
+        if (brokers.isEmpty()) {
+            onDone.accept(barred);
+        }
+    }
+
+    /** Where voters are likely to be, this node among them if it may be one. */
+    List<String> voters() {
+        Set<String> voters =
+                new LinkedHashSet<>(LeaderFinder.voters(cluster.leader(), settings.get(NodeSettings.SEEDS)));
+        if (cluster.self().has(Role.ROOT)) {
+            voters.add(cluster.self().address());
+        }
+        return List.copyOf(voters);
+    }
+
+    private void askVoters(Consumer<Status.Report> onReport) {
+        List<String> voters = voters();
+        OneCall.sendToAll(cluster.loop(), voters, Service.ROOT, new AskWaiting(), VOTERS_NS, answers -> {
+            Set<String> reasons = new LinkedHashSet<>(List.of("a leader of the root"));
+            for (String voter : voters) {
+                Waiting said = answers.get(voter);
+                if (said == null) {
+                    reasons.add("the voter at " + voter + " does not answer");
+                } else if (!said.reason().isEmpty()
+                        && reasons.stream().noneMatch(told -> told.endsWith(said.reason()))) {
+                    reasons.add("node " + said.node() + " waits for " + said.reason());
+                }
+            }
+            onReport.accept(withoutLeader(String.join("; ", reasons)));
+        });
+    }
+
+    private Status.Report withoutLeader(String waitingFor) {
+        ClusterView view = cluster.view();
+        return new Status.Report(
+                settings.get(NodeSettings.CLUSTER_ID),
+                cluster.self().id(),
+                settings.get(NodeSettings.FAULTS),
+                0,
+                view.start(),
+                -1,
+                false,
+                waitingFor,
+                StatusViews.nodes(view, member -> cluster.leader().voters().contains(member.address()), member -> 0),
+                StatusViews.shards(view),
+                view.shards().size(),
+                0,
+                List.of());
+    }
+}

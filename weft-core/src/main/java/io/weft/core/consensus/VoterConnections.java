@@ -1,0 +1,104 @@
+package io.weft.core.consensus;
+
+import io.weft.core.consensus.Messages.Envelope;
+import io.weft.core.consensus.Messages.Letter;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Session;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+
+/**
+ * The connections between voters: one each way for each node. Answers go back the way their requests came, so the asking
+ * side can tell a silent connection, and replaces it. A message that finds its connection full is dropped.
+ */
+final class VoterConnections {
+    private final Loop loop;
+    private final String ownAddress;
+    private final long patienceNs;
+    private final Consumer<Envelope> onEnvelope;
+    private final Routes answers;
+    private final Map<Integer, Link> links = new HashMap<>();
+    private final Map<Integer, Session> askers = new HashMap<>();
+    private final Map<Integer, String> addresses = new HashMap<>();
+
+    VoterConnections(Loop loop, String address, long patienceNs, Consumer<Envelope> onEnvelope) {
+        this.loop = loop;
+        this.ownAddress = address;
+        this.patienceNs = patienceNs;
+        this.onEnvelope = onEnvelope;
+        this.answers = new Routes().onNotice(Letter.class, (session, letter) -> {
+            Envelope envelope = letter.envelope();
+            Link link = links.get(envelope.from().node());
+            if (link != null) {
+                link.unanswered = false;
+            }
+            onEnvelope.accept(envelope);
+        });
+    }
+
+    /** Adds the routes for accepted connections. {@code onHangUp} gets a node whose connection has broken. */
+    Routes accept(Routes routes, IntConsumer onHangUp) {
+        return routes.onNotice(Letter.class, (session, letter) -> {
+                    Envelope envelope = letter.envelope();
+                    seen(envelope.from().node(), letter.replyTo());
+                    Session old = askers.put(envelope.from().node(), session);
+                    if (old != null && old != session) {
+                        old.close();
+                    }
+                    onEnvelope.accept(envelope);
+                })
+                .onClose((session, cause) -> askers.entrySet().stream()
+                        .filter(asker -> asker.getValue() == session)
+                        .map(Map.Entry::getKey)
+                        .findAny()
+                        .ifPresent(onHangUp::accept));
+    }
+
+    /** Notes where a node was last seen, which may not be where the log has it. */
+    void seen(int node, String address) {
+        addresses.put(node, address);
+    }
+
+    String address(Identity peer) {
+        return addresses.getOrDefault(peer.node(), peer.address());
+    }
+
+    void send(Envelope envelope) {
+        Session session = envelope.body().isAnswer() ? askers.get(envelope.to().node()) : asking(envelope.to());
+        if (session != null && session.isOpen() && session.connection().isWritable()) {
+            session.tell(new Letter(ownAddress, envelope));
+        }
+    }
+
+    private Session asking(Identity peer) {
+        long nowNs = loop.nowNs();
+        Link link = links.get(peer.node());
+        if (link != null && link.unanswered && nowNs - link.askedNs > patienceNs) {
+            link.session.close();
+        }
+        if (link == null || !link.session.isOpen()) {
+            link = new Link(Session.connect(loop, new Endpoint(address(peer), Service.RAFT), answers));
+            links.put(peer.node(), link);
+        }
+        if (!link.unanswered) {
+            link.unanswered = true;
+            link.askedNs = nowNs;
+        }
+        return link.session;
+    }
+
+    private static final class Link {
+        final Session session;
+        boolean unanswered;
+        long askedNs;
+
+        Link(Session session) {
+            this.session = session;
+        }
+    }
+}

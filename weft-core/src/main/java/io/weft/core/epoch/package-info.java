@@ -1,0 +1,2 @@
+/** Slices and epochs, as they are proposed, granted and stored. */
+package io.weft.core.epoch;

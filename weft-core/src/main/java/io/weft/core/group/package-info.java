@@ -1,0 +1,2 @@
+/** Consumer groups, which live in the shards. */
+package io.weft.core.group;

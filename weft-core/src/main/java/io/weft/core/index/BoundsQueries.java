@@ -1,0 +1,95 @@
+package io.weft.core.index;
+
+import io.weft.core.cluster.Cluster;
+import io.weft.core.index.EpochMessages.AskProgress;
+import io.weft.core.index.EpochMessages.Progress;
+import io.weft.protocol.index.IndexMessages.AskBounds;
+import io.weft.protocol.index.IndexMessages.Bounds;
+import io.weft.protocol.index.IndexMessages.Found;
+import io.weft.protocol.index.IndexMessages.SeekTime;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.SharedQuestion;
+import io.weft.protocol.wire.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Answers readers' questions about bounds and times, so that the root hears each question from
+ * a node once, however many readers ask it.
+ */
+final class BoundsQueries {
+    /** Beyond this many that wait, a question is refused as unavailable. */
+    private static final int MOST_WAITING = 65_536;
+
+    private final Epochs epochs;
+    private final List<Seek> seeks = new ArrayList<>();
+    private final SharedQuestion<Consumer<Asker>> rootProgress;
+
+    BoundsQueries(Cluster cluster, Epochs epochs, Routes routes) {
+        this.rootProgress = new SharedQuestion<>(onAnswer -> cluster.askRoot(
+                new AskProgress(),
+                answer -> onAnswer.accept(asker -> asker.then.accept(answer)),
+                failure -> onAnswer.accept(asker -> asker.reply.fail(failure))));
+        this.epochs = epochs;
+        routes.onRequest(AskBounds.class, this::onAskBounds).onRequest(SeekTime.class, this::onSeekTime);
+    }
+
+    boolean awaitsEpochs() {
+        return !seeks.isEmpty();
+    }
+
+    /** Answers the seeks that waited for epochs. */
+    void pump() {
+        seeks.removeIf(this::answer);
+    }
+
+    private void onAskBounds(AskBounds ask, Reply<Bounds> reply) {
+        withProgress(reply, progress -> reply.send(new Bounds(progress.start(), progress.end())));
+    }
+
+    private void onSeekTime(SeekTime seek, Reply<Found> reply) {
+        withProgress(reply, progress -> {
+            seeks.add(new Seek(seek, progress, reply));
+            pump();
+        });
+    }
+
+    private boolean answer(Seek seek) {
+        Progress progress = seek.progress;
+        if (!seek.reply.session().isOpen() || epochs.endEpoch() < progress.nextEpoch()) {
+            return !seek.reply.session().isOpen();
+        }
+        Lookup lookup = epochs.find(Key.TIME, seek.request.wallMs());
+        if (lookup instanceof Lookup.Found found) {
+            seek.reply.send(
+                    new Found(Math.max(progress.start(), found.epochs().get(0).firstPosition())));
+        } else if (lookup == Lookup.Missing.TRIMMED) {
+            withProgress(seek.reply, fresh -> seek.reply.send(new Found(fresh.start())));
+        } else if (epochs.isAfterAll(seek.request.wallMs())) {
+            seek.reply.send(new Found(progress.end()));
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private void withProgress(Reply<?> reply, Consumer<Progress> then) {
+        if (admit(reply)) {
+            rootProgress.ask(outcome -> outcome.accept(new Asker(reply, then)));
+        }
+    }
+
+    private boolean admit(Reply<?> reply) {
+        boolean room = rootProgress.waiting() + seeks.size() < MOST_WAITING;
+        if (!room) {
+            reply.fail(Failure.Code.UNAVAILABLE, "this index server has too many open questions: ask another");
+        }
+        return room;
+    }
+
+    private record Asker(Reply<?> reply, Consumer<Progress> then) {}
+
+    private record Seek(SeekTime request, Progress progress, Reply<Found> reply) {}
+}

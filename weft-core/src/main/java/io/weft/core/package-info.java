@@ -1,0 +1,2 @@
+/** Wires a node's roles together. Start at {@link io.weft.core.Node}. */
+package io.weft.core;

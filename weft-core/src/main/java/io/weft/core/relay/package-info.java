@@ -1,0 +1,2 @@
+/** Caches ordered bytes, and feeds them to readers. */
+package io.weft.core.relay;

@@ -1,0 +1,102 @@
+package io.weft.core.repair;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.weft.core.catalog.CatalogMessages.Closed;
+import io.weft.core.host.Disk;
+import io.weft.core.host.StoredRecords;
+import io.weft.core.replica.Copy;
+import io.weft.core.replica.LocalCopies;
+import io.weft.core.replica.SegmentFiles;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+
+/**
+ * Checks copies as the medium has them, since the page cache can hide damage until the power is cut. Its calls block, so
+ * they belong on a disk loop.
+ */
+public final class CopyChecker {
+    /** What {@link #check} returns for a copy that is missing, short, unreadable or damaged. */
+    static final int BAD = -1;
+
+    private final LocalCopies localCopies;
+    private final ByteBufAllocator allocator;
+
+    public CopyChecker(LocalCopies localCopies, ByteBufAllocator allocator) {
+        this.localCopies = localCopies;
+        this.allocator = allocator;
+    }
+
+    /**
+     * Checks the next run of records below a length, and the header with the first. Returns the offset after the run.
+     *
+     * @throws IOException if the file cannot be opened, which says nothing about the copy
+     */
+    int check(long segment, int length, int offset) throws IOException {
+        if (offset == 0) {
+            localCopies.closeIfIdle(segment);
+        }
+        Copy copy = localCopies.pin(segment);
+        if (copy == null) {
+            return BAD;
+        }
+        try {
+            // Readers use this handle, so it must be the file that is checked. A file that is gone comes back empty.
+            localCopies.open(copy);
+            try (Disk.Reader file = localCopies.openUncached(copy)) {
+                return check(file, segment, length, offset);
+            }
+        } catch (FileNotFoundException e) {
+            return BAD;
+        } finally {
+            localCopies.unpin(copy);
+        }
+    }
+
+    private int check(Disk.Reader file, long segment, int length, int offset) {
+        try {
+            if (offset == 0 && SegmentFiles.readHeader(file) != segment) {
+                return BAD;
+            }
+        } catch (IOException e) {
+            return BAD;
+        }
+        int intact = StoredRecords.intactRun(file, allocator, SegmentFiles.HEADER_BYTES, segment, offset, length);
+        return intact == 0 ? BAD : offset + intact;
+    }
+
+    boolean isIntact(Closed segment) throws IOException {
+        return intactEnd(segment.id(), 0, segment.length()) == segment.length();
+    }
+
+    /** Where the undamaged records that start at an offset end, up to a length. */
+    public int intactEnd(long segment, int offset, int length) throws IOException {
+        int end = offset;
+        for (int next = offset; next != BAD && end < length; end = Math.max(end, next)) {
+            next = check(segment, length, end);
+        }
+        return end;
+    }
+
+    /**
+     * Seals the copy of a closed segment if it is all there. A file that an earlier process left open is read through,
+     * since its size says nothing: it may be from an old disk, and end in another segment's bytes.
+     */
+    boolean seal(Closed segment) throws IOException {
+        Copy copy = localCopies.pin(segment.id());
+        if (copy == null) {
+            return false;
+        }
+        try {
+            localCopies.open(copy);
+            localCopies.sync(copy);
+            boolean whole =
+                    copy.readableBytes >= segment.length() && (copy.sealed || copy.writtenHere || isIntact(segment));
+            if (whole) {
+                localCopies.seal(copy, segment.length());
+            }
+            return whole;
+        } finally {
+            localCopies.unpin(copy);
+        }
+    }
+}

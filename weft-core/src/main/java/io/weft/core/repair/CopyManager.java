@@ -1,0 +1,300 @@
+package io.weft.core.repair;
+
+import io.weft.core.catalog.CatalogMessages.AskCopies;
+import io.weft.core.catalog.CatalogMessages.AskFates;
+import io.weft.core.catalog.CatalogMessages.Closed;
+import io.weft.core.catalog.CatalogMessages.CopiesMissing;
+import io.weft.core.catalog.CatalogMessages.Fates;
+import io.weft.core.catalog.CatalogMessages.Inventoried;
+import io.weft.core.catalog.CatalogMessages.ShedCopies;
+import io.weft.core.catalog.CatalogMessages.Turn;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.ClusterView;
+import io.weft.core.replica.DiskLoops;
+import io.weft.core.replica.LocalCopies;
+import io.weft.core.segment.SegmentInfo.Kind;
+import io.weft.core.segment.SegmentInfo.Replica;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Request;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a broker's local copies and the catalog in agreement: takes the inventory, seals closed copies, reports missing ones,
+ * and is the only one to delete any.
+ *
+ * <p>A copy is deleted for one of two reasons. Its segment is gone, which is final, so it does not matter how old the
+ * news is. Or the catalog has answered this node's own command that f+1 others hold it, and no repair of it has run here
+ * since that command was sent. The keeper does one step at a time, and every step can be done again.
+ */
+public final class CopyManager {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyManager.class);
+    private static final long TICK_NS = 50_000_000;
+    private static final long ASK_AGAIN_NS = 2_000_000_000L;
+    private static final int MAX_ASKED = 4096;
+
+    private final Cluster cluster;
+    private final LocalCopies localCopies;
+    private final CopyChecker checker;
+    private final DiskLoops disk;
+    private final long retentionBytes;
+    private final Holdings listed = new Holdings();
+    /** Copies whose fate has not been asked, or was not decided. */
+    private final LongLinkedOpenHashSet unsettled = new LongLinkedOpenHashSet();
+
+    private final LongLinkedOpenHashSet unlisted = new LongLinkedOpenHashSet();
+    private final LongLinkedOpenHashSet missing = new LongLinkedOpenHashSet();
+    /** The segments that a repair or a deletion is under way for, which shuts out the other. */
+    private final LongLinkedOpenHashSet claimed = new LongLinkedOpenHashSet();
+
+    private Replica self = new Replica(0, 0);
+    private long turns;
+    /** The last segment that the inventory has covered. */
+    private long inventoryAt;
+
+    private boolean inventoried;
+    private boolean busy;
+    private boolean tending;
+    private long nextFloorsNs;
+    private long nextShedNs;
+    private long nextWarningNs;
+
+    /** {@code disk} has one loop, so files are renamed in the order of asking. */
+    public CopyManager(
+            Cluster cluster, LocalCopies localCopies, CopyChecker checker, DiskLoops disk, long retentionBytes) {
+        this.cluster = cluster;
+        this.localCopies = localCopies;
+        this.checker = checker;
+        this.disk = disk;
+        this.retentionBytes = retentionBytes;
+        this.nextFloorsNs = cluster.loop().nowNs();
+        this.nextShedNs = nextFloorsNs;
+        this.nextWarningNs = nextFloorsNs;
+        cluster.loop().every(TICK_NS, this::tick);
+        tick();
+    }
+
+    /** The copies that the catalog lists, as far as this node knows. */
+    Holdings listed() {
+        return listed;
+    }
+
+    Turn nextTurn() {
+        return new Turn(self, ++turns);
+    }
+
+    /** Claims a segment for a repair, unless it may be about to be deleted. */
+    boolean claim(long segment) {
+        return claimed.add(segment);
+    }
+
+    /** Ends a repair, whatever came of it. The catalog is asked what the copy counts for. */
+    void onRepairEnded(long segment, boolean whole) {
+        claimed.remove(segment);
+        if (whole) {
+            missing.remove(segment);
+            unlisted.remove(segment);
+            unsettled.add(segment);
+        }
+    }
+
+    /** The copy stays until others have replaced it, since its other records may be the last good ones. */
+    void onDamaged(long segment) {
+        localCopies.distrust(segment);
+        listed.remove(segment);
+        missing.add(segment);
+    }
+
+    /** Asks again about a listed copy, which may have been moved to another node. */
+    void reconsider(long segment) {
+        unsettled.add(segment);
+    }
+
+    private void tick() {
+        if (!tending) {
+            tending = true;
+            long[] trimmed = listed.takeBelow(Kind.BATCHES, cluster.view().start());
+            disk.submit(
+                    () -> {
+                        discard(trimmed);
+                        localCopies.tend(cluster.loop().nowNs());
+                        return new Done();
+                    },
+                    done -> tending = false,
+                    failure -> {
+                        tending = false;
+                        unsettled.addAll(LongArrayList.wrap(trimmed));
+                        warn(failure);
+                    });
+        }
+        if (!busy) {
+            step();
+        }
+    }
+
+    private void step() {
+        if (self.incarnation() != cluster.self().incarnation() || self.node() == 0) {
+            self = new Replica(cluster.self().id(), cluster.self().incarnation());
+            inventoried = false;
+            inventoryAt = 0;
+            listed.clear();
+            unsettled.addAll(LongArrayList.wrap(localCopies.segments()));
+        }
+        unsettled.addAll(LongArrayList.wrap(localCopies.takeCreated()));
+        long nowNs = cluster.loop().nowNs();
+        ClusterView view = cluster.view();
+        busy = false;
+        if (!missing.isEmpty()) {
+            reportMissing();
+        } else if (!inventoried) {
+            ask(new AskCopies(self, inventoryAt), page -> onInventoryPage(page.copies()));
+        } else if (!unlisted.isEmpty() && nowNs - nextShedNs >= 0) {
+            nextShedNs = nowNs + ASK_AGAIN_NS;
+            shed();
+        } else {
+            long[] closed = first(
+                    unsettled,
+                    id -> id < view.nextSegment() && !view.unclosedSegments().containsKey(id));
+            if (closed.length > 0 || (listed.hasSystemSegments() && nowNs - nextFloorsNs >= 0)) {
+                nextFloorsNs = nowNs + ASK_AGAIN_NS;
+                ask(new AskFates(self.node(), closed), this::onFates);
+            }
+        }
+    }
+
+    private void onInventoryPage(List<Closed> copies) {
+        if (copies.isEmpty()) {
+            ask(new Inventoried(nextTurn(), retentionBytes), done -> {
+                inventoried = true;
+                step();
+            });
+        } else {
+            seal(copies, () -> {
+                inventoryAt = copies.get(copies.size() - 1).id();
+                step();
+            });
+        }
+    }
+
+    private void onFates(Fates fates) {
+        LongArrayList gone = new LongArrayList(fates.gone());
+        for (Kind kind : Kind.values()) {
+            gone.addAll(LongArrayList.wrap(listed.takeBelow(kind, fates.floors()[kind.ordinal()])));
+        }
+        for (long segment : fates.unlisted()) {
+            unsettled.remove(segment);
+            listed.remove(segment);
+            unlisted.add(segment);
+        }
+        delete(gone.toLongArray(), () -> seal(fates.listed(), () -> busy = false));
+    }
+
+    private void reportMissing() {
+        long[] segments = first(missing, segment -> true);
+        ask(new CopiesMissing(nextTurn(), segments), done -> {
+            for (long segment : segments) {
+                missing.remove(segment);
+                unsettled.add(segment);
+            }
+            step();
+        });
+    }
+
+    private void shed() {
+        unlisted.removeIf((long segment) -> !localCopies.has(segment));
+        long[] asked = first(unlisted, segment -> !claimed.contains(segment));
+        claimed.addAll(LongArrayList.wrap(asked));
+        Runnable end = () -> {
+            for (long segment : asked) {
+                claimed.remove(segment);
+                unlisted.remove(segment);
+                unsettled.add(segment);
+            }
+            busy = false;
+        };
+        busy = true;
+        cluster.askRoot(
+                new ShedCopies(nextTurn(), asked),
+                // The disk loop takes jobs in order, so a repair that claims one of these later finds it deleted.
+                surplus -> {
+                    end.run();
+                    delete(surplus.segments(), () -> busy = false);
+                },
+                failure -> end.run());
+    }
+
+    private void seal(List<Closed> segments, Runnable next) {
+        onDisk(
+                () -> {
+                    boolean[] whole = new boolean[segments.size()];
+                    for (int i = 0; i < whole.length; i++) {
+                        whole[i] = checker.seal(segments.get(i));
+                    }
+                    return whole;
+                },
+                whole -> {
+                    for (int i = 0; i < whole.length; i++) {
+                        Closed segment = segments.get(i);
+                        unsettled.remove(segment.id());
+                        if (whole[i]) {
+                            listed.add(segment);
+                            localCopies.onClosed(
+                                    segment.id(), segment.kind(), cluster.loop().nowNs());
+                        } else {
+                            missing.add(segment.id());
+                        }
+                    }
+                    next.run();
+                });
+    }
+
+    private void delete(long[] segments, Runnable next) {
+        unsettled.addAll(LongArrayList.wrap(segments));
+        onDisk(() -> discard(segments), done -> {
+            for (long segment : segments) {
+                unsettled.remove(segment);
+                unlisted.remove(segment);
+                listed.remove(segment);
+            }
+            next.run();
+        });
+    }
+
+    private Done discard(long[] segments) throws IOException {
+        for (long segment : segments) {
+            localCopies.discard(segment);
+        }
+        return new Done();
+    }
+
+    private <R> void ask(Request<R> request, Consumer<R> onReply) {
+        busy = true;
+        cluster.askRoot(request, onReply, failure -> busy = false);
+    }
+
+    private <T> void onDisk(DiskLoops.Work<T> work, Consumer<T> onResult) {
+        busy = true;
+        disk.submit(work, onResult, failure -> {
+            busy = false;
+            warn(failure);
+        });
+    }
+
+    private void warn(IOException failure) {
+        long nowNs = cluster.loop().nowNs();
+        if (nowNs - nextWarningNs >= 0) {
+            nextWarningNs = nowNs + 5 * ASK_AGAIN_NS;
+            LOG.warn("Cannot tend the segment files, and will try again: {}", failure.toString());
+        }
+    }
+
+    private static long[] first(LongLinkedOpenHashSet segments, LongPredicate wanted) {
+        return segments.longStream().filter(wanted).limit(MAX_ASKED).toArray();
+    }
+}

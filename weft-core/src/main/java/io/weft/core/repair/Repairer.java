@@ -1,0 +1,246 @@
+package io.weft.core.repair;
+
+import io.micrometer.core.instrument.Counter;
+import io.netty.buffer.ByteBuf;
+import io.weft.core.catalog.CatalogMessages.Closed;
+import io.weft.core.catalog.CatalogMessages.CopyMade;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.host.BackgroundBudget;
+import io.weft.core.host.BackgroundBudget.Work;
+import io.weft.core.host.Disk;
+import io.weft.core.host.Host;
+import io.weft.core.replica.AppendLane;
+import io.weft.core.replica.Copy;
+import io.weft.core.replica.DiskLoops;
+import io.weft.core.replica.FreeFiles.Use;
+import io.weft.core.replica.LocalCopies;
+import io.weft.core.replica.SegmentFiles;
+import io.weft.core.segment.SegmentInfo.Kind;
+import io.weft.core.segment.StoreMessages;
+import io.weft.core.segment.StoreSettings;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out repair orders on a broker, one at a time and in steps that the node's {@link BackgroundBudget} sizes and
+ * paces.
+ *
+ * <p>A copy that is already here is checked and used if it is good. Otherwise the records are fetched, each run from any
+ * replica on which it passes its check, into a new file. The catalog is told only when the file and its name are synced.
+ */
+public final class Repairer {
+    private static final int LEAST_STEP_BYTES = 64 << 10;
+    private static final int MOST_STEP_BYTES = 2 << 20;
+    private static final long FETCH_TIMEOUT_NS = 5_000_000_000L;
+
+    private final Cluster cluster;
+    private final Loop loop;
+    private final LocalCopies localCopies;
+    private final CopyManager manager;
+    private final CopyChecker checker;
+    private final DiskLoops managerDisk;
+    private final DiskLoops bulkDisk;
+    private final Fetcher fetcher;
+    private final BackgroundBudget budget;
+    private final long bytesPerSecond;
+    private final Counter repairedBytes;
+    private boolean busy;
+
+    public Repairer(
+            Host host,
+            Cluster cluster,
+            LocalCopies localCopies,
+            CopyManager manager,
+            CopyChecker checker,
+            DiskLoops managerDisk,
+            DiskLoops bulkDisk) {
+        this.cluster = cluster;
+        this.loop = cluster.loop();
+        this.localCopies = localCopies;
+        this.manager = manager;
+        this.checker = checker;
+        this.managerDisk = managerDisk;
+        this.bulkDisk = bulkDisk;
+        this.fetcher = new Fetcher(loop, cluster::askRoot);
+        this.budget = host.background();
+        this.bytesPerSecond = host.settings().get(StoreSettings.REPAIR_RATE);
+        this.repairedBytes = host.metrics().counter("weft.store.repaired.bytes");
+    }
+
+    public void onOrder(StoreMessages.Repair order, Reply<Done> reply) {
+        if (busy || !manager.claim(order.segment())) {
+            reply.fail(Failure.Code.UNAVAILABLE, "the node is busy with another copy");
+            return;
+        }
+        busy = true;
+        new Task(new Closed(order.segment(), order.kind(), order.length(), order.mark()), reply).start();
+    }
+
+    /** One order. */
+    private final class Task {
+        private final Closed segment;
+        private final Reply<Done> reply;
+        private final Use use;
+        private final long startedNs = loop.nowNs();
+        /** The new file, until the local copies has it. */
+        private @Nullable Copy making;
+
+        /** How long the last step took to write and sync. */
+        private long syncNs;
+
+        private boolean whole;
+
+        Task(Closed segment, Reply<Done> reply) {
+            this.segment = segment;
+            this.reply = reply;
+            this.use = segment.kind() == Kind.BATCHES ? Use.REPAIR : Use.SYSTEM;
+        }
+
+        /** It passes through the keeper's disk loop first, behind any deletion that was decided before the claim. */
+        void start() {
+            onDisk(
+                    managerDisk,
+                    Done::new,
+                    done -> onDisk(bulkDisk, () -> checker.isIntact(segment), intact -> {
+                        if (intact) {
+                            onDisk(managerDisk, this::keepOld, kept -> report());
+                        } else {
+                            onDisk(bulkDisk, () -> localCopies.create(segment.id(), use, true), copy -> {
+                                making = copy;
+                                fetch(copy, 0);
+                            });
+                        }
+                    }));
+        }
+
+        private void fetch(Copy copy, int offset) {
+            if (offset == segment.length()) {
+                making = null;
+                onDisk(managerDisk, () -> install(copy), installed -> report());
+                return;
+            }
+            long waitNs = budget.waitNs(Work.REPAIR, loop.nowNs());
+            if (waitNs > 0) {
+                loop.schedule(waitNs, () -> fetch(copy, offset));
+                return;
+            }
+            Fetcher.Fetch[] fetch = new Fetcher.Fetch[1];
+            Loop.Timer timeout = loop.schedule(FETCH_TIMEOUT_NS, () -> {
+                fetch[0].cancel();
+                fail(new Failure(Failure.Code.UNAVAILABLE, "no replica has good bytes at offset " + offset));
+            });
+            fetch[0] = fetcher.fetchSome(
+                    segment.id(),
+                    offset,
+                    (int) Math.max(LEAST_STEP_BYTES, Math.min(budget.stepBytes(Work.REPAIR, syncNs), MOST_STEP_BYTES)),
+                    segment.length(),
+                    records -> {
+                        timeout.cancel();
+                        write(copy, offset, records.retain());
+                    },
+                    failure -> {
+                        timeout.cancel();
+                        fail(failure);
+                    });
+        }
+
+        /** Each step is synced, so that no large flush gets in the way of appends. */
+        private void write(Copy copy, int offset, ByteBuf records) {
+            int end = offset + records.readableBytes();
+            budget.spend(Work.REPAIR, records.readableBytes(), loop.nowNs());
+            long sinceNs = loop.nowNs();
+            repairedBytes.increment(records.readableBytes());
+            onDisk(
+                    bulkDisk,
+                    () -> {
+                        try {
+                            localCopies.claim(copy, offset + records.readableBytes(), use);
+                            localCopies.open(copy).write((long) SegmentFiles.HEADER_BYTES + offset, records);
+                        } finally {
+                            records.release();
+                        }
+                        localCopies.open(copy).sync();
+                        return new Done();
+                    },
+                    done -> {
+                        syncNs = loop.nowNs() - sinceNs;
+                        long dueNs = startedNs + end * 1_000_000_000L / bytesPerSecond;
+                        loop.schedule(Math.max(0, dueNs - loop.nowNs()), () -> fetch(copy, end));
+                    });
+        }
+
+        private Done install(Copy copy) throws IOException {
+            try {
+                try {
+                    Disk.File file = localCopies.open(copy);
+                    file.write(0, SegmentFiles.header(segment.id()));
+                    file.sync();
+                    localCopies.discard(segment.id());
+                } catch (IOException e) {
+                    localCopies.abandon(copy);
+                    throw e;
+                }
+                localCopies.onSynced(copy, segment.length());
+                if (!localCopies.add(copy)) {
+                    throw new IOException("a late append took the place of segment " + segment.id());
+                }
+                localCopies.seal(copy, segment.length());
+                localCopies.syncFolder();
+                return new Done();
+            } finally {
+                localCopies.unpin(copy);
+            }
+        }
+
+        /** What was read back may have been only in memory, if the process that wrote it crashed. */
+        private Done keepOld() throws IOException {
+            Copy copy = localCopies.pin(segment.id());
+            if (copy == null) {
+                throw new IOException("segment " + segment.id() + " was deleted meanwhile");
+            }
+            try {
+                localCopies.open(copy).sync();
+                localCopies.seal(copy, segment.length());
+                localCopies.syncFolder();
+                return new Done();
+            } finally {
+                localCopies.unpin(copy);
+            }
+        }
+
+        private void report() {
+            whole = true;
+            cluster.askRoot(
+                    new CopyMade(manager.nextTurn(), segment.id()),
+                    done -> {
+                        end();
+                        reply.send(done);
+                    },
+                    this::fail);
+        }
+
+        private void fail(Failure failure) {
+            if (making != null) {
+                localCopies.abandon(making);
+                localCopies.unpin(making);
+            }
+            end();
+            reply.fail(failure);
+        }
+
+        private void end() {
+            busy = false;
+            manager.onRepairEnded(segment.id(), whole);
+        }
+
+        private <T> void onDisk(DiskLoops disk, DiskLoops.Work<T> work, Consumer<T> onResult) {
+            disk.submit(work, onResult, cause -> fail(AppendLane.failure(cause)));
+        }
+    }
+}

@@ -1,0 +1,419 @@
+package io.weft.core.replica;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.host.Disk;
+import io.weft.core.host.Settings;
+import io.weft.core.replica.FreeFiles.Free;
+import io.weft.core.replica.FreeFiles.Use;
+import io.weft.core.segment.SegmentInfo;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The copies that this node has, shared by the loops that append, serve and tend them.
+ *
+ * <p>A pinned copy's file is never closed or reused. The local copies's lock is never held while the disk is used, so the
+ * methods that throw no {@link IOException} never block. Only the keeper's disk loop renames files.
+ */
+public final class LocalCopies {
+    /** Files beyond this many are closed, oldest first, unless they are pinned. */
+    private static final int MAX_OPEN_FILES = 128;
+
+    /** This much of what was last written counts as new, and this much of what was last cached as in memory still. */
+    private static final long RECENT_BYTES = 4L << 30;
+
+    private final Disk disk;
+    private final FreeFiles freeFiles;
+    private final Long2ObjectLinkedOpenHashMap<Copy> copies = new Long2ObjectLinkedOpenHashMap<>();
+    private final Set<Copy> opened = new LinkedHashSet<>();
+    private final Set<Copy> unsealed = new LinkedHashSet<>();
+    private final List<Copy> discarded = new ArrayList<>();
+    private List<Copy> created = new ArrayList<>();
+    private volatile long writtenBytes;
+    private volatile long cachedBytes;
+
+    /** Reads the folder. */
+    public LocalCopies(Disk disk, Settings settings) throws IOException {
+        this.disk = disk;
+        this.freeFiles = new FreeFiles(disk, settings);
+        List<String> names = disk.list();
+        for (String name : names.stream().filter(SegmentFiles::isSealedName).toList()) {
+            Copy copy = new Copy(SegmentFiles.number(name), name, Integer.MAX_VALUE);
+            copy.sealed = true;
+            copies.put(copy.segment, copy);
+        }
+        for (String name : names.stream().filter(SegmentFiles::isOpenName).toList()) {
+            freeFiles.skipNumber(SegmentFiles.number(name));
+            long segment;
+            try (Disk.File file = disk.open(name)) {
+                segment = SegmentFiles.readHeader(file);
+            }
+            if (segment == SegmentFiles.NO_SEGMENT || copies.containsKey(segment)) {
+                disk.delete(name);
+            } else {
+                copies.put(segment, new Copy(segment, name, Integer.MAX_VALUE));
+            }
+        }
+    }
+
+    /** A file for a new copy, which is pinned and is not on the local copies yet. */
+    public Copy create(long segment, Use use, boolean cached) throws IOException {
+        Free free = freeFiles.take(use, cached);
+        Copy copy = new Copy(segment, free.name(), 0);
+        copy.file = free.file();
+        copy.fileBytes = free.bytes();
+        copy.writtenHere = true;
+        copy.cached = cached;
+        copy.pins = 1;
+        return copy;
+    }
+
+    /** Puts a new copy on the local copies. It returns false, and gives the file up, if there is one of that segment. */
+    public synchronized boolean add(Copy copy) {
+        if (copies.putIfAbsent(copy.segment, copy) != null) {
+            discarded.add(copy);
+            return false;
+        }
+        opened.add(copy);
+        unsealed.add(copy);
+        created.add(copy);
+        return true;
+    }
+
+    /** Gives up a new copy that was never added. */
+    public synchronized void abandon(Copy copy) {
+        discarded.add(copy);
+    }
+
+    /** Makes sure that there is room for a pinned copy's segment to reach a length. */
+    public void claim(Copy copy, int length, Use use) throws IOException {
+        long end = (long) SegmentFiles.HEADER_BYTES + length;
+        freeFiles.claim(Math.max(0, end - copy.fileBytes), use);
+        copy.fileBytes = Math.max(copy.fileBytes, end);
+    }
+
+    /** Makes sure that there is room for a file that is no copy to grow. */
+    public void claim(long bytes, Use use) throws IOException {
+        freeFiles.claim(bytes, use);
+    }
+
+    /** Writes the next bytes of a pinned copy's file to the page cache. It must stay pinned until {@link #sync}. */
+    void append(Copy copy, long fileOffset, List<ByteBuf> pieces) throws IOException {
+        open(copy).append(fileOffset, pieces);
+        copy.dirty = true;
+    }
+
+    /** The same for records from a journal, in a copy that an earlier process left open. */
+    void restore(Copy copy, int offset, ByteBuf records) throws IOException {
+        open(copy).write((long) SegmentFiles.HEADER_BYTES + offset, records);
+        copy.readableBytes = Math.max(copy.readableBytes, offset + records.readableBytes());
+        copy.fileBytes = Math.max(copy.fileBytes, (long) SegmentFiles.HEADER_BYTES + copy.readableBytes);
+        copy.dirty = true;
+    }
+
+    /** Syncs what the page cache has been given of a pinned copy. After a failure it is read through before it is sealed. */
+    public void sync(Copy copy) throws IOException {
+        synchronized (copy) {
+            if (copy.dirty) {
+                copy.dirty = false;
+                try {
+                    open(copy).sync();
+                } catch (IOException e) {
+                    copy.dirty = true;
+                    copy.syncFailed = true;
+                    copy.writtenHere = false;
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Fails unless all that was ever appended to a copy is durable in its file. The copy need not be pinned. */
+    void checkpoint(Copy copy) throws IOException {
+        synchronized (copy) {
+            if (copy.syncFailed) {
+                throw new IOException("a sync of segment " + copy.segment + " has failed");
+            }
+            sync(copy);
+        }
+    }
+
+    /** What writes a new, pinned copy's file past the page cache, header first. */
+    Disk.Appender overwrite(Copy copy) throws IOException {
+        synchronized (copy) {
+            return disk.overwrite(copy.name);
+        }
+    }
+
+    /** Lets readers have a copy up to an offset. */
+    public synchronized void onSynced(Copy copy, int end) {
+        if (!copy.sealed) {
+            writtenBytes += end - copy.readableBytes;
+            cachedBytes += copy.cached ? end - copy.readableBytes : 0;
+            copy.writtenAt = writtenBytes;
+            copy.cachedAt = cachedBytes;
+            copy.readableBytes = end;
+        }
+    }
+
+    public synchronized void onClosed(long segment, SegmentInfo.Kind kind, long nowNs) {
+        Copy copy = copies.get(segment);
+        if (copy != null && !copy.batches && kind == SegmentInfo.Kind.BATCHES) {
+            copy.onBatches(nowNs);
+        }
+    }
+
+    /** Whether reading a copy is unlikely to wait for the disk. */
+    boolean isWarm(Copy copy) {
+        return copy.cached && cachedBytes - copy.cachedAt < RECENT_BYTES;
+    }
+
+    /** Whether this process has written a copy, and little since. */
+    public synchronized boolean isRecent(long segment) {
+        Copy copy = copies.get(segment);
+        return copy != null && copy.writtenHere && writtenBytes - copy.writtenAt < RECENT_BYTES;
+    }
+
+    public synchronized @Nullable Copy pin(long segment) {
+        Copy copy = copies.get(segment);
+        if (copy != null) {
+            copy.pins++;
+        }
+        return copy;
+    }
+
+    public synchronized void unpin(Copy copy) {
+        if (--copy.pins < 0) {
+            throw new IllegalStateException("segment " + copy.segment + " was unpinned twice");
+        }
+    }
+
+    /** The file of a pinned copy. */
+    public Disk.File open(Copy copy) throws IOException {
+        Disk.File file = copy.file;
+        if (file != null) {
+            return file;
+        }
+        closeExcess();
+        synchronized (copy) {
+            file = copy.file;
+            if (file == null) {
+                file = disk.open(copy.name);
+                copy.fileBytes = file.size();
+                copy.readableBytes = (int) Math.min(copy.readableBytes, copy.fileBytes - SegmentFiles.HEADER_BYTES);
+                copy.file = file;
+                synchronized (this) {
+                    opened.add(copy);
+                }
+            }
+            return file;
+        }
+    }
+
+    /** A pinned copy's file as the medium has it. The caller closes it. */
+    public Disk.Reader openUncached(Copy copy) throws IOException {
+        synchronized (copy) {
+            return disk.openUncached(copy.name);
+        }
+    }
+
+    /** How much this process has written of a copy that is not sealed yet and not known to be damaged, or else 0. */
+    public synchronized int openBytes(long segment) {
+        Copy copy = copies.get(segment);
+        return copy != null && copy.writtenHere && !copy.sealed ? copy.readableBytes : 0;
+    }
+
+    /** The segments that have {@link #openBytes}. */
+    public synchronized long[] openSegments() {
+        return unsealed.stream()
+                .mapToLong(copy -> copy.segment)
+                .filter(segment -> openBytes(segment) > 0)
+                .toArray();
+    }
+
+    /** Has a copy read through before it is sealed. */
+    public synchronized void distrust(long segment) {
+        Copy copy = copies.get(segment);
+        if (copy != null) {
+            copy.writtenHere = false;
+        }
+    }
+
+    /** Gives a pinned copy its final name, and the disk what is left over in its file. */
+    public void seal(Copy copy, int length) throws IOException {
+        Disk.File file = open(copy);
+        rename(copy, SegmentFiles.sealedName(copy.segment));
+        long keptBytes;
+        synchronized (this) {
+            // Bytes that another loop is sending must stay, even beyond the segment's end.
+            keptBytes = SegmentFiles.HEADER_BYTES + (copy.pins > 1 ? Math.max(length, copy.readableBytes) : length);
+            copy.sealed = true;
+            unsealed.remove(copy);
+            copy.readableBytes = length;
+        }
+        if (file.size() > keptBytes + keptBytes / 8) {
+            file.truncate(keptBytes);
+            copy.fileBytes = keptBytes;
+        }
+    }
+
+    /** Takes a copy off the local copies. Its name is free at once, and its file once nobody has it pinned. */
+    public void discard(long segment) throws IOException {
+        Copy copy = pin(segment);
+        if (copy != null) {
+            try {
+                open(copy);
+                rename(copy, freeFiles.newName());
+                synchronized (this) {
+                    copies.remove(segment);
+                    opened.remove(copy);
+                    unsealed.remove(copy);
+                    discarded.add(copy);
+                }
+            } finally {
+                unpin(copy);
+            }
+            if (discardedCount() >= MAX_OPEN_FILES) {
+                for (Free free : takeDiscarded(0)) {
+                    freeFiles.delete(free);
+                }
+            }
+        }
+    }
+
+    /** Frees the files of discarded copies, and keeps the number of open and free files within bounds. */
+    public void tend(long nowNs) throws IOException {
+        List<Free> freed = takeDiscarded(nowNs);
+        try {
+            if (!freed.isEmpty()) {
+                freeFiles.give(freed);
+            }
+        } catch (IOException e) {
+            // A file that could not be blanked is not fit for reuse.
+            for (Free free : freed) {
+                freeFiles.delete(free);
+            }
+        }
+        freeFiles.tend(nowNs);
+        closeExcess();
+    }
+
+    Disk folder() {
+        return disk;
+    }
+
+    public void syncFolder() throws IOException {
+        disk.syncFolder();
+    }
+
+    /** Fails exactly when an append would, so what writers and status are told is what happens. */
+    void requireRoom(Use use) throws IOException {
+        freeFiles.claim(0, use);
+    }
+
+    /** The segments of the copies that have been added since the last call. */
+    public synchronized long[] takeCreated() {
+        List<Copy> taken = created;
+        created = new ArrayList<>();
+        return taken.stream().mapToLong(copy -> copy.segment).toArray();
+    }
+
+    public synchronized long[] segments() {
+        return copies.keySet().toLongArray();
+    }
+
+    public synchronized boolean has(long segment) {
+        return copies.containsKey(segment);
+    }
+
+    public synchronized int size() {
+        return copies.size();
+    }
+
+    public long writtenBytes() {
+        return writtenBytes;
+    }
+
+    private void rename(Copy copy, String name) throws IOException {
+        synchronized (copy) {
+            if (!copy.name.equals(name)) {
+                try {
+                    disk.rename(copy.name, name);
+                } catch (IOException e) {
+                    forgetIfVanished(copy);
+                    throw e;
+                }
+                copy.name = name;
+            }
+        }
+    }
+
+    /** A file that somebody has deleted can still be read through its handle, but is no copy. */
+    private void forgetIfVanished(Copy copy) {
+        try {
+            if (!disk.list().contains(copy.name)) {
+                synchronized (this) {
+                    copies.remove(copy.segment);
+                    unsealed.remove(copy);
+                }
+            }
+        } catch (IOException e) {
+            throw new IllegalStateException("the folder of segments is gone or unreadable: check the disk", e);
+        }
+    }
+
+    /** Closes a copy's file unless it is in use, so that the next read sees what the folder holds now. */
+    public void closeIfIdle(long segment) throws IOException {
+        Disk.File file = null;
+        synchronized (this) {
+            Copy copy = copies.get(segment);
+            if (copy != null && copy.pins == 0 && opened.remove(copy)) {
+                file = copy.file;
+                copy.file = null;
+            }
+        }
+        if (file != null) {
+            file.close();
+        }
+    }
+
+    private synchronized int discardedCount() {
+        return discarded.size();
+    }
+
+    private synchronized List<Free> takeDiscarded(long nowNs) {
+        List<Free> freed = new ArrayList<>();
+        discarded.removeIf(copy -> {
+            Disk.File file = copy.file;
+            return copy.pins == 0
+                    && file != null
+                    && freed.add(new Free(copy.name, file, copy.fileBytes, copy.cached, nowNs));
+        });
+        return freed;
+    }
+
+    private void closeExcess() throws IOException {
+        for (Disk.File file = takeExcess(); file != null; file = takeExcess()) {
+            file.close();
+        }
+    }
+
+    private synchronized Disk.@Nullable File takeExcess() {
+        for (Iterator<Copy> each = opened.iterator(); opened.size() >= MAX_OPEN_FILES && each.hasNext(); ) {
+            Copy copy = each.next();
+            if (copy.pins == 0) {
+                each.remove();
+                Disk.File file = copy.file;
+                copy.file = null;
+                return file;
+            }
+        }
+        return null;
+    }
+}

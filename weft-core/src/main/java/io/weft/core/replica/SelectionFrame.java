@@ -1,0 +1,78 @@
+package io.weft.core.replica;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.protocol.batch.BatchReader;
+import io.weft.protocol.batch.Compression;
+import io.weft.protocol.feed.Filter;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.record.Records;
+import io.weft.protocol.segment.Selections;
+import java.io.IOException;
+
+/** Appends {@link Selections} for one reader to a frame. Once it has refused a record, it takes no later one. */
+final class SelectionFrame {
+    /** Compressed batches grow when they are filtered, so a frame ends once it is this long. */
+    private static final int ENOUGH_BYTES = 4 << 20;
+
+    private final ByteBuf out;
+    private final int firstItem;
+    private final long segment;
+    private final Filter filter;
+    private final Principal reader;
+
+    /** Where the next item goes. An empty item at the end only marks how far the frame reaches, and makes way. */
+    private int nextItem;
+
+    private boolean ended;
+
+    SelectionFrame(ByteBuf out, long segment, Filter filter, Principal reader) {
+        this.out = out;
+        this.firstItem = out.writerIndex();
+        this.nextItem = firstItem;
+        this.segment = segment;
+        this.filter = filter;
+        this.reader = reader;
+    }
+
+    ByteBuf bytes() {
+        return out;
+    }
+
+    /** Adds the selector's batch, whose record lies at an index, and returns whether there is room for more. */
+    boolean add(MessageSelector selector, ByteBuf records, int index, int offset) throws IOException {
+        if (ended) {
+            return false;
+        }
+        int length = Records.claimedLength(records, index);
+        int chosen = selector.choose(filter, reader);
+        int item = nextItem;
+        out.writerIndex(item).writeInt(offset);
+        if (isSentWhole(selector.batch(), chosen, length)) {
+            out.writeBytes(records, index, length);
+        } else {
+            Records checksums = selector.checksums();
+            int payload = out.writeZero(Records.HEADER_BYTES).writerIndex();
+            if (chosen > 0
+                    && selector.writeChosen(out)
+                    && !checksums.isIntact(records, index, length, segment, offset)) {
+                out.writerIndex(item);
+                ended = true;
+                return false;
+            }
+            int bytes = out.writerIndex() - payload;
+            int crc = checksums.crc(out, payload, bytes);
+            Records.setHeader(out, item + Selections.PREFIX_BYTES, segment, offset, bytes, crc);
+        }
+        nextItem = chosen == 0 && item > firstItem ? item : out.writerIndex();
+        ended = nextItem >= ENOUGH_BYTES;
+        return !ended;
+    }
+
+    /** A selection is not compressed, so the batch may be smaller. A reader passes over what it does not want. */
+    private boolean isSentWhole(BatchReader batch, int chosen, int length) {
+        return chosen == batch.messages()
+                || (batch.compression() != Compression.NONE
+                        && (long) batch.bodyBytes() * chosen / batch.messages() > length
+                        && reader.mayAll(Principal.Right.READ));
+    }
+}

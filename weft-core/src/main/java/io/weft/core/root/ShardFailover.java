@@ -1,0 +1,128 @@
+package io.weft.core.root;
+
+import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.Member;
+import io.weft.core.cluster.Pinger;
+import io.weft.core.cluster.ShardInfo;
+import io.weft.core.cluster.SlowNodes;
+import io.weft.core.root.Shards.Rearrange;
+import io.weft.core.root.Shards.Slot;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a shard to its standby on the leader's mere suspicion, well before the {@link FailureDetector} has a verdict. A wrong
+ * suspicion costs much less than a wrong verdict: the node keeps its incarnation and its segments, and the {@link
+ * ShardPlanner} balances the shards again. Each recent suspect that has not been found dead makes the next suspicion wait
+ * longer, so a cluster that is only busy is not made busier by moves.
+ */
+final class ShardFailover {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardFailover.class);
+    private static final long MEMORY_NS = 10_000_000_000L;
+
+    private final Leadership leadership;
+    private final RootState state;
+    private final Pinger pinger;
+    private final Standbys standbys;
+
+    /** The generations whose move is on its way. */
+    private final Set<Long> moving = new HashSet<>();
+
+    /** The shards that were moved of late, as they were before. */
+    private final List<ShardInfo> moved = new ArrayList<>();
+
+    ShardFailover(Leadership leadership, RootState state, Pinger pinger) {
+        this.leadership = leadership;
+        this.state = state;
+        this.pinger = pinger;
+        this.standbys = new Standbys(leadership, state);
+        leadership.onViewChange(this::relieveSlowOwners);
+    }
+
+    /** The election is evidence enough. A leader that stops in good order has no shards left by then. */
+    void relieveLastLeader(int self) {
+        ClusterView view = state.view();
+        for (ShardInfo shard : view.shards()) {
+            Member standby = view.members().get(shard.standby());
+            if (shard.node() == view.leader() && shard.node() != self && standby != null) {
+                move(shard, standby);
+            }
+        }
+    }
+
+    /** The owners, and the standbys of those that owe an answer. */
+    Stream<Integer> nodesToWatch() {
+        return state.view().shards().stream()
+                .flatMap(shard -> pinger.hasAnswered(shard.incarnation())
+                        ? Stream.of(shard.node())
+                        : Stream.of(shard.node(), shard.standby()));
+    }
+
+    /** Pings have just been sent, and get so long to be answered. */
+    void onPinged(long waitNs) {
+        if (state.view().shards().stream().anyMatch(shard -> pinger.isSuspect(shard.incarnation(), 0))) {
+            leadership.loop().schedule(waitNs, this::relieveSuspects);
+        }
+    }
+
+    /**
+     * The standby must have answered, so a leader that hears nobody moves nothing. It must be warm too, or a wrong
+     * suspicion would cost seconds.
+     */
+    private void relieveSuspects() {
+        ClusterView view = state.view();
+        int wrongSuspects = (int) moved.stream()
+                .filter(shard -> view.isUp(shard.node(), shard.incarnation()))
+                .map(ShardInfo::node)
+                .distinct()
+                .count();
+        for (ShardInfo shard : view.shards()) {
+            Member standby = view.members().get(shard.standby());
+            if (pinger.isSuspect(shard.incarnation(), wrongSuspects)
+                    && standby != null
+                    && standbys.isWarm(shard)
+                    && pinger.hasAnswered(standby.incarnation())) {
+                move(shard, standby);
+            }
+        }
+    }
+
+    /** Those of a slow leader move with the lead, and those whose standby is cold are left to the planner. */
+    private void relieveSlowOwners() {
+        ClusterView view = state.view();
+        SlowNodes slow = SlowNodes.in(view);
+        for (ShardInfo shard : view.shards()) {
+            Member standby = view.members().get(shard.standby());
+            if (slow.nodes().contains(shard.node())
+                    && shard.node() != view.leader()
+                    && standby != null
+                    && standbys.isWarm(shard)) {
+                move(shard, standby);
+            }
+        }
+    }
+
+    private void move(ShardInfo shard, Member standby) {
+        if (moving.add(shard.generation())) {
+            Slot slot =
+                    new Slot(shard.id(), shard.firstBucket(), shard.endBucket(), standby.id(), standby.incarnation());
+            leadership.submit(
+                    new Rearrange(List.of(shard.generation()), List.of(slot)),
+                    done -> {
+                        moving.remove(shard.generation());
+                        moved.add(shard);
+                        leadership.loop().schedule(MEMORY_NS, () -> moved.remove(shard));
+                        LOG.info(
+                                "Moved shard {} to its standby, because node {} is silent or slow",
+                                shard.id(),
+                                shard.node());
+                    },
+                    failure -> moving.remove(shard.generation()));
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The root's state machine, and its leader's work: positions, members and shards. */
+package io.weft.core.root;

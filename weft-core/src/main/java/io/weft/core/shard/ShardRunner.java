@@ -1,0 +1,176 @@
+package io.weft.core.shard;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.weft.core.cluster.GatheredShards;
+import io.weft.core.cluster.Member;
+import io.weft.core.cluster.ShardInfo;
+import io.weft.core.cluster.ShardRequests;
+import io.weft.core.root.AskWarm;
+import io.weft.protocol.front.Buckets;
+import io.weft.protocol.net.Loop;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts and stops the shards and followers of one loop as the view changes.
+ *
+ * <p>It keeps true that a generation is started at most once, only on the incarnation that it was given to, and only from
+ * a state with every epoch before its first. A follower runs for each shard that this loop stands by for, is taking over,
+ * or has lately been asked about.
+ */
+final class ShardRunner {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardRunner.class);
+    private static final long ASKED_FOR_NS = 10_000_000_000L;
+
+    private final SequencerContext context;
+    private final Loop loop;
+    private final IntPredicate isOnThisLoop;
+    private final List<Shard> shards = new ArrayList<>();
+    private final @Nullable Shard[] byBucket = new Shard[Buckets.COUNT];
+    private final Map<Range, Follower> followers = new LinkedHashMap<>();
+    private final Map<Range, Loop.Timer> askedFor = new LinkedHashMap<>();
+    /** Generations of this loop that wait for their followers, and since when. */
+    private Map<ShardInfo, Long> takeovers = new LinkedHashMap<>();
+
+    private long firstIdentity;
+
+    private record Range(int first, int end) {
+        static Range of(ShardInfo shard) {
+            return new Range(shard.firstBucket(), shard.endBucket());
+        }
+    }
+
+    ShardRunner(SequencerContext context, IntPredicate isOnThisLoop) {
+        this.context = context;
+        this.loop = context.loop();
+        this.isOnThisLoop = isOnThisLoop;
+        context.cluster().onChange(this::reconcile);
+    }
+
+    @Nullable
+    Shard ownerOf(int bucket) {
+        return byBucket[bucket];
+    }
+
+    List<Shard> shards() {
+        return shards;
+    }
+
+    /** Follows a range for a while, and says whether it is ready to be taken over. */
+    boolean warm(AskWarm ask) {
+        Range range = new Range(ask.firstBucket(), ask.endBucket());
+        Loop.Timer earlier = askedFor.put(range, loop.schedule(ASKED_FOR_NS, () -> {
+            askedFor.remove(range);
+            reconcile();
+        }));
+        if (earlier != null) {
+            earlier.cancel();
+        }
+        return follow(range).hasReached(ask.sinceEpoch());
+    }
+
+    ShardRequests.BucketCopy copy(int bucket) {
+        return followers.entrySet().stream()
+                .filter(follower -> follower.getKey().first <= bucket && bucket < follower.getKey().end)
+                .map(follower -> follower.getValue().copy(bucket))
+                .max(Comparator.comparingLong(ShardRequests.BucketCopy::epoch))
+                .orElse(ShardRequests.BucketCopy.NONE);
+    }
+
+    void reconcile() {
+        long first = context.firstIdentity();
+        if (first != firstIdentity) {
+            // A recovery may have replaced the checkpoints that these began with.
+            firstIdentity = first;
+            List.copyOf(followers.keySet()).forEach(this::unfollow);
+        }
+        Member self = context.cluster().self();
+        List<ShardInfo> owned = new ArrayList<>();
+        List<Range> wanted = new ArrayList<>(askedFor.keySet());
+        GatheredShards gathered = GatheredShards.in(context.cluster().view());
+        for (ShardInfo shard : context.cluster().view().shards()) {
+            if (shard.node() == self.id() && shard.incarnation() == self.incarnation()) {
+                if (gathered.includes(shard) ? context.root() != null : isOnThisLoop.test(shard.id())) {
+                    owned.add(shard);
+                }
+            } else if (shard.standby() == self.id() && isOnThisLoop.test(shard.id())) {
+                wanted.add(Range.of(shard));
+            }
+        }
+        for (Shard shard : List.copyOf(shards)) {
+            if (owned.removeIf(info -> info.id() == shard.info.id() && info.generation() == shard.info.generation())) {
+                shard.onClusterChange();
+            } else {
+                stop(shard);
+            }
+        }
+        Map<ShardInfo, Long> earlier = takeovers;
+        takeovers = new LinkedHashMap<>();
+        for (ShardInfo shard : owned) {
+            takeovers.put(shard, earlier.getOrDefault(shard, loop.nowNs()));
+            wanted.add(Range.of(shard));
+        }
+        for (Range range : List.copyOf(followers.keySet())) {
+            if (!wanted.contains(range)) {
+                unfollow(range);
+            }
+        }
+        wanted.forEach(this::follow);
+        takeOverWhatIsReady();
+    }
+
+    private Follower follow(Range range) {
+        return followers.computeIfAbsent(
+                range, key -> new Follower(context, range.first, range.end, this::takeOverWhatIsReady));
+    }
+
+    private void unfollow(Range range) {
+        Follower follower = followers.remove(range);
+        if (follower != null) {
+            follower.stop();
+        }
+        Loop.Timer asked = askedFor.remove(range);
+        if (asked != null) {
+            asked.cancel();
+        }
+    }
+
+    private void takeOverWhatIsReady() {
+        if (takeovers.isEmpty()) {
+            return;
+        }
+        for (ShardInfo info : List.copyOf(takeovers.keySet())) {
+            Follower follower = follow(Range.of(info));
+            if (follower.hasReached(info.firstEpoch())) {
+                unfollow(Range.of(info));
+                long tookNs = loop.nowNs() - Objects.requireNonNull(takeovers.remove(info));
+                Shard shard = new Shard(context, info, follower);
+                shards.add(shard);
+                Arrays.fill(byBucket, info.firstBucket(), info.endBucket(), shard);
+                context.metrics().takeover().record(tookNs, NANOSECONDS);
+                LOG.info(
+                        "Took over shard {} at generation {} in {} ms",
+                        info.id(),
+                        info.generation(),
+                        NANOSECONDS.toMillis(tookNs));
+            }
+        }
+    }
+
+    private void stop(Shard shard) {
+        LOG.info("Generation {} of shard {} has ended", shard.info.generation(), shard.info.id());
+        shards.remove(shard);
+        Arrays.fill(byBucket, shard.info.firstBucket(), shard.info.endBucket(), null);
+        shard.stop();
+    }
+}

@@ -1,0 +1,2 @@
+/** What the log holds of each topic and partition, for bounds, lag and rates. */
+package io.weft.core.summary;

@@ -1,0 +1,165 @@
+package io.weft.core.writer;
+
+import io.weft.core.segment.SegmentInfo.Replica;
+import io.weft.core.writer.ReplicaHealth.State;
+import io.weft.protocol.net.Backoff;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one signal, the time from an append to its sync, into a writer's {@link HedgeDelay} and its replicas' health. */
+final class Lateness {
+    /** With nowhere else to go, a new connection may still get through where the old one hangs. */
+    private static final long HUNG_NS = 10_000_000_000L;
+
+    /** A replica that has owed a sync for this long is probed, and replicas are judged at least this often. */
+    private static final long PROBE_AFTER_NS = 10_000_000;
+
+    private final HedgeDelay patience = new HedgeDelay(5 * PROBE_AFTER_NS);
+    private final HedgeDelay probes = new HedgeDelay(0);
+    private final List<OpenSegment> segments;
+    private final Peers peers;
+    /** The peers that were late when last judged. Their segments may have been given up since. */
+    private final List<Peer> late = new ArrayList<>();
+
+    Lateness(List<OpenSegment> segments, Peers peers) {
+        this.segments = segments;
+        this.peers = peers;
+    }
+
+    void onSynced(OpenSegment segment, int replica, int end, boolean detour, long nowNs) {
+        long tookNs = nowNs - segment.timedSinceNs();
+        int copies = segment.peers.length;
+        int answers = segment.onSynced(replica, end);
+        if (answers == Math.max(1, copies - 1)) {
+            patience.onUsual(tookNs);
+            // One copy alone is no rival, since it may be the local one.
+            segment.othersNs = answers > 1 ? tookNs : 0;
+        }
+        if (answers < copies) {
+            return;
+        }
+        long toleranceNs = toleranceNs(patience.lateNs(nowNs));
+        for (int i = 0; i < copies; i++) {
+            long rivalNs = i == replica ? least(least(tookNs, segment.othersNs), segment.detourNs) : tookNs;
+            if (segment.peers[i].health.onSynced(tookNs, rivalNs, toleranceNs)) {
+                avoid(segment.peers[i], false, nowNs);
+            }
+        }
+        if (detour) {
+            patience.onUnavoidable(tookNs, nowNs);
+        }
+        for (int i = 0; i < segments.size(); i++) {
+            OpenSegment other = segments.get(i);
+            if (other != segment && segment.timedSinceNs() - other.timedSinceNs() > 0) {
+                other.detourSinceNs = other.detourNs == 0 ? segment.timedSinceNs() : other.detourSinceNs;
+                other.detourNs = least(tookNs, other.detourNs);
+            }
+        }
+        segment.timeLatest();
+    }
+
+    /** Brings the health of all replicas in use up to date, and returns one that must be left, if there is one. */
+    @Nullable
+    Peer judge(long nowNs) {
+        long lateNs = patience.lateNs(nowNs);
+        for (int i = late.size() - 1; i >= 0; i--) {
+            if (judge(late.get(i), lateNs, nowNs) == 0) {
+                late.remove(i);
+            }
+        }
+        for (int i = 0; i < segments.size(); i++) {
+            for (Peer peer : segments.get(i).peers) {
+                long waitNs = judge(peer, lateNs, nowNs);
+                if (peer.is(State.LATE) && !late.contains(peer)) {
+                    late.add(peer);
+                }
+                if (peer.health.isUsable()
+                        ? waitNs > HUNG_NS
+                        : segments.get(i).writable || isOverdue(peer, waitNs, nowNs)) {
+                    return peer;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Whether a peer cannot be left to finish what it was sent. */
+    boolean isOverdue(Peer peer, long nowNs) {
+        return isOverdue(peer, judge(peer, patience.lateNs(nowNs), nowNs), nowNs);
+    }
+
+    private boolean isOverdue(Peer peer, long waitNs, long nowNs) {
+        return peer.silent || waitNs > HedgeDelay.overdueNs(patience.lateNs(nowNs));
+    }
+
+    /** How soon to judge again, or 0 if no append is under way. */
+    long nextCheckNs(long nowNs) {
+        long lateNs = patience.lateNs(nowNs);
+        long nextNs = Long.MAX_VALUE;
+        for (int i = 0; i < segments.size(); i++) {
+            OpenSegment segment = segments.get(i);
+            if (segment.answers() < segment.peers.length) {
+                long leftNs = lateNs - (nowNs - segment.timedSinceNs());
+                nextNs = Math.min(nextNs, Math.min(PROBE_AFTER_NS, leftNs >= 0 ? leftNs + 1 : lateNs));
+            }
+        }
+        return nextNs == Long.MAX_VALUE ? 0 : nextNs;
+    }
+
+    /** Whether a chunk has waited so long since it was last sent that it may be hedged again. That doubles each time. */
+    boolean isOverdue(Chunk chunk, long nowNs) {
+        boolean silent = chunk.segment != null && chunk.segment.hasSilentReplica();
+        long overdueNs = HedgeDelay.overdueNs(silent ? 0 : patience.lateNs(nowNs));
+        return nowNs - chunk.sentNs > Backoff.pauseNs(overdueNs, HUNG_NS, Math.max(0, chunk.hedges - 1));
+    }
+
+    /** Whether a chunk that is overdue is hedged with no budget left: its replica is frozen, outrun, or very late. */
+    boolean isStalled(Chunk chunk, long nowNs) {
+        OpenSegment segment = chunk.segment;
+        return segment != null
+                && (segment.hasSilentReplica() || segment.detourNs > 0 || nowNs - chunk.sentNs > stalledNs(nowNs));
+    }
+
+    /** Returns for how long the peer has owed a sync if that makes it late, and otherwise 0. */
+    private long judge(Peer peer, long lateNs, long nowNs) {
+        long longestNs = 0;
+        peer.silent = false;
+        for (int i = 0; i < segments.size(); i++) {
+            OpenSegment segment = segments.get(i);
+            long waitNs = segment.waitNs(peer, nowNs);
+            peer.silent |=
+                    waitNs > PROBE_AFTER_NS && peer.probe.ask(probes) > HedgeDelay.overdueNs(probes.lateNs(nowNs));
+            if (peer.silent || waitNs > (segment.answers() > 0 ? lateNs : HedgeDelay.overdueNs(lateNs))) {
+                longestNs = Math.max(longestNs, waitNs);
+                if (waitNs > 0
+                        && segment.detourNs > 0
+                        && peer.health.isOutrun(nowNs - segment.detourSinceNs, segment.detourNs, toleranceNs(lateNs))) {
+                    avoid(peer, peer.silent || waitNs > stalledNs(nowNs), nowNs);
+                }
+            }
+        }
+        peer.health.onLate(longestNs > 0);
+        return longestNs;
+    }
+
+    private long stalledNs(long nowNs) {
+        return 4 * HedgeDelay.overdueNs(patience.lateNs(nowNs));
+    }
+
+    /** The noisier the cluster and the more replicas are avoided already, the more it takes. So a writer cannot storm. */
+    private long toleranceNs(long lateNs) {
+        return Backoff.pauseNs(ReplicaHealth.TOLERANCE_NS + 2 * lateNs, HUNG_NS, peers.avoided());
+    }
+
+    private static long least(long tookNs, long otherOrZeroNs) {
+        return otherOrZeroNs == 0 ? tookNs : Math.min(tookNs, otherOrZeroNs);
+    }
+
+    private void avoid(Peer peer, boolean stalled, long nowNs) {
+        List<Replica> others = peers.choose(List.of(peer.replica));
+        if (others != null && (stalled || peers.keepsRacks(others))) {
+            peer.health.avoid(nowNs);
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package io.weft.core.writer;
+
+import io.weft.core.segment.SegmentInfo.Replica;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Session;
+import org.jspecify.annotations.Nullable;
+
+/** One writer's connection to one incarnation of a replica. */
+final class Peer {
+    final Replica replica;
+    final Endpoint endpoint;
+    final ReplicaHealth health;
+    final Probe probe;
+
+    @Nullable
+    Session session;
+
+    /** Whether it was late when last judged, and did not answer its probe either. */
+    boolean silent;
+
+    /** Whether it has been asked if it has room, and has not answered. */
+    boolean asking;
+
+    Peer(Loop loop, Replica replica, Endpoint endpoint, ReplicaHealth health) {
+        this.replica = replica;
+        this.endpoint = endpoint;
+        this.health = health;
+        this.probe = new Probe(loop, endpoint);
+    }
+
+    boolean is(ReplicaHealth.State state) {
+        return health.state() == state;
+    }
+
+    /** Closing the session also frees whatever waits to be sent on it. */
+    void disconnect() {
+        if (session != null) {
+            session.close();
+            session = null;
+        }
+        probe.close();
+    }
+}

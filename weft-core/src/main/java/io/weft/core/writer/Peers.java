@@ -1,0 +1,235 @@
+package io.weft.core.writer;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.weft.core.catalog.ReplicaPlacement;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.Member;
+import io.weft.core.segment.SegmentInfo;
+import io.weft.core.segment.SegmentInfo.Replica;
+import io.weft.core.segment.StoreMessages;
+import io.weft.core.writer.ReplicaHealth.State;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Session;
+import io.weft.protocol.wire.Failure;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** The replicas that one writer knows: its connections to them, and which it would choose, by {@link ReplicaPlacement} and health. */
+final class Peers {
+    private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+    private static final long ASK_TIMEOUT_NS = 2_000_000_000L;
+
+    private final Cluster cluster;
+    private final MeterRegistry metrics;
+    private final Routes routes;
+    private final int lane;
+    private final int copies;
+    private final Map<Replica, Peer> peers = new LinkedHashMap<>();
+    private Map<Integer, Member> members = Map.of();
+    private ReplicaPlacement placement;
+    /** Where on the ring the search for replicas starts. */
+    private int from;
+
+    private int avoided;
+    private long racks;
+    private boolean changed = true;
+
+    Peers(Cluster cluster, MeterRegistry metrics, Routes routes, int lane, int copies) {
+        this.cluster = cluster;
+        this.metrics = metrics;
+        this.routes = routes;
+        this.lane = lane;
+        this.copies = copies;
+        this.placement = new ReplicaPlacement(List.of(), copies);
+        this.from = cluster.self().id();
+        wander();
+    }
+
+    /** A writer of system records has each segment elsewhere, so that no three brokers get all of them. */
+    void wander() {
+        if (lane == StoreMessages.SYSTEM_LANE) {
+            from = ReplicaPlacement.anywhere(cluster.loop().random().nextInt());
+        }
+    }
+
+    /** Catches up with the view, and returns whether {@link #choose} may now answer differently. */
+    boolean refresh() {
+        if (members != cluster.view().members()) {
+            members = cluster.view().members();
+            placement = new ReplicaPlacement(members.values(), copies);
+            peers.values().stream().filter(peer -> !isUp(peer.replica)).forEach(Peer::disconnect);
+            peers.keySet().removeIf(replica -> !isUp(replica));
+            changed = true;
+        }
+        if (!changed) {
+            return false;
+        }
+        makeRoom(List.of());
+        avoided = inState(State.AVOIDED).size();
+        List<Replica> best = choose(List.of());
+        racks = best == null ? 0 : racks(best);
+        changed = false;
+        return true;
+    }
+
+    /** Pardons avoided replicas if there are too few others beside the given ones, and if that helps. */
+    void makeRoom(List<Replica> without) {
+        if (place(replica -> !without.contains(replica) && (isUsable(replica) || is(replica, State.AVOIDED))) != null) {
+            peers.values().stream()
+                    .filter(peer -> peer.is(State.AVOIDED))
+                    .sorted(Comparator.comparingLong(peer -> peer.health.avoidedUntilNs()))
+                    .takeWhile(peer -> choose(without) == null)
+                    .forEach(peer -> peer.health.pardon());
+        }
+    }
+
+    /** Lets pauses run out, asks those that refused whether they have room, and hangs up on those not wanted. */
+    void review(long nowNs, Predicate<Replica> wanted) {
+        for (Peer peer : peers.values()) {
+            peer.health.onTick(nowNs);
+            if (!peer.is(State.REFUSING) && !peer.is(State.FULL)) {
+                if (peer.session != null && !wanted.test(peer.replica)) {
+                    peer.disconnect();
+                }
+            } else if (!peer.asking) {
+                peer.asking = true;
+                session(peer)
+                        .call(
+                                new StoreMessages.AskRoom(),
+                                ASK_TIMEOUT_NS,
+                                done -> {
+                                    peer.asking = false;
+                                    peer.health.onRoom(cluster.loop().nowNs());
+                                },
+                                failure -> {
+                                    peer.asking = false;
+                                    onRefusal(peer, failure);
+                                });
+            }
+        }
+    }
+
+    /** Stops using a replica that refused an append or lost its connection. */
+    void onRefusal(Peer peer, Failure failure) {
+        boolean full = failure.code() == Failure.Code.FULL;
+        peer.health.onRefusal(full, cluster.loop().nowNs());
+        if (!full) {
+            peer.disconnect();
+        }
+    }
+
+    /** The best replicas that leave out the given ones, or null if there are not enough. */
+    @Nullable
+    List<Replica> choose(List<Replica> without) {
+        return place(replica -> isUsable(replica) && !without.contains(replica));
+    }
+
+    boolean isUsable(Replica replica) {
+        Peer peer = peers.get(replica);
+        return isUp(replica) && (peer == null || peer.health.isUsable());
+    }
+
+    boolean is(Replica replica, State state) {
+        Peer peer = peers.get(replica);
+        return peer != null && peer.is(state);
+    }
+
+    List<Replica> inState(State state) {
+        return peers.keySet().stream().filter(replica -> is(replica, state)).toList();
+    }
+
+    /** How many were avoided at the last {@link #refresh}. */
+    int avoided() {
+        return avoided;
+    }
+
+    /** Whether a segment that was registered earlier is on as many machines as the cluster now calls for. */
+    boolean isSpread(SegmentInfo segment) {
+        return placement.isSpread(members(segment.replicas()));
+    }
+
+    /** Whether some replicas are in as many racks as the best ones. Slowness alone is no reason to have fewer. */
+    boolean keepsRacks(List<Replica> replicas) {
+        return racks(replicas) >= racks;
+    }
+
+    /** Connects ahead of need, so that a hedge waits for no handshake. */
+    void connect(SegmentInfo spare) {
+        spare.replicas().stream().filter(this::isUsable).forEach(replica -> session(peer(replica)));
+    }
+
+    OpenSegment open(SegmentInfo info, long nowNs) {
+        Peer[] replicas = info.replicas().stream().map(this::peer).toArray(Peer[]::new);
+        Session[] sessions = new Session[replicas.length];
+        for (int i = 0; i < replicas.length; i++) {
+            sessions[i] = session(replicas[i]);
+        }
+        return new OpenSegment(info, replicas, sessions, nowNs);
+    }
+
+    void close() {
+        peers.values().forEach(Peer::disconnect);
+    }
+
+    private @Nullable List<Replica> place(Predicate<Replica> usable) {
+        List<Member> chosen = placement.complete(List.of(), from, member -> usable.test(replica(member)));
+        return chosen == null ? null : chosen.stream().map(Peers::replica).toList();
+    }
+
+    private long racks(List<Replica> replicas) {
+        return members(replicas).stream().map(Member::rack).distinct().count();
+    }
+
+    private List<Member> members(List<Replica> replicas) {
+        return replicas.stream()
+                .map(replica -> members.get(replica.node()))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private boolean isUp(Replica replica) {
+        Member member = members.get(replica.node());
+        return member != null && member.up() && member.incarnation() == replica.incarnation();
+    }
+
+    private Peer peer(Replica replica) {
+        String address = Objects.requireNonNull(members.get(replica.node())).address();
+        return peers.computeIfAbsent(
+                replica,
+                key -> new Peer(
+                        cluster.loop(),
+                        key,
+                        new Endpoint(address, Service.STORE, lane),
+                        new ReplicaHealth(cluster.loop().nowNs(), (last, next) -> onChange(key, last, next))));
+    }
+
+    private void onChange(Replica replica, State last, State next) {
+        boolean passing = next == State.LATE || (last == State.LATE && next == State.HEALTHY);
+        changed |= !passing;
+        String state = next.name().toLowerCase(Locale.ROOT);
+        LOG.atLevel(passing ? Level.DEBUG : Level.INFO).log("Node {} is now {} as a replica", replica.node(), state);
+        metrics.counter("weft.store.replica.changes", "to", state).increment();
+    }
+
+    private Session session(Peer peer) {
+        if (peer.session == null || !peer.session.isOpen()) {
+            peer.session = Session.connect(cluster.loop(), peer.endpoint, routes);
+        }
+        return peer.session;
+    }
+
+    private static Replica replica(Member member) {
+        return new Replica(member.id(), member.incarnation());
+    }
+}

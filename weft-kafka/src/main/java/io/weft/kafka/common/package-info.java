@@ -1,0 +1,2 @@
+/** What the parts of the Kafka listener share. */
+package io.weft.kafka.common;

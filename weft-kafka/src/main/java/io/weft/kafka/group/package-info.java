@@ -1,0 +1,2 @@
+/** Coordinates Kafka's consumer groups. */
+package io.weft.kafka.group;

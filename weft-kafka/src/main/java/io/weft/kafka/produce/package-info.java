@@ -1,0 +1,2 @@
+/** Publishes what Kafka's producers send. */
+package io.weft.kafka.produce;

@@ -1,0 +1,2 @@
+/** Kafka's topics, their settings and metadata. */
+package io.weft.kafka.topic;

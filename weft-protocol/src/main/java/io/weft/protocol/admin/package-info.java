@@ -1,0 +1,2 @@
+/** The requests of operators. */
+package io.weft.protocol.admin;

@@ -1,0 +1,2 @@
+/** The format of a batch. */
+package io.weft.protocol.batch;

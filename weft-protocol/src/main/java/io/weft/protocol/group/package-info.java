@@ -1,0 +1,2 @@
+/** The messages of consumer groups. */
+package io.weft.protocol.group;

@@ -1,0 +1,2 @@
+/** The one budget for a node's memory. */
+package io.weft.protocol.memory;

@@ -1,0 +1,2 @@
+/** The transport, on Netty. */
+package io.weft.protocol.net.netty;

@@ -1,0 +1,2 @@
+/** The messages between publishers and brokers. */
+package io.weft.protocol.publish;

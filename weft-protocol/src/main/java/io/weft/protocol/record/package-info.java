@@ -1,0 +1,2 @@
+/** The checksummed records of which a segment is made. */
+package io.weft.protocol.record;

@@ -1,0 +1,2 @@
+/** Finds and fetches the bytes of segments. */
+package io.weft.protocol.segment;

@@ -1,0 +1,2 @@
+/** Summaries of what the log holds. */
+package io.weft.protocol.summary;

@@ -1,0 +1,2 @@
+/** Whole clusters under load and random faults, in the simulator. */
+package io.weft.testing.cluster;

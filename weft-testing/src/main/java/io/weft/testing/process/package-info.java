@@ -1,0 +1,2 @@
+/** Faults and loads on real processes. */
+package io.weft.testing.process;

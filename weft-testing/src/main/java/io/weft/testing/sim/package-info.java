@@ -1,0 +1,2 @@
+/** Simulated clocks, links, disks and machines. */
+package io.weft.testing.sim;
