@@ -61,3 +61,21 @@ The price is time. Unpaced, the readers were done in 0.3 s.
 
 **Not solved.** A range goes out as one frame of up to 2 MiB. On a link of 25 MB/s with one queue, 512 KiB hold an append up for 20 ms whatever the
 rate. With syncs of 0.3 ms there, an early version raised the p99 from 5 to 31 ms. Real sockets share a link more finely, but that was not measured.
+
+## 255. Readers that catch up just after the load stops
+
+`FeedTest.aReaderThatIsBehindPullsMoreStripesAtOnceIfItsFilterLeavesRoom` failed at 77c8dbb: a filtered replay took 971 ms, and 464 ms if it began
+1.5 s later. The budget held readers to its slow growth for a whole second after the last append, with nothing left to protect. That second is
+needed only for rare appends, whose signal reports twice a second. A busy signal reports every 50 ms, so its silence means something much sooner.
+
+Now there is a *lull* once every signal has been silent for twice as long as its last report took. Times of that replay, simulated, for seeds 9, 1, 2 and 3:
+
+| In a lull, the rate of readers | ms |
+| --- | --- |
+| Grows by a sixteenth, as before | 971, 1,055, 953, 961 |
+| Doubles, up to three times what is used | 874, 866, 705, 743 |
+| Doubles (chosen) | 464, 506, 476, 466 |
+| For comparison: after 1.5 s of quiet | 464, 575, 444, 440 |
+
+Repair and the scrub do not speed up, since a lull may be a failover. When appends return, their first report cuts the readers' rate back to
+three times its use at most. A busy load that turns into a trickle looks like a lull for up to half a second. None of this was measured on real disks.

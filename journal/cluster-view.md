@@ -106,3 +106,13 @@ This is extrapolation from 33370a7. Nothing was run at that size.
 Giving a broker up to four loops for filtered reads made `ScaleTest` fail: 59, 431 and 1,625 connections for fetching at 50,
 200 and 1,000 nodes. Each loop that pulls stripes connects to every broker. A broker now pulls on at most 256 divided by the
 number of nodes, and the figures are 59, 241 and 1,032 (bad5014). The large sizes are not in CI, so this went unseen for an hour.
+
+## 256. A ratio that had become chance
+
+`ScaleTest` let the busiest node's traffic in one second of one run grow threefold from 25 nodes to 50. It failed at 2cf31e3 on the index, and at
+8d9ccb8 on the root. With gathered shards no proposal crosses the network, so the root got 2 to 14 requests in that second, and over six seeds the
+ratio of its bytes ran from 0.5 to 3.5. Over ten seconds it was 1.8 to 2.1. The ratio for epochs depends on where the readers land, since the busiest
+node feeds from three to eight others.
+
+The test now sums five seconds of three seeds, with the same bound, for gathered and for spread shards. The highest ratio is 2.0 and 2.4.
+Chance is reduced and not gone: of the seeds 4 to 6, 7 to 9 and 10 to 12, the last three give 3.2 for epochs.

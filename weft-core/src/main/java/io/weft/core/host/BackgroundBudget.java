@@ -29,6 +29,9 @@ public final class BackgroundBudget {
     private long intervalNs;
     private long appendedNs;
 
+    /** When every signal will have been silent for twice as long as its last report took. After that there is a lull. */
+    private long lullNs;
+
     /** Each kind starts from the floor, since a disk that bears the scrub says nothing of a link that repair needs. */
     public enum Work {
         REPAIR(1.0 / 32),
@@ -78,8 +81,9 @@ public final class BackgroundBudget {
     }
 
     /** Returns whether background work is too little to explain a delay. The scrub never ends, so it counts as usual. */
-    private synchronized boolean onInterval(boolean overTarget, long bytes, long nowNs) {
+    private synchronized boolean onInterval(boolean overTarget, long bytes, long tookNs, long nowNs) {
         advance(nowNs);
+        lullNs = nowNs + Math.max(lullNs - nowNs, Math.min(QUIET_NS, 2 * tookNs));
         appendedBytes += bytes;
         appendedNs = nowNs;
         delayed |= overTarget;
@@ -94,6 +98,7 @@ public final class BackgroundBudget {
             paidNs = nowNs;
             intervalNs = nowNs;
             appendedNs = nowNs - QUIET_NS;
+            lullNs = nowNs;
         }
         if (nowNs - paidNs > 0) {
             for (Account account : accounts.values()) {
@@ -105,7 +110,7 @@ public final class BackgroundBudget {
         if (elapsedNs >= INTERVAL_NS) {
             appendedBytesPerS += (appendedBytes * 1e9 / elapsedNs - appendedBytesPerS) / 4;
             for (Account account : accounts.values()) {
-                account.steer(elapsedNs, nowNs - appendedNs >= QUIET_NS);
+                account.steer(elapsedNs, nowNs - lullNs > 0, nowNs - appendedNs >= QUIET_NS);
             }
             intervalNs = nowNs;
             appendedBytes = 0;
@@ -134,13 +139,17 @@ public final class BackgroundBudget {
             paidBytes += bytes;
         }
 
-        /** A rate far above what is used has not been shown to be harmless. */
-        void steer(long elapsedNs, boolean quiet) {
+        /**
+         * A rate far above what is used has not been shown to be harmless. A lull may be a failover, so only readers, which
+         * somebody waits for, speed up in it.
+         */
+        void steer(long elapsedNs, boolean lull, boolean quiet) {
             usedBytesPerS += (paidBytes * 1e9 / elapsedNs - usedBytesPerS) / 4;
             paidBytes = 0;
-            double next = delayed
-                    ? Math.min(bytesPerS, 2 * usedBytesPerS) / 2
+            double grown = lull && work == Work.CATCHING_UP
+                    ? Math.min(2 * bytesPerS, MOST_BYTES_PER_S)
                     : Math.min(bytesPerS * 1.0625 + LEAST_BYTES_PER_S / 4.0, 3 * usedBytesPerS);
+            double next = delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) / 2 : grown;
             bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(floorBytesPerS(), next);
         }
     }
@@ -168,8 +177,8 @@ public final class BackgroundBudget {
                 long meanNs = sumNs / samples;
                 usualNs = usualNs == 0 ? meanNs : usualNs;
                 long errorNs = meanNs - usualNs;
-                boolean blameless =
-                        onInterval(errorNs > Math.max(usualNs / 4, 2 * deviationNs) + JITTER_NS, bytes, nowNs);
+                boolean blameless = onInterval(
+                        errorNs > Math.max(usualNs / 4, 2 * deviationNs) + JITTER_NS, bytes, nowNs - sinceNs, nowNs);
                 // What background work adds becomes usual too, but slowly. So readers that need more than is spare get
                 // it.
                 double gain = Math.min(1, (double) (nowNs - sinceNs) / MEMORY_NS);

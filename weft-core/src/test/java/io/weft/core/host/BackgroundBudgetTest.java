@@ -37,6 +37,31 @@ class BackgroundBudgetTest {
         assertThat(repairedMbPerS(mbPerS -> Math.pow(10, nowNs / 1e9 - 1))).isBetween(0.35, 1.0);
     }
 
+    @Test
+    void onlyReadersSpeedUpAsSoonAsAppendsStop() {
+        appendAloneForAWhile();
+        workWithoutAppendsFor(600);
+        assertThat(budget.stepBytes(Work.CATCHING_UP, 0)).isGreaterThan(10 * budget.stepBytes(Work.REPAIR, 0));
+    }
+
+    @Test
+    void theGapsBetweenRareAppendsAreNoLull() {
+        for (int i = 0; i < 20; i++) {
+            signal.onDelay(MS, 0, nowNs);
+            nowNs += 100 * MS;
+        }
+        workWithoutAppendsFor(400);
+        assertThat(budget.stepBytes(Work.CATCHING_UP, 0)).isEqualTo(budget.stepBytes(Work.REPAIR, 0));
+    }
+
+    private void workWithoutAppendsFor(int ms) {
+        for (long endNs = nowNs + ms * MS; nowNs < endNs; nowNs += MS) {
+            for (Work work : Work.values()) {
+                budget.spend(work, budget.waitNs(work, nowNs) == 0 ? budget.stepBytes(work, 0) : 0, nowNs);
+            }
+        }
+    }
+
     private void appendAloneForAWhile() {
         for (; nowNs < 1000 * MS; nowNs += MS) {
             signal.onDelay(MS, 0, nowNs);
