@@ -45,7 +45,7 @@ public final class JournalFiles {
         finishRecord(out, at, key, position);
     }
 
-    /** Makes all that a shelf's journals hold durable in the segments' own files, and then empties them. It blocks. */
+    /** Makes all that a node's journals hold durable in the segments' own files, and then empties them. It blocks. */
     public void replay(LocalCopies localCopies) throws IOException {
         Disk folder = localCopies.folder();
         for (String name :

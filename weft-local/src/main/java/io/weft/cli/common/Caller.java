@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Asks named nodes one question, once. Unlike the client, it needs no working cluster and does not wait for one. */
 public final class Caller implements AutoCloseable {
@@ -30,6 +31,10 @@ public final class Caller implements AutoCloseable {
         this.expected = expected;
         transport = new Transport(credentials, Throwable::printStackTrace);
         loop = transport.newLoop("weft-caller");
+    }
+
+    static History parseHistory(@Nullable String id) {
+        return id == null ? History.NONE : UsageException.checked(() -> History.parse(id));
     }
 
     /** Tries each of the comma-separated addresses in turn. The exception gives the first one's failure. */

@@ -2,7 +2,6 @@ package io.weft.cli.common;
 
 import io.weft.client.Weft;
 import io.weft.client.WeftBuilder;
-import io.weft.protocol.net.History;
 import io.weft.protocol.net.netty.Addresses;
 import io.weft.protocol.net.netty.Credentials;
 import io.weft.protocol.net.netty.Tls;
@@ -81,16 +80,13 @@ public final class ServerOptions {
     /** A builder with the servers and the credentials. */
     public WeftBuilder builder() {
         WeftBuilder builder = Weft.builder(servers()).credentials(credentials());
-        return history == null ? builder : builder.history(history().toString());
+        return history == null
+                ? builder
+                : builder.history(Caller.parseHistory(history).toString());
     }
 
     public Caller caller() {
-        return new Caller(credentials(), history());
-    }
-
-    private History history() {
-        String id = history;
-        return id == null ? History.NONE : UsageException.checked(() -> History.parse(id));
+        return new Caller(credentials(), Caller.parseHistory(history));
     }
 
     public Weft connect() {
