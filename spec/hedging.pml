@@ -1,5 +1,5 @@
 /*
- * Hedged writes (core.segment.SegmentWriter, Chunk).
+ * Hedged writes (core.writer.SegmentWriter, Chunk).
  *
  * A writer appends two records to either or both of two segments, in any order, at any time. The segments share one node:
  * A is on nodes 0 and 1, and B on nodes 0 and 2. Replicas sync prefixes, or never do. Either segment may be closed, at the

@@ -1,8 +1,8 @@
 /*
- * A lane's journal and one copy (core.segment.Journal, JournalFiles, Shelf).
+ * A lane's journal and one copy (core.replica.Journal, JournalFiles, LocalCopies).
  *
  * Sets of records are bits. The lane gives a record to the page cache, commits it to a file of the journal, and confirms
- * it. Checkpoints and the keeper's seal sync the copy beside it. A sync may fail and forget its pages, the kernel may write
+ * it. Checkpoints and the copy manager's seal sync the copy beside it. A sync may fail and forget its pages, the kernel may write
  * any back, and the process or the power may go at any time, in a replay too. Every confirmed record must always be on the
  * medium in the copy, or in a journal file that a start would replay.
  *
@@ -22,7 +22,7 @@ bool fresh, checkpointing, stopped, dirty, failed, locked, sealed, closed, crash
 
 #define SAFE assert((confirmed & ~(medium | (sealed -> 0 : journal[0] | journal[1]))) == 0)
 
-/* Shelf.sync. It sets ok. */
+/* LocalCopies.sync. It sets ok. */
 inline sync() {
     atomic { !crashed && !locked -> locked = true; ok = true };
     if

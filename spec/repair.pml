@@ -1,5 +1,5 @@
 /*
- * Repairing a closed segment and deleting surplus copies (core.catalog.Copies, core.segment.Keeper and Repairer).
+ * Repairing a closed segment and deleting surplus copies (core.catalog.Copies, core.repair.CopyManager and Repairer).
  *
  * Three brokers and f = 1. The root suspects brokers rightly or wrongly, and orders repairs at any time. A report of a
  * new copy may arrive at any later time, and so may the answer that allows a deletion. A broker may lose its disk

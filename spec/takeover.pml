@@ -1,5 +1,5 @@
 /*
- * A shard's takeover, with pipelined slices (core.shard and core.root.Turns).
+ * A shard's takeover, with pipelined slices (core.shard and core.root.SliceLedger).
  *
  * One publisher sends batches, and may give any of them up. Each slice holds one record, which orders or skips the next
  * batch. Requests and proposals may be lost, repeated and reordered. The root starts a new generation whenever it
