@@ -22,6 +22,8 @@ import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.Submissions;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
+import io.weft.protocol.wire.Wire;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.formats.WireTypes;
 import io.weft.testing.sim.SimMachine;
@@ -131,8 +133,13 @@ final class RequestsTarget implements Target {
             Session session = session(choices.below(3) == 2 ? Service.FRONT : SERVICES.get(type.getPackageName()));
             if (message instanceof Request<?> request) {
                 session.call(request, Duration.ofSeconds(1).toNanos(), this::onReply, failure -> {});
-            } else {
+            } else if (type.isAnnotationPresent(Tag.class)) {
                 session.tell((Record) message);
+            } else {
+                // No service knows this record, so it goes under a tag that none has.
+                ByteBuf frame = session.connection().frame(FrameType.NOTICE, 64);
+                Wire.write(frame.writeInt(type.getSimpleName().hashCode()), type, message);
+                session.connection().send(frame);
             }
         }
 
