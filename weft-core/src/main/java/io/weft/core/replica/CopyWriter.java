@@ -41,7 +41,8 @@ final class CopyWriter {
             direct.appendAndSync(records);
         } else {
             localCopies.append(target, length == 0 ? 0 : (long) SegmentFiles.HEADER_BYTES + length, records);
-            localCopies.sync(target);
+            // A sync alone would succeed if a checkpoint of the journal had just taken the file's error.
+            localCopies.checkpoint(target);
         }
         onDurable(end);
     }
