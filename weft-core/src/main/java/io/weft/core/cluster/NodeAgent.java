@@ -219,6 +219,9 @@ public final class NodeAgent implements Agent {
                 haltForRecovery();
                 return;
             }
+            if (views.view().upgraded() && !before.view().upgraded()) {
+                LOG.info("The cluster's upgrade has ended: no node runs release 0.1");
+            }
             if (!history.equals(host.historyGate().history())) {
                 LOG.info("Node {} has the history {}", joiner.self().id(), history);
             }
