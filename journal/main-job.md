@@ -275,3 +275,27 @@ ran the same code at the same rate at the same time, and their p99 differs by a 
 
 The heavy path stays as it was, and **the main job's number did not move through it.** The journal for small appends cannot help
 here, since it would double the bytes.
+
+## 276. Looking for what lengthened the main job's tail
+
+**Problem.** With the journal, hedges, pacing, gathered shards and few writers all in place, the main job at 600,000/s had an ack p99
+of 24 to 38 ms, where 2a076a4 had 14 to 26. Each change had been measured on light loads, and none on this one.
+
+One cluster switched them off in turn while it ran ([patch](alternatives/switched-mechanisms.patch)). Five nodes, JDK 25, 1 GiB of
+retention, `bench/point --workload main --prime 20 --warmup 1 --seconds 2`. Cells are the ack p99 of each trial in ms.
+
+| Off, at 600,000/s | Six trials | Median |
+| --- | --- | --- |
+| Nothing | 117, 74, 45, 87, 27, 8 | 59 |
+| Hedges | 37, 42, 35, 64, 53, 19 | 39 |
+| Pacing | 116, 89, 42, 69, 151, 21 | 79 |
+| Syncs on the follower's loop | 55, 81, 48, 46, 21, 25 | 47 |
+| The scrub, few writers and the journal | 35, 72, 66, 82, 6, 29 | 50 |
+| All six | 40, 62, 49, 31, 21, 36 | 38 |
+
+**A wrong guess.** Both rows without hedges were the best, and a hedge to the same shared disk can only add to its queue. But twelve more
+trials each at 500,000/s gave a median of 17 ms with hedges (12 to 59) and 22 without (10 to 195).
+
+The same code gave 8 ms and 117 within three minutes, so this machine cannot resolve a difference of 10. **The cause is not found, and
+nothing was changed.** Not switched here: gathering, which gave about half of the difference in three runs of its own; segments that
+are half as large under a small retention; admission by delay, which lowered the peak when it was measured alone; and the summaries.

@@ -122,3 +122,7 @@
 | 240 | [One command for a run on many machines](benchmark.md#240-one-command-for-a-run-on-many-machines) | benchmark |
 | 250 | [Two things that went wrong on full disks](full-disks.md#250-two-things-that-went-wrong-on-full-disks) | full-disks |
 | 251 | [Kafka's replays without a barrier for each fetch](kafka-partitions.md#251-kafkas-replays-without-a-barrier-for-each-fetch) | kafka-partitions |
+| 255 | [Readers that catch up just after the load stops](background-work.md#255-readers-that-catch-up-just-after-the-load-stops) | background-work |
+| 256 | [A ratio that had become chance](cluster-view.md#256-a-ratio-that-had-become-chance) | cluster-view |
+| 276 | [Looking for what lengthened the main job's tail](main-job.md#276-looking-for-what-lengthened-the-main-jobs-tail) | main-job |
+| 277 | [One switch for an upgrade, and tags that outlive names](upgrades.md#277-one-switch-for-an-upgrade-and-tags-that-outlive-names) | upgrades |
