@@ -1,6 +1,7 @@
 """The part of a server's or a client's machine in a run."""
 import contextlib
 import gzip
+import http.client
 import itertools
 import json
 import os
@@ -91,7 +92,8 @@ class Server(Machine):
 
     def page(self, name):
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with contextlib.suppress(OSError), direct.open(f"http://{self.plan.address(self.plan.index)}/{name}", timeout=3) as page:
+        url = f"http://{self.plan.address(self.plan.index)}/{name}"
+        with contextlib.suppress(OSError, http.client.HTTPException), direct.open(url, timeout=3) as page:
             return page.read().decode()
 
     def take_steps(self):
