@@ -14,6 +14,7 @@ Synced writes of 1 MiB gave 440 MB/s appending, and 1,600 overwriting.
 
 At 0e64cae8: `--roots 1-5 --sequencers 6-9 --clients 10-34 --brokers 35-82 --publishers 40000 --seconds 8 --warmup 2`, with 300 groups that each read a topic.
 The links, at 197 MB/s (117 to 287), allow 3,078,000 messages a second. The steps ran in this order: 30 s of warming, the peak, and the rates upward.
+This commit lacks 38c10d3c, which lets a fast lane queue more and may raise the peak. The runs of Kafka, and of `dispatch` at 2a076a4, overlapped the start of 744 other machines.
 
 **Batches of 64.**
 
@@ -120,7 +121,7 @@ peaked at 43,000, so 96 were 97% full. The links, at 209 MB/s, allow 6,436,000.
 | 2,000,000, cold | All | 47 / 221 | 49 / 772 | 1,360, 472 |
 | 4,000,000 | 4,033,000, 3,968,000 | 68 / 3,140 | 818 / 5,505 | 3,615, 6,129 |
 
-One client's machine was 85% busy and fell behind for good: its acks took 21 s. The other 39 had a p50 of 60 to 84 ms, but a p99 of 0.4 to 3.8 s. No client saw a violation in those steps. The run was stopped about 160 s into its last step,
+One client's machine was 85% busy and fell behind for good: its acks took 21 s. The other 39 had a p50 of 60 to 84 ms, but a p99 of 0.4 to 3.8 s. No client saw a violation in those steps. The run was stopped about 140 s into its last step,
 just after two brokers had been cut off and let back, so that step has no figures and the histories were not checked together.
 
 **On 115 brokers the publishers held, and one machine's readers did not.** At 22e281a1, with 48 clients and the same flags and faults. The client's machine that had fallen behind became a broker.
