@@ -124,5 +124,7 @@
 | 251 | [Kafka's replays without a barrier for each fetch](kafka-partitions.md#251-kafkas-replays-without-a-barrier-for-each-fetch) | kafka-partitions |
 | 255 | [Readers that catch up just after the load stops](background-work.md#255-readers-that-catch-up-just-after-the-load-stops) | background-work |
 | 256 | [A ratio that had become chance](cluster-view.md#256-a-ratio-that-had-become-chance) | cluster-view |
+| 260 | [Large runs with readers and failures](many-machines.md#260-large-runs-with-readers-and-failures) | many-machines |
+| 261 | [The figures for scale at release 0.1](many-machines.md#261-the-figures-for-scale-at-release-01) | many-machines |
 | 276 | [Looking for what lengthened the main job's tail](main-job.md#276-looking-for-what-lengthened-the-main-jobs-tail) | main-job |
 | 277 | [One switch for an upgrade, and tags that outlive names](upgrades.md#277-one-switch-for-an-upgrade-and-tags-that-outlive-names) | upgrades |
