@@ -13,6 +13,13 @@ public final class BackgroundBudget {
     /** The floor is this, and a share of what is appended. */
     public static final long LEAST_BYTES_PER_S = 384 << 10;
 
+    /**
+     * On a noisy machine delays come whatever repair does, and would hold it at its floor for hours while copies are missing.
+     * So once it has gone on for this long, its floor doubles each second, up to {@link #URGENT_BYTES_PER_S}.
+     */
+    private static final long PATIENCE_NS = 10_000_000_000L;
+
+    private static final double URGENT_BYTES_PER_S = 16 << 20;
     private static final double MOST_BYTES_PER_S = 1e11;
     private static final long INTERVAL_NS = 50_000_000;
     private static final long QUIET_NS = 20 * INTERVAL_NS;
@@ -124,6 +131,8 @@ public final class BackgroundBudget {
         double usedBytesPerS;
         double owedBytes;
         double paidBytes;
+        /** Rises while there is work and falls while there is none, so short gaps between segments do not count. */
+        long busyNs;
 
         Account(Work work) {
             this.work = work;
@@ -131,6 +140,12 @@ public final class BackgroundBudget {
 
         double floorBytesPerS() {
             return LEAST_BYTES_PER_S + work.floorShare * appendedBytesPerS;
+        }
+
+        double urgentBytesPerS() {
+            return work == Work.REPAIR && busyNs > PATIENCE_NS
+                    ? Math.min(URGENT_BYTES_PER_S, LEAST_BYTES_PER_S * StrictMath.pow(2, (busyNs - PATIENCE_NS) / 1e9))
+                    : 0;
         }
 
         void pay(long elapsedNs) {
@@ -146,11 +161,13 @@ public final class BackgroundBudget {
         void steer(long elapsedNs, boolean lull, boolean quiet) {
             usedBytesPerS += (paidBytes * 1e9 / elapsedNs - usedBytesPerS) / 4;
             paidBytes = 0;
+            long changeNs = usedBytesPerS > LEAST_BYTES_PER_S / 16.0 ? Math.min(elapsedNs, QUIET_NS) : -elapsedNs;
+            busyNs = Math.max(0, Math.min(2 * PATIENCE_NS, busyNs + changeNs));
             double grown = lull && work == Work.CATCHING_UP
                     ? Math.min(2 * bytesPerS, MOST_BYTES_PER_S)
                     : Math.min(bytesPerS * 1.0625 + LEAST_BYTES_PER_S / 4.0, 3 * usedBytesPerS);
             double next = delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) / 2 : grown;
-            bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(floorBytesPerS(), next);
+            bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(Math.max(floorBytesPerS(), urgentBytesPerS()), next);
         }
     }
 

@@ -38,6 +38,15 @@ class BackgroundBudgetTest {
     }
 
     @Test
+    void noiseDoesNotHoldALongRepairAtItsFloor() {
+        appendAloneForAWhile();
+        DoubleUnaryOperator noise = mbPerS -> nowNs / (50 * MS) % 5 == 0 ? 100 : 1;
+        repairedMbPerS(noise);
+        repairedMbPerS(noise);
+        assertThat(repairedMbPerS(noise)).isGreaterThan(12);
+    }
+
+    @Test
     void onlyReadersSpeedUpAsSoonAsAppendsStop() {
         appendAloneForAWhile();
         workWithoutAppendsFor(600);
