@@ -138,7 +138,8 @@ public final class FetchLane {
             MalformedException.require(
                     range.offset >= 0 && range.length > 0 && range.length <= Records.MAX_BYTES, "FETCH out of range");
             MalformedException.require(raw || isFilterNumber(range.filter), "FETCH with no such filter");
-            if (raw && !allowed) {
+            // Any reader probes a replica by asking for segment 0, which never exists.
+            if (raw && !allowed && range.segment != 0) {
                 deny("fetching raw bytes needs the right to read every topic: name the topics to read");
             } else {
                 queued.add(range);
