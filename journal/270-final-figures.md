@@ -235,3 +235,63 @@ in its 231 s. These cases have no targets.
 | Opening 1 and 40,000 publishers in a cold JVM | 58 and 421 ms |
 | Starting five nodes; a killed one, until it votes | 2.9 and 2.2 s |
 | `weft --version`; `status`, `publish` and `read` | 417 ms; 591 to 746 ms |
+
+## Every run of the second release
+
+The commands are in the manual. Each cell is ack p50/p99, delivery p99 (ms) and server cores. Columns are the three rounds. No run had a
+violation. "Old" is 2a076a4. "Wait" is how long the virtual CPUs waited for the host, in seconds.
+
+```text
+Main job at 77c8dbbe, 4 s. BookKeeper was primed for 9 s at 300,000/s. Wait: old 15, 1, 1; new 6, 3, 5.
+old 6400   2.7/7.5 7.7 0.8       2.5/31.6 31.7 0.7     2.9/340.7 341.0 0.9
+old 400k   6.1/12.3 12.4 7.1     5.8/10.8 11.0 6.6     6.6/13.5 14.2 6.9
+old 600k   9.4/19.3 19.8 7.0     8.0/13.9 14.4 6.8     8.7/19.6 20.0 6.7
+old 700k   10.8/49.7 52.2 7.2    9.1/22.1 22.6 6.9     11.4/26.3 26.7 6.7
+old 850k   21.0/78.7 87.9 7.1    24.4/207.1 218.2 6.5  79.9/553.5 565.2 6.4
+old peak   939,152               931,376               881,184
+new 6400   2.9/11.6 11.9 0.9     2.8/15.9 16.1 0.9     2.8/53.2 53.5 0.9
+new 400k   7.5/20.2 20.9 6.7     6.2/26.6 27.6 6.3     6.1/13.7 14.1 6.6
+new 600k   8.8/36.3 39.8 6.9     9.5/31.6 32.5 6.7     8.1/24.0 24.6 6.6
+new 700k   10.3/39.1 42.1 6.6    12.8/29.5 30.8 6.6    10.2/32.5 34.8 6.5
+new 850k   17.0/66.7 75.3 7.2    39.3/681.0 688.1 7.0  19.6/53.2 59.0 6.7    (the second acknowledged 801,792/s)
+new peak   946,512               747,600               825,920
+BK 6400    1.4/4.1 9.1 0.4       1.5/5.3 8.5 0.4       1.4/4.4 7.1 0.4
+BK 400k    2.2/12.3 20.3 5.7     2.6/10.0 16.0 5.6     3.2/11.1 15.3 5.5
+BK 500k    2.9/13.6 21.3 6.7     4.2/25.0 29.6 6.0     4.8/18.4 22.8 6.1
+BK 600k    3.6/15.6 19.2 6.4     5.9/24.7 29.7 6.0     10.6/38.7 44.4 5.9
+BK peak    761,246               697,318               637,176
+
+Main job at 59e5cb8e, 10 s. "Spread" is new with shard.gather.batches=0. Wait: old and spread 33, 2, 1; new 4, 1, 2.
+old 400k        8.3/97.1 103.3 6.0    4.9/9.5 9.9 6.3      5.4/15.6 15.9 6.2
+old 600k        14.2/129.3 140.9 7.1  9.8/26.3 27.1 7.1    9.5/25.7 26.7 7.0
+spread 600k     11.8/30.3 31.1 8.1    11.9/32.0 32.9 7.5   9.6/24.0 24.6 7.4
+new 600k        13.6/38.4 40.0 7.3    12.5/32.7 34.4 6.8   10.2/33.0 34.5 6.8
+new 400k, 60 s  5.6/13.8 14.4 5.9     5.3/13.7 14.3 5.7    5.2/14.6 15.2 5.7   (p99.9 27, 23, 36)
+
+Twelve nodes at 24a9612d, 3 s. Wait: old 433, 33, 37; new 280, 155, 30.
+old single 100k    26.2/54.9 56.1 11.9    14.7/22.2 23.0 10.4    12.7/21.0 21.6 10.5
+old single 200k    36.7/82.5 82.5 10.5    17.1/32.3 33.5 10.8    16.5/30.0 31.2 10.5
+old single 5000    13.5/100.0 100.5 7.5   5.9/352.8 353.0 6.5    5.1/26.3 26.8 7.4
+old dispatch 100k  29.7/63.9 66.4 8.7     12.9/22.8 23.0 10.4    10.9/22.6 23.2 10.1
+old dispatch 250k  40.5/104.6 104.8 9.4   16.8/80.1 86.3 10.6    18.3/71.9 83.6 10.5
+new single 100k    15.1/31.9 33.3 9.5     10.6/29.7 31.0 9.3     12.8/59.6 60.8 11.4
+new single 200k    26.5/65.1 68.5 11.8    22.9/58.9 64.2 10.5    16.7/29.1 31.2 10.8
+new single 400k    276/3072 3080 12.3     116/3019 3029 11.4     82/3183 3185 12.0
+new single 5000    6.8/319.2 320.3 7.0    6.3/53.0 53.6 8.8      4.2/22.4 23.0 4.9
+new dispatch 100k  15.1/41.3 44.2 9.5     10.8/23.9 24.7 8.7     7.6/17.9 19.0 8.0
+new dispatch 250k  22.1/94.5 96.0 10.3    23.1/80.8 82.8 9.9     15.4/49.2 50.5 10.9
+new dispatch 400k  33.7/232.3 237.6 11.2  45.4/1763 1764 10.6    41.5/316.2 323.3 12.0
+new groups 100k    13.7/38.4 42.3 9.7     13.6/37.9 45.3 9.4     11.1/36.5 44.7 9.4
+new groups 200k    17.2/43.4 50.9 10.8    18.8/46.5 56.4 10.8    25.8/59.5 66.0 11.3
+Old groups and new shared were cut off by the command's time limit before their first line.
+
+Failover at 6ac62676, 700,000/s: the publishers' and readers' stalls, in ms. Wait: 7, 6, 3.
+no fault      279,795/s, p99 14,443   699,891/s, p99 38   364,301/s, p99 14,295
+broker kill   957 153                 1211 108            165 42
+broker pause  595 186                 777 164             213 70
+leader kill   509 175                 894 150             566 144
+leader pause  637 143                 596 148             952 372
+```
+
+Spread shards gave a slightly lower p99 at 600,000/s, but three short runs are too few to change the default. Readers stalled far less than
+publishers, so the long stalls may be some publishers waiting behind a backlog, and not the time to detect a fault. That was not traced.
