@@ -79,3 +79,12 @@ Now there is a *lull* once every signal has been silent for twice as long as its
 
 Repair and the scrub do not speed up, since a lull may be a failover. When appends return, their first report cuts the readers' rate back to
 three times its use at most. A busy load that turns into a trickle looks like a lull for up to half a second. None of this was measured on real disks.
+
+## 278. Noise held repair at its floor
+
+**Problem.** In the audit, on an overloaded machine, a wiped broker still lacked 265 segments after 90 s. Repair ran at about 0.3 MB a second, which is
+its floor. We inferred the cause: the rate halves at each late interval and grows by 6% at each other, so noise in one interval of ten keeps it down,
+though repair causes none of it. The simulator's delays have no such noise.
+
+A higher floor from the start would cost every short repair on a slow link its bound on the p99, and was not tried. The floor now doubles each second
+once repair has gone on for 10 s, up to 16 MiB a second. Neither number is tuned. A long repair on a link slower than that will delay publishers.

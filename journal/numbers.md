@@ -126,5 +126,7 @@
 | 256 | [A ratio that had become chance](cluster-view.md#256-a-ratio-that-had-become-chance) | cluster-view |
 | 260 | [Large runs with readers and failures](many-machines.md#260-large-runs-with-readers-and-failures) | many-machines |
 | 261 | [The figures for scale at release 0.1](many-machines.md#261-the-figures-for-scale-at-release-01) | many-machines |
+| 270 | [Figures of the second release, and of the first](main-job.md#270-figures-of-the-second-release-and-of-the-first) | main-job |
 | 276 | [Looking for what lengthened the main job's tail](main-job.md#276-looking-for-what-lengthened-the-main-jobs-tail) | main-job |
 | 277 | [One switch for an upgrade, and tags that outlive names](upgrades.md#277-one-switch-for-an-upgrade-and-tags-that-outlive-names) | upgrades |
+| 278 | [Noise held repair at its floor](background-work.md#278-noise-held-repair-at-its-floor) | background-work |
