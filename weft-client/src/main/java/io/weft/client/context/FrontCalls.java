@@ -187,7 +187,8 @@ final class FrontCalls {
             long pauseNs = Backoff.pauseNs(FIRST_PAUSE_NS, MAX_PAUSE_NS, attempts);
             // The last attempt gets time to fail for a reason of its own, which is the one that the caller is told.
             if (nowNs + 2 * pauseNs >= deadlineNs) {
-                fail(lastFailure);
+                Failure last = lastFailure;
+                loop.schedule(Math.max(0, deadlineNs - nowNs), () -> fail(last));
             } else {
                 loop.schedule(Backoff.jitterNs(pauseNs, loop.random()), this::attempt);
             }
