@@ -154,7 +154,7 @@ public final class Checker implements History {
             }
         });
         timelines.values().forEach(each -> each.check(findings));
-        consumers.values().forEach(each -> each.check(acknowledgedByTag, findings));
+        consumers.values().forEach(each -> each.check(acknowledged, acknowledgedByTag, findings));
         return new Verdict(
                 findings.counts(),
                 findings.examples(),

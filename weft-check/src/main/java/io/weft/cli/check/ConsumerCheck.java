@@ -41,28 +41,42 @@ final class ConsumerCheck {
     }
 
     /** Filters are judged on acknowledged messages, whose tags are known. */
-    void check(Map<Integer, PositionSet> acknowledgedByTag, Findings findings) {
+    void check(PositionSet acknowledged, Map<Integer, PositionSet> acknowledgedByTag, Findings findings) {
         long start = Math.max(from, firstKept);
         if (tags == History.ALL_TAGS) {
             requireDelivered(start, reached, group ? Promise.GROUPS_SKIP_NOTHING : Promise.NO_GAPS, findings);
             return;
         }
-        acknowledgedByTag.forEach((tag, positions) -> {
-            int bit = tag - firstTag;
-            if (bit < 0 || bit >= Long.SIZE || (tags >>> bit & 1) == 0) {
-                long unwanted = delivered.sharedWith(positions);
+        long wanted = 0;
+        for (Map.Entry<Integer, PositionSet> tagged : acknowledgedByTag.entrySet()) {
+            if (wants(tagged.getKey())) {
+                wanted += delivered.sharedWith(tagged.getValue());
+                requireAllOf(tagged.getValue(), start, findings);
+            }
+        }
+        // A pass for each other tag is what takes the time, so it is made only to name a fault.
+        if (delivered.sharedWith(acknowledged) != wanted) {
+            acknowledgedByTag.forEach((tag, positions) -> {
+                long unwanted = wants(tag) ? 0 : delivered.sharedWith(positions);
                 if (unwanted > 0) {
                     findings.add(Promise.EXACT_FILTERS, "%s got %d messages with tag %d", name, unwanted, tag);
                 }
-                return;
-            }
-            long position = positions.firstPresent(start, reached);
-            while (position < reached) {
-                long end = positions.firstAbsent(position, reached);
-                requireDelivered(position, end, Promise.EXACT_FILTERS, findings);
-                position = positions.firstPresent(end, reached);
-            }
-        });
+            });
+        }
+    }
+
+    private boolean wants(int tag) {
+        int bit = tag - firstTag;
+        return bit >= 0 && bit < Long.SIZE && (tags >>> bit & 1) != 0;
+    }
+
+    private void requireAllOf(PositionSet positions, long start, Findings findings) {
+        long position = positions.firstPresent(start, reached);
+        while (position < reached) {
+            long end = positions.firstAbsent(position, reached);
+            requireDelivered(position, end, Promise.EXACT_FILTERS, findings);
+            position = positions.firstPresent(end, reached);
+        }
     }
 
     private void requireDelivered(long start, long end, Promise promise, Findings findings) {

@@ -5,7 +5,9 @@ import java.util.Arrays;
 
 /** A set of positions, at 8 bytes for each run of them. */
 final class PositionSet {
-    private static final int PAGE_BITS = 16;
+    /** Runs arrive out of order from many readers, and each insertion moves the rest of its page. */
+    private static final int PAGE_BITS = 12;
+
     private static final int PAGE = 1 << PAGE_BITS;
 
     /** A page is its edges in order: a run begins at each even index, and ends before the next edge. */
