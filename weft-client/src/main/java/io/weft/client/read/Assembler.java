@@ -70,7 +70,7 @@ public final class Assembler implements ChunkSource {
     /**
      * The assembler lives on the loop of the first of the workers. {@code to} must lie above {@code from}.
      *
-     * @param filter null for raw bytes, which need the right to read every topic. Chunks may hold more than it passes
+     * @param filter null for raw bytes. Chunks may hold more than it passes
      * @param followsTail whether it is to stay at the tail, where it asks for pushes and looks for a quick index server
      * @param firstBytes how far it reads ahead at first. That grows as chunks are released, up to {@code bufferBytes}
      */

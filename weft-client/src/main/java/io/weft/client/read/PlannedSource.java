@@ -35,6 +35,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     private long nextPosition;
     private @Nullable ChunkSource source;
     private boolean planning;
+    private boolean limited;
     private long plannedNs;
     private boolean closed;
 
@@ -51,6 +52,16 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         this.reader = home.loop().random().nextInt();
         this.watcher = home.loop().every(WATCH_NS, this::watch);
         plan(new PlanSelectedRead(reader));
+    }
+
+    /** Whether the latest plan says that the client may read every topic. False before the first. */
+    boolean mayReadAll() {
+        return source != null && !limited;
+    }
+
+    /** Whether the latest plan says that it may not. */
+    boolean isLimited() {
+        return limited;
     }
 
     @Override
@@ -103,8 +114,9 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     private void follow(ReadPlan plan, boolean selecting) {
         planning = false;
         plannedNs = home.loop().nowNs();
-        boolean raw = wish.filter.isAll() && plan.mayFetch();
-        boolean direct = (raw || selecting) && !(plan.relayed() && wish.useRelays);
+        limited = !plan.mayFetch();
+        boolean raw = wish.filter.isAll();
+        boolean direct = plan.mayFetch() && (raw || selecting) && !(plan.relayed() && wish.useRelays);
         if (closed || (direct && source instanceof Assembler)) {
             return;
         }

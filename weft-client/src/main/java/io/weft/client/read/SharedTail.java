@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A member is admitted at a position from which the filter covers its own, and gets every chunk from there on. No
  * application holds the tail up. Chunks stay in memory while members hold parts of them, so a member that is too many
  * bytes behind is left to read alone.
+ *
+ * <p>It serves only a client that may read every topic. The wider filter may name none, and then no server would see, and
+ * deny, a topic that one member names.
  */
 final class SharedTail implements ChunkSource.Listener {
     /** Members may be behind by this many of the largest one's buffers, if their own add up to that. */
@@ -112,6 +115,10 @@ final class SharedTail implements ChunkSource.Listener {
     /** Each member finds out for itself whether the failure concerns it. */
     @Override
     public void onFailure(Failure failure) {
+        dismissAll();
+    }
+
+    private void dismissAll() {
         fanouts.keySet().forEach(fanout -> fanout.loop().execute(fanout::dismissAll));
         members.clear();
         fanouts.clear();
@@ -133,6 +140,10 @@ final class SharedTail implements ChunkSource.Listener {
     }
 
     private void tick() {
+        if (source != null && source.isLimited()) {
+            dismissAll();
+            return;
+        }
         moving = source != null && source.stalledTicks() <= PlannedSource.STALLED_TICKS;
         long allBuffers = 0;
         for (Subscription member : members.keySet()) {

@@ -197,7 +197,7 @@ public final class Subscription implements ChunkSource.Listener {
         if (source != own || closed) {
             return;
         }
-        if (shared.hasCompany()) {
+        if (shared.hasCompany() && own.mayReadAll()) {
             askBounds(bounds -> joinAt(shared, own, bounds.end(), MOST_LOOKS));
         } else {
             home.loop().schedule(PlannedSource.WATCH_NS, () -> lookForTail(shared, own));

@@ -138,26 +138,22 @@ public final class IndexServer {
     }
 
     private void onFollow(Session session, FollowEntries follow) {
-        if (session.connection().principal().mayAll(Principal.Right.READ)) {
-            // A reader of release 0.1 knows no tags, and a filter takes them out.
-            Filter filter = session.connection().peerRelease() < 2 ? Filter.ALL : null;
-            follow(session, follow.position(), follow.creditBytes(), filter);
-        } else {
-            session.tell(new FollowFailed(
-                    new Failure(Failure.Code.DENIED, "reading the whole log needs the right to read every topic")));
-        }
+        // A reader of release 0.1 knows no tags, and a filter takes them out.
+        Filter filter = session.connection().peerRelease() < 2 ? Filter.ALL : null;
+        follow(session, follow.position(), follow.creditBytes(), filter);
     }
 
     private void onFollowSelected(Session session, FollowSelected follow) {
-        Failure denial = follow.filter().denialFor(session.connection().principal());
-        if (denial == null) {
-            follow(session, follow.position(), follow.creditBytes(), follow.filter());
-        } else {
-            session.tell(new FollowFailed(denial));
-        }
+        follow(session, follow.position(), follow.creditBytes(), follow.filter());
     }
 
+    /** Even the entries of one topic show the sizes of the batches between them, so any need the right to all. */
     private void follow(Session session, long position, int creditBytes, @Nullable Filter filter) {
+        if (!session.connection().principal().mayAll(Principal.Right.READ)) {
+            session.tell(new FollowFailed(
+                    new Failure(Failure.Code.DENIED, "following the index needs the right to read every topic")));
+            return;
+        }
         MalformedException.require(!readers.containsKey(session), "a session follows once");
         if (filter != null && !filters.tryTake(filter.memoryBytes())) {
             session.tell(

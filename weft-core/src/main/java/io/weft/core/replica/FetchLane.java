@@ -19,7 +19,6 @@ import io.weft.protocol.net.Session;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.FetchMessages;
 import io.weft.protocol.segment.FetchMessages.DefineFilter;
-import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One loop of a replica's {@code FETCH} service. It sends bytes as they are on the disk, and readers check them. For
- * a filtered reader it checks them itself, and sends what that wants and may read.
+ * a filtered reader it checks them itself, and sends what that wants. Either needs the right to read every topic.
  *
  * <p>Recent bytes go from the page cache to the socket without a copy. Older ones are read by disk loops, so neither
  * appends nor readers at the tail wait behind them. Those wait their turn for the node's memory. A reader that is
@@ -138,9 +137,8 @@ public final class FetchLane {
             MalformedException.require(
                     range.offset >= 0 && range.length > 0 && range.length <= Records.MAX_BYTES, "FETCH out of range");
             MalformedException.require(raw || isFilterNumber(range.filter), "FETCH with no such filter");
-            // Any reader probes a replica by asking for segment 0, which never exists.
-            if (raw && !allowed && range.segment != 0) {
-                deny("fetching raw bytes needs the right to read every topic: name the topics to read");
+            if (!allowed) {
+                deny();
             } else {
                 queued.add(range);
                 serve();
@@ -149,9 +147,8 @@ public final class FetchLane {
 
         void onDefine(DefineFilter define) {
             MalformedException.require(isFilterNumber(define.number()), "no such filter");
-            Failure denial = define.filter().denialFor(connection.principal());
-            if (denial != null) {
-                deny(denial.message());
+            if (!allowed) {
+                deny();
             } else if (filterMemory.tryTake(define.filter().memoryBytes())) {
                 filterBytes += define.filter().memoryBytes();
                 queued.add(define);
@@ -170,9 +167,9 @@ public final class FetchLane {
             return number >= 0 && number < FetchMessages.FILTERS;
         }
 
-        private void deny(String message) {
+        private void deny() {
             MalformedException.require(connection.isWritable(), "FETCH without the right to it");
-            session.tell(new FetchMessages.FetchDenied(message));
+            session.tell(new FetchMessages.FetchDenied("fetching from a replica needs the right to read every topic"));
         }
 
         private void define(DefineFilter define) {
@@ -267,7 +264,6 @@ public final class FetchLane {
         private final class Read implements DiskLoops.Job {
             private final Range range;
             private final @Nullable Filter filter;
-            private final Principal principal = connection.principal();
             private final Copy copy;
             private final ByteBuf frame;
             private final int takenBytes;
@@ -309,7 +305,7 @@ public final class FetchLane {
                 if (messages.checksums().intactPrefix(records, range.segment, range.offset) < range.length) {
                     return false;
                 }
-                SelectionFrame selected = new SelectionFrame(frame, range.segment, wanted, principal);
+                SelectionFrame selected = new SelectionFrame(frame, range.segment, wanted);
                 int length;
                 for (int at = 0; at < range.length; at += length) {
                     length = Records.claimedLength(records, at);

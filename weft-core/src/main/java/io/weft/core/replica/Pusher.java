@@ -71,6 +71,10 @@ public final class Pusher {
         }
     }
 
+    private static boolean mayReadAll(Session session) {
+        return session.connection().principal().mayAll(Principal.Right.READ);
+    }
+
     private static boolean hasRoom(Session session) {
         return session.isOpen() && session.connection().isWritable();
     }
@@ -107,7 +111,7 @@ public final class Pusher {
 
         void addFull(Session session) {
             remove(session);
-            if (session.connection().principal().mayAll(Principal.Right.READ) && fullPlaces.tryAcquire()) {
+            if (mayReadAll(session) && fullPlaces.tryAcquire()) {
                 full.add(session);
                 hasReaders = true;
             } else {
@@ -117,7 +121,7 @@ public final class Pusher {
 
         void addFiltered(Session session, Filter filter) {
             remove(session);
-            if (filter.denialFor(session.connection().principal()) != null || !filteredPlaces.tryAcquire()) {
+            if (!mayReadAll(session) || !filteredPlaces.tryAcquire()) {
                 session.close();
             } else if (filters.tryTake(filter.memoryBytes())) {
                 FilteredReader reader = new FilteredReader(session, filter);
@@ -175,10 +179,7 @@ public final class Pusher {
                     if (reader.frame == null && hasRoom(reader.session)) {
                         int guess = Math.max(length, (records.writerIndex() - index) / filtered.size()) * 17 / 16;
                         reader.frame = new SelectionFrame(
-                                frame(reader.session, segment, offset + index, guess),
-                                segment,
-                                reader.filter,
-                                reader.session.connection().principal());
+                                frame(reader.session, segment, offset + index, guess), segment, reader.filter);
                         served.add(reader);
                     }
                     add(reader, records, index, offset + index);

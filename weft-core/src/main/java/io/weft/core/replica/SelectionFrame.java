@@ -18,20 +18,18 @@ final class SelectionFrame {
     private final int firstItem;
     private final long segment;
     private final Filter filter;
-    private final Principal reader;
 
     /** Where the next item goes. An empty item at the end only marks how far the frame reaches, and makes way. */
     private int nextItem;
 
     private boolean ended;
 
-    SelectionFrame(ByteBuf out, long segment, Filter filter, Principal reader) {
+    SelectionFrame(ByteBuf out, long segment, Filter filter) {
         this.out = out;
         this.firstItem = out.writerIndex();
         this.nextItem = firstItem;
         this.segment = segment;
         this.filter = filter;
-        this.reader = reader;
     }
 
     ByteBuf bytes() {
@@ -44,7 +42,7 @@ final class SelectionFrame {
             return false;
         }
         int length = Records.claimedLength(records, index);
-        int chosen = selector.choose(filter, reader);
+        int chosen = selector.choose(filter, Principal.TRUSTED);
         int item = nextItem;
         out.writerIndex(item).writeInt(offset);
         if (isSentWhole(selector.batch(), chosen, length)) {
@@ -69,10 +67,9 @@ final class SelectionFrame {
     }
 
     /** A selection is not compressed, so the batch may be smaller. A reader passes over what it does not want. */
-    private boolean isSentWhole(BatchReader batch, int chosen, int length) {
+    private static boolean isSentWhole(BatchReader batch, int chosen, int length) {
         return chosen == batch.messages()
                 || (batch.compression() != Compression.NONE
-                        && (long) batch.bodyBytes() * chosen / batch.messages() > length
-                        && reader.mayAll(Principal.Right.READ));
+                        && (long) batch.bodyBytes() * chosen / batch.messages() > length);
     }
 }

@@ -7,7 +7,7 @@ import io.weft.protocol.net.FrameType;
 import io.weft.protocol.wire.Tag;
 
 /**
- * What is said on the {@code FETCH} service. Raw bytes need the right to read every topic.
+ * What is said on the {@code FETCH} service. All of it needs the right to read every topic.
  *
  * <p>A {@code FETCH} frame is an id (4 bytes), a segment (8), an offset (4) and a length (4). Its {@code BYTES} frame is
  * the id and then either the whole range or nothing, which means "not here". Answers come in any order, unchecked.

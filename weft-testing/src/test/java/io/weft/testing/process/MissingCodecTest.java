@@ -33,7 +33,8 @@ class MissingCodecTest {
         Layout layout = new Layout().nodes(1).faults(0).port(0).set(1, "roles", "broker,sequencer,root,relay");
         try (LocalCluster cluster = LocalCluster.temporary(folder, layout.jvmOption(1, noFolder));
                 Weft weft = cluster.connect();
-                Publisher publisher = weft.publisher().compression(Compression.ZSTD).open()) {
+                Publisher publisher =
+                        weft.publisher().compression(Compression.ZSTD).open()) {
             for (int i = 0; i < MESSAGES; i++) {
                 publisher.publish("packed", ("key-" + i).getBytes(), ("value-" + i).getBytes());
             }
