@@ -52,6 +52,9 @@ public final class PublishCommand implements Callable<Integer> {
             description = "Skips the lines that the name has had ordered, and fails if they differ.")
     private boolean resume;
 
+    @Option(names = "--trust-input", description = "Lets --resume skip lines that it has no way to check.")
+    private boolean trustInput;
+
     @Option(
             names = "--key-separator",
             paramLabel = "S",
@@ -114,7 +117,7 @@ public final class PublishCommand implements Callable<Integer> {
             if (knownTo < count) {
                 known.addAll(new LogSearch(weft, publisher, topic, Duration.ofSeconds(timeoutSeconds)).backTo(knownTo));
             }
-            sender.resume(new Resumption(count, known, topic));
+            sender.resume(new Resumption(count, known, topic, trustInput));
         }
         return sender;
     }

@@ -13,6 +13,7 @@ final class Resumption {
     private final long count;
     private final List<Fingerprint> known;
     private final long topicHash;
+    private final boolean trusted;
 
     /** The input's sum at each count at which a known fingerprint begins or ends. */
     private final NavigableMap<Long, Long> sums = new TreeMap<>();
@@ -20,9 +21,10 @@ final class Resumption {
     private Fingerprint input = Fingerprint.emptyAt(0);
     private long nextSumAt;
 
-    /** {@code known} may cover only some of the {@code count} messages. */
-    Resumption(long count, List<Fingerprint> known, String topic) {
+    /** {@code known} may cover only some of the {@code count} messages. The rest are skipped only if {@code trusted}. */
+    Resumption(long count, List<Fingerprint> known, String topic, boolean trusted) {
         this.count = count;
+        this.trusted = trusted;
         this.known =
                 known.stream().sorted(Comparator.comparing(Fingerprint::from)).toList();
         this.topicHash = Fingerprint.hash(topic);
@@ -34,8 +36,11 @@ final class Resumption {
     }
 
     static UncheckedIOException refusal(String why) {
-        return new UncheckedIOException(new IOException("cannot resume: " + why + ". Nothing was published. Resume with"
-                + " the same input, --topic and --key-separator as before, or give other input a name of its own"));
+        return refusal(why, "Resume with the same input, --topic and --key-separator as before, or give other input a name of its own");
+    }
+
+    private static UncheckedIOException refusal(String why, String advice) {
+        return new UncheckedIOException(new IOException("cannot resume: " + why + ". Nothing was published. " + advice));
     }
 
     boolean wantsMore() {
@@ -64,10 +69,10 @@ final class Resumption {
             covered += Math.max(0, part.to() - Math.max(coveredTo, part.from()));
             coveredTo = Math.max(coveredTo, part.to());
         }
-        if (covered < count) {
-            System.err.println(
-                    "weft: " + (count - covered) + " of the " + count + " skipped lines could not be checked:"
-                            + " their publisher kept no fingerprint, and they were not found in the log");
+        if (covered < count && !trusted) {
+            throw refusal((count - covered) + " of the " + count + " lines to skip cannot be checked, since their publisher"
+                    + " kept no fingerprint and they were not found in the log within --timeout",
+                    "If this is the input that the name had, add --trust-input for this run");
         }
         return input;
     }

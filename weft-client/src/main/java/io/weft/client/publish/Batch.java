@@ -59,6 +59,8 @@ final class Batch {
     int fullRefusals;
     /** How many refusals may still come for a batch that this one was cut from, and whose number it has. */
     int doubtfulRefusals;
+    /** How often it may still be said to overlap another, which would be the batch that it was cut from. */
+    int doubtfulOverlaps;
     /** Why it is to be split, once its shard has said that it has no copy. */
     @Nullable
     Refusal splitFor;

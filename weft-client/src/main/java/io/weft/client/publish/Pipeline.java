@@ -182,8 +182,12 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
                 batch.moveTo(code == Outcomes.ORDERED ? State.ORDERED : State.LOST);
             }
             case Outcomes.UNKNOWN, Outcomes.FENCED, Outcomes.INVALID -> {
-                deliver(nowNs);
-                end(Causes.ending(code, options.name()));
+                if (code == Outcomes.INVALID && batch.doubtfulOverlaps-- > 0) {
+                    link.question(Submissions.ASK, this, batch);
+                } else {
+                    deliver(nowNs);
+                    end(Causes.ending(code, options.name()));
+                }
             }
             case Outcomes.HELD, Outcomes.STILL_HELD -> onHeld(batch, current && code == Outcomes.HELD, value);
             case Outcomes.RESEND -> onResend(index, current, nowNs);

@@ -13,11 +13,13 @@ import java.util.List;
  * Cuts a batch that a broker has refused because of some of its messages into parts, so that the others can go in. The
  * parts keep their messages' sequence numbers, and so their place before the batches that are already on their way.
  *
- * <p>This is safe even if another broker has taken the whole. The shard orders one batch at each sequence number, and
- * answers one with other boundaries as invalid, which makes the outcome unknown. To keep that rare, a batch is cut only
- * once its shard has said that it has no copy.
+ * <p>Another broker may have taken the whole. The shard orders one batch at each sequence number, and answers one with
+ * other boundaries as invalid. A part that hears so is asked about, and gets its own outcome or its place in the whole.
  */
 final class Splitter {
+    /** Each copy of a part, and of the whole, can bring one such answer. A shard of release 0.1 gives no other. */
+    private static final int MOST_OVERLAPS = 64;
+
     private final ByteBufAllocator allocator;
     private final Compression compression;
     private final Batch whole;
@@ -54,6 +56,7 @@ final class Splitter {
             Batch part = new Batch(builder, compression, whole.createdNs, whole.receipt);
             // Its messages have left this process, so only the shard can say that they are lost.
             part.sends = 1;
+            part.doubtfulOverlaps = MOST_OVERLAPS;
             if (refused) {
                 part.givenUpFor = Causes.refusal(refusal.code(), refusal.value(), whole);
                 part.givenUpNs = nowNs;

@@ -25,6 +25,11 @@ final class Grants {
         return LOST - 1 - offset;
     }
 
+    /** The position so many messages after a real or a provisional one. */
+    static long plus(long position, int messages) {
+        return position < LOST ? position - messages : position + messages;
+    }
+
     /** How many messages have been granted. */
     long endOffset() {
         return endOffset;

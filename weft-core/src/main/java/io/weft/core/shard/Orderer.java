@@ -191,13 +191,16 @@ final class Orderer {
             return;
         }
         int index = table.indexOf(row, descriptor.sequence);
-        if (index < 0 || table.messages(row, index) != descriptor.messages) {
+        int before = (int) (descriptor.sequence - table.sequence(row, index));
+        int after = table.messages(row, index) - before - descriptor.messages;
+        // A publisher that has split a batch asks about the parts, if the whole may have been ordered in their place.
+        if (after < 0 || (before + after > 0 && descriptor.kind != Descriptors.ASK)) {
             slices.answer(descriptor, Outcomes.INVALID, 0);
         } else if (table.position(row, index) == Grants.LOST) {
             slices.answer(descriptor, Outcomes.LOST, 0);
         } else {
             byte code = segments.isUpgraded() ? ShardOutcomes.ORDERED_BEFORE : Outcomes.ORDERED;
-            slices.answer(descriptor, code, table.position(row, index));
+            slices.answer(descriptor, code, Grants.plus(table.position(row, index), before));
         }
     }
 

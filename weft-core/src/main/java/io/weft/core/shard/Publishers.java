@@ -201,7 +201,7 @@ final class Publishers {
         return index < inRing(row) ? cells(row)[cell(row, index) + 1] : rows.get(row, NEWEST_POSITION);
     }
 
-    /** The index of the outcome that starts at a sequence, or -1. */
+    /** The index of the last outcome that starts at or before a sequence, or -1. */
     int indexOf(int row, long sequence) {
         int low = 0;
         int high = kept(row) - 1;
@@ -216,7 +216,7 @@ final class Publishers {
                 high = middle - 1;
             }
         }
-        return -1;
+        return high;
     }
 
     /** Gives the next expected batch its outcome. */

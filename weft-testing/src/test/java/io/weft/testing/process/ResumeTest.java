@@ -106,7 +106,14 @@ class ResumeTest {
         assertThat(weft.feed(text, resume).expect(0).err()).isEmpty();
         trim(first + 500);
         weft.feed(text.replace("5500=v", "5500=w"), resume).expect(1);
-        assertThat(weft.feed(text + "more\n", resume).expect(0).err()).contains("500 of the 3000");
+        long end = client.log().bounds().end();
+        assertThat(weft.feed(text.replace("5000=", "4999=") + "more\n", resume)
+                        .expect(1)
+                        .err())
+                .contains("500 of the 3000", "--trust-input");
+        assertThat(client.log().bounds().end()).isEqualTo(end);
+        weft.feed(text.replace("5500=v", "5500=w"), resume + " --trust-input").expect(1);
+        weft.feed(text + "more\n", resume + " --trust-input").expect(0);
         trimAll();
         weft.feed(text + "other\n", resume).expect(1);
         assertThat(weft.feed(text + "more\n", resume).expect(0).err()).isEmpty();

@@ -172,6 +172,43 @@ class RefusalTest {
         assertOnlyLost(i -> false, "");
     }
 
+    /** As at the quota of topics, of which brokers learn one by one. The copy that was taken is slow to reach the shard. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBatchThatOneBrokerTookReachesTheShardAfterItWasSplit(boolean beforeItsParts) {
+        start(new SimCluster(6, 1));
+        SimMachine app = cluster.clientMachine("app");
+        rights.keepsSecrets = false;
+        Publisher publisher = open(weft.publisher());
+        publish(publisher, "t", 100);
+        cluster.await(publisher.flushAsync());
+        SimMachine[] taker = {null};
+        boolean[] split = {false};
+        cluster.world().network().intercept(frame -> {
+            List<Long> payloads = frame.from() == app ? Sender.payloadsIn(frame) : List.of();
+            if (taker[0] == null && !payloads.isEmpty()) {
+                taker[0] = frame.to();
+                cluster.world().after(ofMillis(20), () -> rights.keepsSecrets = true);
+            }
+            if (frame.type() == FrameType.DESCRIPTORS && frame.from() == taker[0] && !rights.keepsSecrets) {
+                return Verdict.delay(ofSeconds(2));
+            }
+            split[0] |= payloads.stream().anyMatch(sequence -> sequence > 1);
+            boolean late = beforeItsParts
+                    ? frame.type() == FrameType.DESCRIPTORS
+                    : frame.type() == FrameType.OUTCOMES && frame.from() != taker[0];
+            return split[0] && late && frame.from() != taker[0] ? Verdict.delay(ofSeconds(3)) : Verdict.DELIVER;
+        });
+
+        IntStream.range(0, 10).forEach(i -> publish(publisher, i == 5 ? "secret" : "t", 100));
+        cluster.await(publisher.flushAsync());
+        publish(publisher, "t", 100);
+        cluster.await(publisher.flushAsync());
+
+        assertThat(split[0]).isTrue();
+        assertOnlyLost(i -> i == 6 && !beforeItsParts, "");
+    }
+
     private void start(SimCluster described) {
         cluster = described.start();
         weft = cluster.client("app");
