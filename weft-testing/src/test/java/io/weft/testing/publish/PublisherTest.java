@@ -1,5 +1,6 @@
 package io.weft.testing.publish;
 
+import io.weft.testing.sim.SimMachine;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -258,6 +259,21 @@ class PublisherTest {
 
         assertThat(sender.failures).hasExactlyElementsOfTypes(LostException.class, LostException.class);
         assertThat(sender.positions).containsExactly(0L);
+    }
+
+    @Test
+    void aBatchThatWaitsForAReopenIsNotLostBeforeItsDeliveryTimeout() {
+        Publisher publisher = open(weft.publisher().deliveryTimeout(ofSeconds(5)));
+        cluster.world().run(ofSeconds(45));
+        cluster.machines().forEach(SimMachine::kill);
+
+        CompletableFuture<Long> position = publisher.publish("t", VALUE);
+        cluster.world().run(ofMillis(4999));
+
+        assertThat(position).isNotDone();
+        cluster.world().run(ofMillis(2));
+        assertThat(position).isCompletedExceptionally();
+        assertLost(position, "");
     }
 
     @Test
