@@ -1,5 +1,8 @@
 package io.weft.cli;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.weft.cli.common.ServerOptions;
 import io.weft.client.Weft;
 import io.weft.core.host.Steps;
@@ -11,7 +14,10 @@ import io.weft.protocol.admin.RecoveryMessages.Snapshot;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.netty.Transport;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -41,8 +47,16 @@ final class BackupCommand implements Callable<Integer> {
         }
         List<String> seeds =
                 Arrays.stream(server.servers().split(",")).map(String::strip).toList();
+        // It will hold every message, and the hashes of tokens.
+        Files.createDirectories(
+                folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         BackupFolder target = new BackupFolder(new FileDisk(folder));
-        try (Transport transport = new Transport(server.credentials(), Throwable::printStackTrace)) {
+        try (FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+                Transport transport = new Transport(server.credentials(), Throwable::printStackTrace)) {
+            // Each would delete the files that only the other's manifest lists.
+            if (lock.tryLock() == null) {
+                throw new IOException("another backup is being made in " + folder + ": wait until it has ended");
+            }
             Snapshot taken = Backup.take(transport.newLoop("weft-backup"), seeds, History.parse(history), target)
                     .join();
             System.out.printf(

@@ -32,8 +32,14 @@ final class PlanText {
         lines.add("It gives up " + plan.lostMessages() + " of the " + (plan.end() - plan.start())
                 + " messages from position " + plan.start() + " to " + plan.end() + ". Readers will pass over them.");
         list(lines, plan.lostPositions(), range -> "positions " + range.first() + " to " + (range.end() - 1));
+        if (plan.unconfirmedBuckets().length > 0) {
+            lines.add(
+                    "It confirms the loss of any groups and names that could not be listed when a trim restarted the log, in "
+                            + plan.unconfirmedBuckets().length + " of their " + Buckets.COUNT
+                            + " hash ranges. Those will start as new ones do.");
+        }
         if (plan.setBackBuckets().length + plan.emptiedBuckets().length == 0) {
-            lines.add("It keeps every group and every publisher's name as it is.");
+            lines.add("It keeps every group and every publisher's name that is left as it is.");
             return lines;
         }
         lines.add("Of the " + Buckets.COUNT + " hash ranges of groups and names, " + plan.setBackBuckets().length

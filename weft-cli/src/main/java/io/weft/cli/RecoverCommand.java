@@ -9,10 +9,13 @@ import io.weft.client.WeftException;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.admin.RecoveryMessages.RootRemains;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,7 +48,7 @@ final class RecoverCommand implements Callable<Integer> {
             Status.Report report = weft.admin().status().join();
             if (report.rootLeader() == 0) {
                 recoverRoot(weft, report);
-            } else if (!recoverSegments(weft, this::decide)) {
+            } else if (!recoverSegments(weft, this::decide, PlannedRecovery::accept)) {
                 throw new IllegalStateException("node " + report.rootLeader()
                         + " leads the root, and every segment has a copy, so there is nothing to recover");
             }
@@ -59,17 +62,21 @@ final class RecoverCommand implements Callable<Integer> {
     }
 
     /** Plans, and plans again for as long as the cluster changes under it. Returns whether it has recovered. */
-    static boolean recoverSegments(Weft weft, Judge judge) throws IOException {
+    static boolean recoverSegments(Weft weft, Judge judge, Function<PlannedRecovery, CompletableFuture<Done>> accept)
+            throws IOException {
         for (int plans = 1; ; plans++) {
             try {
                 PlannedRecovery recovery = weft.admin()
                         .planRecovery(work -> System.err.println("The leader is " + work))
                         .join();
-                if (recovery.plan().lostSegments() == 0 || !judge.accepts(recovery.plan())) {
+                if (recovery.plan().givesUpNothing() || !judge.accepts(recovery.plan())) {
                     return false;
                 }
-                recovery.accept().join();
-                System.err.println("The log goes on in a new history. Restart its clients, and see `weft status`.");
+                accept.apply(recovery).join();
+                System.err.println(
+                        recovery.plan().lostSegments() == 0
+                                ? "Groups and names are served again."
+                                : "The log goes on in a new history. Restart its clients, and see `weft status`.");
                 return true;
             } catch (CompletionException e) {
                 if (plans == MOST_PLANS

@@ -5,8 +5,10 @@ import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.UsageException;
 import io.weft.client.GroupInfo;
 import io.weft.client.Lag;
+import io.weft.client.PlannedRecovery;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
+import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
@@ -76,7 +78,10 @@ final class TrimCommand implements Runnable {
         }
     }
 
-    /** With every message given up, only lost checkpoints and epochs can still stop the log. No disk is left to bring them back. */
+    /**
+     * With every message given up, only lost checkpoints and epochs can still stop the log. No disk is left to bring them
+     * back. The trim has not asked to give up groups or names, so those wait for {@code weft admin recover}.
+     */
     private static void goOnAfterLoss(Weft weft) {
         Status.Report status = weft.admin().status().join();
         if (status.ready()
@@ -85,13 +90,26 @@ final class TrimCommand implements Runnable {
             return;
         }
         try {
-            RecoverCommand.recoverSegments(weft, plan -> {
-                PlanText.lines(plan).forEach(System.err::println);
-                return plan.lostMessages() == 0 && plan.downNodes().isEmpty();
-            });
+            RecoverCommand.recoverSegments(weft, TrimCommand::mayGoOn, PlannedRecovery::acceptForMessages);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    static boolean mayGoOn(RecoveryPlan plan) {
+        PlanText.lines(plan).forEach(System.err::println);
+        if (plan.lostMessages() > 0
+                || Stream.of(plan.downNodes(), plan.groups(), plan.names()).anyMatch(list -> !list.isEmpty())) {
+            throw new IllegalStateException(
+                    "the log is trimmed, but stays stopped, since that is more than the trim asked"
+                            + " for. To give it up, run `weft admin recover --accept-data-loss --plan " + plan.id()
+                            + "`");
+        }
+        if (plan.setBackBuckets().length + plan.emptiedBuckets().length + plan.unconfirmedBuckets().length > 0) {
+            System.err.println(
+                    "Groups and names in those ranges are refused until you confirm that with `weft admin recover`.");
+        }
+        return plan.lostSegments() > 0;
     }
 
     private void nameGroups(Weft weft, long start) {

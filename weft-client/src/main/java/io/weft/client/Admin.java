@@ -10,6 +10,7 @@ import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
+import io.weft.protocol.admin.RecoveryMessages.Consent;
 import io.weft.protocol.admin.RecoveryMessages.PlanRecovery;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.admin.RecoveryMessages.RootRemains;
@@ -156,13 +157,14 @@ public final class Admin {
      */
     public CompletableFuture<PlannedRecovery> planRecovery(Consumer<String> onWork) {
         return CompletableFuture.supplyAsync(() -> context.loop().random().nextLong(), context.loop())
-                .thenCompose(ticket -> poll(new PlanRecovery(ticket, false), "", onWork)
-                        .thenApply(plan -> new PlannedRecovery(plan, () -> accept(ticket, onWork))));
+                .thenCompose(ticket -> poll(new PlanRecovery(ticket, Consent.NONE), "", onWork)
+                        .thenApply(plan -> new PlannedRecovery(
+                                plan, consent -> accept(new PlanRecovery(ticket, consent), onWork))));
     }
 
     /** The new history usually ends this client before the answer can reach it. */
-    private CompletableFuture<Done> accept(long ticket, Consumer<String> onWork) {
-        return poll(new PlanRecovery(ticket, true), "", onWork)
+    private CompletableFuture<Done> accept(PlanRecovery request, Consumer<String> onWork) {
+        return poll(request, "", onWork)
                 .thenApply(plan -> new Done())
                 .exceptionallyCompose(thrown -> thrown.getCause() instanceof WeftException failure
                                 && failure.code() == Failure.Code.OTHER_HISTORY

@@ -1,16 +1,17 @@
 package io.weft.client;
 
+import io.weft.protocol.admin.RecoveryMessages.Consent;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.wire.Done;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** A recovery that has been worked out, and has changed nothing yet. Get it from {@link Admin#planRecovery}. */
 public final class PlannedRecovery {
     private final RecoveryPlan plan;
-    private final Supplier<CompletableFuture<Done>> accept;
+    private final Function<Consent, CompletableFuture<Done>> accept;
 
-    PlannedRecovery(RecoveryPlan plan, Supplier<CompletableFuture<Done>> accept) {
+    PlannedRecovery(RecoveryPlan plan, Function<Consent, CompletableFuture<Done>> accept) {
         this.plan = plan;
         this.accept = accept;
     }
@@ -24,6 +25,14 @@ public final class PlannedRecovery {
      * fails as {@code FENCED}, and changes nothing, if the plan is a minute old or the cluster has changed under it.
      */
     public CompletableFuture<Done> accept() {
-        return accept.get();
+        return accept.apply(Consent.ALL);
+    }
+
+    /**
+     * As {@link #accept}, but groups and names in the buckets that the plan sets back or empties are refused until a later
+     * plan is accepted, which then begins no history.
+     */
+    public CompletableFuture<Done> acceptForMessages() {
+        return accept.apply(Consent.MESSAGES);
     }
 }

@@ -36,11 +36,14 @@ final class Resumption {
     }
 
     static UncheckedIOException refusal(String why) {
-        return refusal(why, "Resume with the same input, --topic and --key-separator as before, or give other input a name of its own");
+        return refusal(
+                why,
+                "Resume with the same input, --topic and --key-separator as before, or give other input a name of its own");
     }
 
     private static UncheckedIOException refusal(String why, String advice) {
-        return new UncheckedIOException(new IOException("cannot resume: " + why + ". Nothing was published. " + advice));
+        return new UncheckedIOException(
+                new IOException("cannot resume: " + why + ". Nothing was published. " + advice));
     }
 
     boolean wantsMore() {
@@ -70,8 +73,9 @@ final class Resumption {
             coveredTo = Math.max(coveredTo, part.to());
         }
         if (covered < count && !trusted) {
-            throw refusal((count - covered) + " of the " + count + " lines to skip cannot be checked, since their publisher"
-                    + " kept no fingerprint and they were not found in the log within --timeout",
+            throw refusal(
+                    (count - covered) + " of the " + count + " lines to skip cannot be checked, since their publisher"
+                            + " kept no fingerprint and they were not found in the log within --timeout",
                     "If this is the input that the name had, add --trust-input for this run");
         }
         return input;

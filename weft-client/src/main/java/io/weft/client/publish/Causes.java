@@ -34,7 +34,10 @@ final class Causes {
                 new Failure(Code.FENCED, "another publisher has opened the name '" + name + "': stop this one");
             case Outcomes.UNKNOWN ->
                 new Failure(Code.NOT_FOUND, "the cluster has expired or deleted this publisher: open a new one");
-            default -> new Failure(Code.INVALID, "the cluster takes this publisher for another user's, or has its messages in other batches: open a new one");
+            default ->
+                new Failure(
+                        Code.INVALID,
+                        "the cluster takes this publisher for another user's, or has its messages in other batches: open a new one");
         };
     }
 

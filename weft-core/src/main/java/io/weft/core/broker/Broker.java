@@ -76,7 +76,12 @@ public final class Broker {
             reply.fail(Failure.Code.DENIED, "names that start with __weft_ are Weft's own: use another");
             return;
         }
-        forward(cluster, request.bucket(), new ShardRequests.Open(sender(reply).id(), request), reply);
+        ShardRequests.Open open = new ShardRequests.Open(sender(reply).id(), request);
+        if (request.name().isEmpty()) {
+            forward(cluster, request.bucket(), open, reply);
+        } else {
+            router(cluster).askAboutName(request.bucket(), open, reply::send, reply::fail);
+        }
     }
 
     private void close(Cluster cluster, ClosePublisher request, Reply<Done> reply) {
@@ -115,10 +120,14 @@ public final class Broker {
     }
 
     private <R> void forward(Cluster cluster, int bucket, Request<R> request, Reply<R> reply) {
+        router(cluster).ask(bucket, request, reply::send, reply::fail);
+    }
+
+    private ShardRouter router(Cluster cluster) {
         if (router == null) {
             router = new ShardRouter(cluster);
         }
-        router.ask(bucket, request, reply::send, reply::fail);
+        return router;
     }
 
     private static Principal sender(Reply<?> reply) {

@@ -198,7 +198,10 @@ public final class Catalog implements RootPart {
 
     @Override
     public String waitingFor() {
-        return closed.orphans() > 0 ? lossMessage() : Shortage.in(root.view()).waitingFor();
+        return closed.orphans() > 0
+                ? loss()
+                        + ": bring back a disk that had them, or run `weft admin recover`, which first says what it would give up"
+                : Shortage.in(root.view()).waitingFor();
     }
 
     @Override
@@ -291,9 +294,13 @@ public final class Catalog implements RootPart {
         return new Fates(listed, unlisted.toLongArray(), gone.toLongArray(), retention.floors());
     }
 
+    /** It gives no advice, since only the status asks the brokers whether the copies wait in their journals. */
     private String lossMessage() {
-        return "the log has stopped because " + closed.orphans() + " segments have lost all their copies: bring back a"
-                + " disk that had them, or run `weft admin recover`, which first says what it would give up";
+        return loss() + ", or wait for a broker to complete one: `weft status` says what to do";
+    }
+
+    private String loss() {
+        return "the log has stopped because " + closed.orphans() + " segments have lost all their copies";
     }
 
     private boolean isUp(Replica replica) {

@@ -27,6 +27,7 @@ public final class ShardRouter {
     private final Map<Long, Session> sessions = new TreeMap<>();
 
     private History history = History.NONE;
+    private UnconfirmedLoss unconfirmed = UnconfirmedLoss.NONE;
     private int open;
 
     public ShardRouter(Cluster cluster) {
@@ -52,6 +53,15 @@ public final class ShardRouter {
             onFailure.accept(failure);
         };
         attempt(bucket, request, history, cluster.loop().nowNs() + TIMEOUT_NS, replied, failed);
+    }
+
+    /** The same, for a request about a group or a publisher's name. */
+    public <R> void askAboutName(int bucket, Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
+        if (unconfirmed.has(bucket)) {
+            cluster.loop().execute(() -> onFailure.accept(UnconfirmedLoss.REFUSAL));
+        } else {
+            ask(bucket, request, onReply, onFailure);
+        }
     }
 
     private <R> void attempt(
@@ -109,6 +119,7 @@ public final class ShardRouter {
     private void followHistory() {
         Lineage lineage = cluster.view().fact(Lineage.class);
         history = lineage == null ? History.NONE : lineage.history();
+        unconfirmed = UnconfirmedLoss.in(cluster.view());
     }
 
     private void leaveDeposedOwners() {

@@ -7,6 +7,7 @@ import io.weft.core.cluster.ShardInfo;
 import io.weft.core.cluster.ShardRouter;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.group.GroupMessages;
+import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
@@ -18,16 +19,18 @@ import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.KeepMember;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
 import io.weft.protocol.group.GroupMessages.ListGroups;
+import io.weft.protocol.group.GroupMessages.News;
 import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes clients' requests about groups on any node, checks their rights, and passes them to the group's shard. */
@@ -44,44 +47,74 @@ public final class GroupRoutes {
 
     public static void addTo(FrontRoutes front) {
         GroupRoutes routes = new GroupRoutes(front);
-        front.onRequest(JoinGroup.class, routes.forwarder(Right.GROUP, JoinGroup::from));
-        routes.forward(KeepMember.class);
-        routes.forward(CommitSlots.class);
+        front.onRequest(JoinGroup.class, routes::join);
+        front.onRequest(KeepMember.class, routes::keep);
+        front.onRequest(CommitSlots.class, routes::commit);
         routes.forward(ReleaseSlots.class);
         routes.forward(LeaveGroup.class);
         routes.forward(ResetGroup.class);
         routes.forward(DeleteGroup.class);
         routes.forward(CommitOffsets.class);
         routes.forward(ReadFence.class);
-        front.onRequest(
-                DescribeGroup.class,
-                new RequestLimiter<DescribeGroup, GroupState>(
-                        DESCRIPTIONS_AT_ONCE, routes.forwarder(Right.WATCH, (request, sender) -> request)));
+        front.onRequest(DescribeGroup.class, new RequestLimiter<>(DESCRIPTIONS_AT_ONCE, routes::describe));
         front.onRequest(ListGroups.class, new RequestLimiter<>(1, routes::list));
     }
 
     private <R, Q extends GroupRequest<R>> void forward(Class<Q> type) {
-        front.onRequest(type, this.<R, Q>forwarder(Right.GROUP, (request, sender) -> request));
+        front.onRequest(
+                type,
+                (Cluster cluster, Q request, Reply<R> reply) -> ask(cluster, Right.GROUP, request, reply, reply::send));
     }
 
-    private <R, Q extends GroupRequest<R>> FrontRoutes.Handler<Q, R> forwarder(
-            Right needed, BiFunction<Q, Principal, Q> complete) {
-        return (cluster, request, reply) -> {
-            String group = request.group();
-            if (!GroupMessages.isValidName(group)) {
-                reply.fail(Failure.Code.INVALID, GroupMessages.NAME_RULE);
-            } else if (!may(reply, needed, group)) {
-                reply.fail(Failure.Code.DENIED, "no right to group " + group + ": use credentials that have it");
-            } else if (GroupMessages.isReserved(group) && !mayAskOfReserved(reply, request)) {
-                reply.fail(
-                        Failure.Code.DENIED,
-                        "group " + group + " is Weft's own: use a name that does not start with __weft_");
-            } else {
-                Q completed =
-                        complete.apply(request, reply.session().connection().principal());
-                router(cluster).ask(Buckets.ofName(group), completed, reply::send, reply::fail);
-            }
-        };
+    private void join(Cluster cluster, JoinGroup join, Reply<Assignment> reply) {
+        HistoryMark mark = HistoryMark.of(cluster, reply);
+        JoinGroup completed = join.from(reply.session().connection().principal());
+        ask(cluster, Right.GROUP, completed, reply, assignment -> reply.send(mark.marked(assignment)));
+    }
+
+    private void keep(Cluster cluster, KeepMember keep, Reply<News> reply) {
+        HistoryMark mark = HistoryMark.of(cluster, reply);
+        if (mark.admits(keep.generation(), reply)) {
+            KeepMember plain = new KeepMember(keep.group(), keep.member(), mark.unmarked(keep.generation()));
+            ask(
+                    cluster,
+                    Right.GROUP,
+                    plain,
+                    reply,
+                    news -> reply.send(news.assignment() == null ? news : new News(mark.marked(news.assignment()))));
+        }
+    }
+
+    private void commit(Cluster cluster, CommitSlots commit, Reply<Done> reply) {
+        HistoryMark mark = HistoryMark.of(cluster, reply);
+        if (mark.admits(commit.generation(), reply)) {
+            CommitSlots plain = new CommitSlots(
+                    commit.group(),
+                    commit.member(),
+                    commit.sequence(),
+                    mark.unmarked(commit.generation()),
+                    commit.progress());
+            ask(cluster, Right.GROUP, plain, reply, reply::send);
+        }
+    }
+
+    private void describe(Cluster cluster, DescribeGroup describe, Reply<GroupState> reply) {
+        ask(cluster, Right.WATCH, describe, reply, reply::send);
+    }
+
+    private <R> void ask(Cluster cluster, Right needed, GroupRequest<R> request, Reply<R> reply, Consumer<R> onReply) {
+        String group = request.group();
+        if (!GroupMessages.isValidName(group)) {
+            reply.fail(Failure.Code.INVALID, GroupMessages.NAME_RULE);
+        } else if (!may(reply, needed, group)) {
+            reply.fail(Failure.Code.DENIED, "no right to group " + group + ": use credentials that have it");
+        } else if (GroupMessages.isReserved(group) && !mayAskOfReserved(reply, request)) {
+            reply.fail(
+                    Failure.Code.DENIED,
+                    "group " + group + " is Weft's own: use a name that does not start with __weft_");
+        } else {
+            router(cluster).askAboutName(Buckets.ofName(group), request, onReply, reply::fail);
+        }
     }
 
     private void list(Cluster cluster, ListGroups request, Reply<GroupNames> reply) {

@@ -74,10 +74,9 @@ final class EntryFollower {
         while (!yielding && canSend()) {
             long start = cluster.view().start();
             if (position < start) {
-                ended = true;
-                session.tell(new FollowFailed(new Failure(
+                fail(new Failure(
                         Failure.Code.TRIMMED,
-                        "position " + position + " has been trimmed: the first position kept is " + start)));
+                        "position " + position + " has been trimmed: the first position kept is " + start));
             } else if (epochs.readMessages(position) instanceof Lookup.Found found) {
                 if (filter == null) {
                     send(found.epochs());
@@ -89,6 +88,11 @@ final class EntryFollower {
                 return;
             }
         }
+    }
+
+    void fail(Failure cause) {
+        ended = true;
+        session.tell(new FollowFailed(cause));
     }
 
     void heartbeat() {

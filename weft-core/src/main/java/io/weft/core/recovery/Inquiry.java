@@ -10,6 +10,7 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.Member;
+import io.weft.core.cluster.UnconfirmedLoss;
 import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Slice;
 import io.weft.core.host.Host;
@@ -90,7 +91,7 @@ final class Inquiry {
     }
 
     /** After {@link #plan}: stores the rebuilt checkpoints and blocks, and returns the command that puts them in force. */
-    CompletableFuture<Recovery.GiveUp> prepare() {
+    CompletableFuture<Recovery.GiveUp> prepare(UnconfirmedLoss unconfirmed) {
         return store(Kind.EPOCHS, epochs.unstored())
                 .thenCombine(
                         store(
@@ -106,7 +107,8 @@ final class Inquiry {
                                 epochs.mendWith(blocks),
                                 IntStream.range(0, rebuilt.size())
                                         .mapToObj(i -> replacement(rebuilt.get(i), checkpoints.get(i)))
-                                        .toList()));
+                                        .toList(),
+                                unconfirmed));
     }
 
     void close() {
@@ -155,7 +157,8 @@ final class Inquiry {
                 buckets.groups().stream().limit(MOST_NAMES).toList(),
                 buckets.names().stream().limit(MOST_NAMES).toList(),
                 buckets.setBackBuckets(),
-                buckets.emptiedBuckets());
+                buckets.emptiedBuckets(),
+                UnconfirmedLoss.in(root.view).buckets());
         UUID digest = UUID.nameUUIDFromBytes(Wire.toBytes(RecoveryPlan.class, named.apply("")));
         return named.apply(HexFormat.of().toHexDigits((int) digest.getLeastSignificantBits()));
     }

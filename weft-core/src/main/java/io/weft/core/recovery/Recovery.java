@@ -8,6 +8,7 @@ import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.Member;
+import io.weft.core.cluster.UnconfirmedLoss;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.host.Host;
@@ -24,6 +25,7 @@ import io.weft.core.root.RootState;
 import io.weft.core.shard.Checkpoints;
 import io.weft.core.shard.Tenant;
 import io.weft.protocol.admin.RecoveryMessages;
+import io.weft.protocol.admin.RecoveryMessages.Consent;
 import io.weft.protocol.admin.RecoveryMessages.PlanRecovery;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryState;
@@ -76,8 +78,13 @@ public final class Recovery implements RootPart {
             long random,
             List<GivenUp.Cut> cuts,
             EpochSalvage.Mend epochs,
-            List<Checkpoints.Rebuilt> buckets)
+            List<Checkpoints.Rebuilt> buckets,
+            UnconfirmedLoss unconfirmed)
             implements Request<Done>, Upgrade.Required {}
+
+    /** Drops the {@link UnconfirmedLoss} fact, unless there has been another recovery since it was shown. */
+    @Tag(0x52E07B19)
+    record ConfirmLoss(History shownIn) implements Request<Done>, Upgrade.Required {}
 
     /** Drops the {@link GivenUp} fact if nothing that is kept refers to it. */
     @Tag(0x1BFC682B)
@@ -115,12 +122,22 @@ public final class Recovery implements RootPart {
     public void register(Requests requests) {
         requests.query(PlanRecovery.class, this::onAsked);
         requests.command(GiveUp.class, this::giveUp);
+        requests.command(ConfirmLoss.class, confirm -> {
+            refuseUnless(confirm.shownIn.equals(historyIn(state.view())));
+            state.change(ViewChange.FactSet.of(UnconfirmedLoss.NONE));
+            return new Done();
+        });
         requests.command(ForgetGivenUp.class, forget -> {
             if (isOutlived()) {
                 state.change(ViewChange.FactSet.of(GivenUp.NOTHING));
             }
             return new Done();
         });
+    }
+
+    @Override
+    public String waitingFor() {
+        return UnconfirmedLoss.in(state.view()).buckets().length == 0 ? "" : UnconfirmedLoss.WAITING_FOR;
     }
 
     @Override
@@ -147,7 +164,7 @@ public final class Recovery implements RootPart {
     private RecoveryState onAsked(PlanRecovery request) {
         long nowNs = root.loop().nowNs();
         if (job == null || job.ticket != request.ticket()) {
-            if (request.accept()) {
+            if (request.consent() != Consent.NONE) {
                 throw new Refusal(Failure.Code.FENCED, "the root has a new leader, or somebody else has asked since");
             }
             String obstacle = obstacle(nowNs);
@@ -158,7 +175,7 @@ public final class Recovery implements RootPart {
             job = new Job(request.ticket());
         }
         job.askedNs = nowNs;
-        return job.answer(request.accept());
+        return job.answer(request.consent());
     }
 
     private String obstacle(long nowNs) {
@@ -182,14 +199,11 @@ public final class Recovery implements RootPart {
     }
 
     private Done giveUp(GiveUp command) {
-        boolean current = command.ending.equals(
-                        Objects.requireNonNull(state.view().fact(Lineage.class)).history())
+        refuseUnless(command.ending.equals(historyIn(state.view()))
                 && command.cuts.stream().noneMatch(cut -> catalog.losses().isHeld(cut.segment()))
                 && log.canMend(command.epochs)
-                && checkpoints.canReplace(command.buckets);
-        if (!current) {
-            throw new Refusal(CHANGED.code(), CHANGED.message());
-        }
+                && checkpoints.canReplace(command.buckets));
+        state.change(ViewChange.FactSet.of(command.unconfirmed));
         catalog.losses().cut(command.cuts);
         log.mend(command.epochs);
         state.change(
@@ -197,6 +211,16 @@ public final class Recovery implements RootPart {
         root.branchHistory(command.random);
         checkpoints.replace(command.buckets, state.nextEpoch());
         return new Done();
+    }
+
+    private static void refuseUnless(boolean current) {
+        if (!current) {
+            throw new Refusal(CHANGED.code(), CHANGED.message());
+        }
+    }
+
+    private static History historyIn(ClusterView view) {
+        return Objects.requireNonNull(view.fact(Lineage.class)).history();
     }
 
     /** All its state is in the view. */
@@ -239,16 +263,24 @@ public final class Recovery implements RootPart {
             return !plan.isDone() || (applied != null && !applied.isDone());
         }
 
-        RecoveryState answer(boolean accept) {
+        RecoveryState answer(Consent consent) {
             if (!plan.isDone()) {
                 return new RecoveryState("reading what is left", null);
             }
             RecoveryPlan made = outcome(plan);
-            if (!accept || made.lostSegments() == 0) {
+            if (consent == Consent.NONE
+                    || (consent == Consent.ALL ? made.givesUpNothing() : made.lostSegments() == 0)) {
                 return new RecoveryState("", made);
             }
-            if (applied == null) {
-                applied = inquiry.thenComposeAsync(Inquiry::prepare, loop)
+            if (applied == null && made.lostSegments() == 0) {
+                applied = submit(new ConfirmLoss(historyIn(studied)));
+            } else if (applied == null) {
+                UnconfirmedLoss left = consent == Consent.ALL
+                        ? UnconfirmedLoss.NONE
+                        : UnconfirmedLoss.in(studied)
+                                .plus(made.setBackBuckets())
+                                .plus(made.emptiedBuckets());
+                applied = inquiry.thenComposeAsync(planned -> planned.prepare(left), loop)
                         .thenComposeAsync(command -> submit(command, made), root.loop());
             }
             if (!applied.isDone()) {
@@ -267,13 +299,18 @@ public final class Recovery implements RootPart {
                 close();
                 throw new Steps.Stopped(CHANGED);
             }
-            CompletableFuture<Done> done = new CompletableFuture<>();
-            Objects.requireNonNull(leadership).submit(command, done::complete, Steps.failing(done));
+            CompletableFuture<Done> done = submit(command);
             done.thenRun(() -> LOG.warn(
                     "A recovery has given up {} messages, and set back {} groups and {} names",
                     made.lostMessages(),
                     made.groups().size(),
                     made.names().size()));
+            return done;
+        }
+
+        private CompletableFuture<Done> submit(Request<Done> command) {
+            CompletableFuture<Done> done = new CompletableFuture<>();
+            Objects.requireNonNull(leadership).submit(command, done::complete, Steps.failing(done));
             return done.whenComplete((reply, thrown) -> close());
         }
 

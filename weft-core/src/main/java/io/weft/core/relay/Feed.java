@@ -115,7 +115,8 @@ public final class Feed {
             Loop loop = host.newLoop("feed-" + i);
             Feed feed = new Feed(host, agent.cluster(loop), count, feeds);
             feeds.add(feed);
-            lanes.add(new Host.Lane(loop, new FeedLane(loop, feed.stripes, feed::route, filters, sentBytes).routes()));
+            lanes.add(new Host.Lane(
+                    loop, new FeedLane(feed.cluster, feed.stripes, feed::route, filters, sentBytes).routes()));
         }
         host.serve(Service.FEED, lanes);
     }

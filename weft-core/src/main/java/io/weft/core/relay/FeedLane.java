@@ -2,6 +2,8 @@ package io.weft.core.relay;
 
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.index.StrayReaders;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages;
 import io.weft.protocol.feed.FeedMessages.CancelPull;
@@ -43,12 +45,14 @@ final class FeedLane {
     private final MemoryShare filters;
     private final Counter sentBytes;
     private final Selector selector;
+    private final StrayReaders strays;
     private long turns;
 
     /** {@code caches} passes a demand to the loop that caches its first position. */
-    FeedLane(Loop loop, Stripes stripes, Consumer<Demand> caches, MemoryShare filters, Counter sentBytes) {
+    FeedLane(Cluster cluster, Stripes stripes, Consumer<Demand> caches, MemoryShare filters, Counter sentBytes) {
         this.filters = filters;
-        this.loop = loop;
+        this.loop = cluster.loop();
+        this.strays = new StrayReaders(cluster);
         this.stripes = stripes;
         this.caches = caches;
         this.sentBytes = sentBytes;
@@ -91,6 +95,10 @@ final class FeedLane {
         peer.pulls.put(open.pull(), pull);
         keepBeating(session, peer);
         pull.pump();
+        // Readers pull whole stripes ahead of the log, but the rest of one only from where they are.
+        if (open.from() % stripes.positions() != 0 && open.to() % stripes.positions() == 0) {
+            strays.check(session, open.from(), pull::isOpen, pull::fail);
+        }
     }
 
     private void keepBeating(Session session, Peer peer) {

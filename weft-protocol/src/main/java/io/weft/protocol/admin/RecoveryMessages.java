@@ -14,14 +14,21 @@ public final class RecoveryMessages {
      * Has the root's leader find out what is lost, which changes nothing. Ask again until the work has ended.
      *
      * @param ticket a random number that names one such inquiry
-     * @param accept whether to go on without all that the inquiry's plan gives up
      */
     @Tag(0x517389FE)
-    public record PlanRecovery(long ticket, boolean accept) implements Request<RecoveryState> {
+    public record PlanRecovery(long ticket, Consent consent) implements Request<RecoveryState> {
         @Override
         public int release() {
             return 2;
         }
+    }
+
+    /** How much of what an inquiry's plan gives up the operator has agreed to. */
+    public enum Consent {
+        NONE,
+        /** The log goes on, but the groups and names in the plan's buckets are refused until all is agreed to. */
+        MESSAGES,
+        ALL
     }
 
     /** {@code work} says what is being done or waited for. Once it is empty, there is a plan. */
@@ -31,13 +38,14 @@ public final class RecoveryMessages {
      * All that a recovery gives up. Each list is cut short at some hundred thousand items, and the counts are exact.
      *
      * @param id the same for the same loss
-     * @param lostSegments how many have no whole copy on a node that is up. With none, there is nothing to recover
+     * @param lostSegments how many have no whole copy on a node that is up
      * @param downNodes brokers whose disks are taken to be gone
      * @param lostPositions in order. Readers will pass over them, and they are never given out again
      * @param groups those whose latest commits are lost
      * @param names those of publishers whose latest counts are lost
      * @param setBackBuckets hash ranges in which groups and names that only the lost records mention are lost too
      * @param emptiedBuckets hash ranges in which all groups and names are lost, whether they could be listed or not
+     * @param unconfirmedBuckets those that an earlier recovery set back or emptied, with consent only for messages
      */
     public record RecoveryPlan(
             String id,
@@ -50,7 +58,13 @@ public final class RecoveryMessages {
             List<SetBack> groups,
             List<SetBack> names,
             int[] setBackBuckets,
-            int[] emptiedBuckets) {}
+            int[] emptiedBuckets,
+            int[] unconfirmedBuckets) {
+        /** Whether there is nothing to recover. */
+        public boolean givesUpNothing() {
+            return lostSegments == 0 && unconfirmedBuckets.length == 0;
+        }
+    }
 
     /** The positions from {@code first} up to, and without, {@code end}. */
     public record PositionRange(long first, long end) {}

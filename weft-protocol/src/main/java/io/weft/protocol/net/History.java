@@ -43,7 +43,7 @@ public record History(long log, int branch) {
     }
 
     /** Whether this may be the history with which release 0.1 created its cluster. */
-    private boolean isInherited() {
+    public boolean isInherited() {
         return log < 0 && (branch == 0 || branch == ANY_BRANCH);
     }
 

@@ -9,7 +9,11 @@ import io.weft.cli.local.LocalNode;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +59,11 @@ class RecoveryCommandsTest {
             Cli old = Cli.at(cluster.servers());
             old.run("groups reset g --to 0").expect(0);
             old.run("admin backup", backup).expect(0);
+            assertThat(Files.getPosixFilePermissions(backup)).isEqualTo(PosixFilePermissions.fromString("rwx------"));
+            try (FileChannel other = FileChannel.open(backup.resolve("lock"), StandardOpenOption.WRITE)) {
+                other.lock();
+                assertThat(old.run("admin backup", backup).expect(1).err()).contains("another backup");
+            }
             long confirmed = acknowledged.get();
             old.run("admin backup", backup).expect(0);
 
@@ -94,8 +103,17 @@ class RecoveryCommandsTest {
             assertThat(weft.run("admin recover").expect(1).err()).contains("nothing to recover");
 
             loseDisks(cluster);
+            weft.run("admin recover").expect(2);
+            assertThat(weft.run("admin trim 3").expect(0).err()).contains("refused until you confirm");
+            assertThat(weft.feed("e\n", "publish --acks").expect(0).lines()).containsExactly("3");
+            assertThat(weft.run("admin recover").expect(2).out()).contains("confirms the loss");
+            weft.run("admin recover --accept-data-loss").expect(0);
+            assertThat(weft.feed("f\n", "publish --acks --name n").expect(0).lines())
+                    .containsExactly("4");
+
+            loseDisks(cluster);
             Cli.Ran plan = weft.run("admin recover").expect(2);
-            assertThat(plan.out()).contains("gives up 3 of the 3 messages", "positions 0 to 2");
+            assertThat(plan.out()).contains("gives up 2 of the 2 messages", "positions 3 to 4");
             assertThat(weft.run("admin recover --accept-data-loss --plan 0")
                             .expect(1)
                             .err())
@@ -103,12 +121,7 @@ class RecoveryCommandsTest {
             weft.run("admin recover --accept-data-loss").expect(0);
             weft.feed("d\n", "publish").expect(0);
             assertThat(weft.run("read").expect(0).lines()).containsExactly("d");
-            assertThat(firstForKafka(port + 5).offset()).isEqualTo(3);
-
-            loseDisks(cluster);
-            weft.run("admin recover").expect(2);
-            weft.run("admin trim 4").expect(0);
-            assertThat(weft.feed("e\n", "publish --acks").expect(0).lines()).containsExactly("4");
+            assertThat(firstForKafka(port + 5).offset()).isEqualTo(5);
         }
     }
 
@@ -144,7 +157,7 @@ class RecoveryCommandsTest {
                 new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             TopicPartition partition = new TopicPartition("default", 0);
             consumer.assign(List.of(partition));
-            consumer.seek(partition, 0);
+            consumer.seek(partition, 3);
             return consumer.poll(Duration.ofSeconds(30)).iterator().next();
         }
     }

@@ -1,6 +1,5 @@
 package io.weft.testing.publish;
 
-import io.weft.testing.sim.SimMachine;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +25,7 @@ import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.ListTopics;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.util.ArrayList;
 import java.util.List;

@@ -23,7 +23,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -169,6 +171,34 @@ class LossRecoveryTest {
         check(cluster, ledger, plan);
     }
 
+    /** As after a trim of a stopped log. A name that resumed from 0 would repeat all that it had published. */
+    @Test
+    void groupsAndNamesWaitUntilTheirLossIsConfirmed() {
+        SimCluster cluster = cluster(7).start();
+        Ledger ledger = new Ledger(cluster);
+        cluster.world().run(ofSeconds(4));
+        lose(cluster, Loss.ALL_DISKS_WIPED, true);
+        ledger.stop();
+        RecoveryPlan plan = recover(cluster, PlannedRecovery::acceptForMessages);
+        Weft weft = cluster.client("after");
+        Publisher unnamed = cluster.await(weft.publisher().openAsync());
+
+        assertThat(cluster.await(unnamed.publish("t", new byte[1]))).isEqualTo(plan.end());
+        assertThatThrownBy(() ->
+                        cluster.await(weft.publisher().name(Ledger.name(0)).openAsync()))
+                .hasMessageContaining("confirm");
+        assertThatThrownBy(
+                        () -> cluster.await(weft.reader().group(Ledger.group(0)).openAsync()))
+                .hasMessageContaining("confirm");
+        assertThat(cluster.status().waitingFor()).contains("confirm");
+
+        assertThat(recover(cluster).unconfirmedBuckets()).hasSize(Buckets.COUNT);
+        cluster.awaitHealthy();
+        checkNames(cluster, weft, ledger, plan);
+        checkGroups(cluster, weft, ledger, plan);
+        assertThat(recover(cluster).givesUpNothing()).isTrue();
+    }
+
     @Test
     void aSecondLossNamesOnlyWhatIsNew() {
         SimCluster cluster = cluster(4).start();
@@ -253,13 +283,17 @@ class LossRecoveryTest {
         cluster.world().run(ofSeconds(2));
     }
 
-    /** As the command does it: a plan that the cluster has outrun is made again. */
     private static RecoveryPlan recover(SimCluster cluster) {
+        return recover(cluster, PlannedRecovery::accept);
+    }
+
+    /** As the command does it: a plan that the cluster has outrun is made again. */
+    private static RecoveryPlan recover(SimCluster cluster, Function<PlannedRecovery, CompletableFuture<?>> accept) {
         Admin admin = cluster.client("operator").admin();
         for (int plans = 1; ; plans++) {
             try {
                 PlannedRecovery recovery = cluster.await(admin.planRecovery(work -> {}));
-                cluster.await(recovery.accept());
+                cluster.await(accept.apply(recovery));
                 return recovery.plan();
             } catch (CompletionException e) {
                 assertThat(((WeftException) e.getCause()).code())

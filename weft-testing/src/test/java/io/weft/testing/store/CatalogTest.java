@@ -116,7 +116,9 @@ class CatalogTest {
         root.ask(new CopiesMissing(new Turn(one, 2), new long[] {lost}));
         assertThat(root.catalog().checkSlice(SHARD, slice(segment))).isNull();
         root.ask(new CopiesMissing(new Turn(two, 2), new long[] {lost}));
-        assertThat(root.catalog().checkSlice(SHARD, slice(segment)).message()).contains("lost all their copies");
+        assertThat(root.catalog().checkSlice(SHARD, slice(segment)).message())
+                .contains("lost all their copies")
+                .doesNotContain("admin recover");
 
         root.ask(new Trim(root.end()));
         assertThat(root.catalog().checkSlice(SHARD, slice(segment))).isNull();

@@ -1,0 +1,26 @@
+package io.weft.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
+import io.weft.protocol.admin.RecoveryMessages.SetBack;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TrimCommandTest {
+    @Test
+    void aTrimRestartsNoLogAtTheCostOfAGroupOrANameThatIsKnown() {
+        List<SetBack> one = List.of(new SetBack("a", 7));
+
+        assertThat(TrimCommand.mayGoOn(plan(List.of(), List.of()))).isTrue();
+        for (RecoveryPlan plan : List.of(plan(one, List.of()), plan(List.of(), one))) {
+            assertThatThrownBy(() -> TrimCommand.mayGoOn(plan)).hasMessageContaining("--accept-data-loss --plan 1f");
+        }
+    }
+
+    private static RecoveryPlan plan(List<SetBack> groups, List<SetBack> names) {
+        return new RecoveryPlan(
+                "1f", 1, List.of(), 9, 9, 0, List.of(), groups, names, new int[1], new int[0], new int[0]);
+    }
+}
