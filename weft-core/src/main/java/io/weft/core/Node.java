@@ -11,6 +11,7 @@ import io.weft.core.catalog.Catalog;
 import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.cluster.Front;
 import io.weft.core.cluster.FrontRoutes;
+import io.weft.core.cluster.Health;
 import io.weft.core.cluster.NodeAgent;
 import io.weft.core.consensus.RaftConsensus;
 import io.weft.core.epoch.EpochSource;
@@ -44,6 +45,7 @@ import io.weft.protocol.memory.MemoryUse;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -125,9 +127,11 @@ public final class Node {
         return front;
     }
 
-    /** Whether the node has joined its cluster and counts as alive there. */
-    public boolean isUp() {
-        return agent.isUp();
+    /** For any thread. It is cheap enough to ask of every node of a large cluster, as often as wanted. */
+    public CompletableFuture<Health> health() {
+        CompletableFuture<Health> health = new CompletableFuture<>();
+        agent.askHealth(health::complete);
+        return health;
     }
 
     /** Hands over the node's shards and its lead. {@code onDone} runs within a few seconds, whatever happens. */

@@ -50,6 +50,10 @@ public final class MemberMessages {
     @Tag(0xFD735CED)
     public record AskReport() implements Request<Status.Report> {}
 
+    /** The same, but the report lists only the voters. Nodes ask each other too: see {@link HealthRelay}. */
+    @Tag(0x3A71E5D9)
+    public record AskHealth() implements Request<Status.Report> {}
+
     /** Asks one voter what it waits for. */
     @Tag(0xB24385B4)
     public record AskWaiting() implements Request<Waiting> {}

@@ -15,6 +15,7 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +41,7 @@ public final class NodeAgent implements Agent {
     private final Joiner joiner;
     private final ClusterHandle own;
     private final Watcher watcher;
+    private final HealthRelay health;
     private final List<ClusterHandle> handles = new ArrayList<>();
     private final List<Runnable> waitingForJoin = new ArrayList<>();
     private volatile ClusterHandle.Knowledge knowledge;
@@ -66,6 +68,7 @@ public final class NodeAgent implements Agent {
         this.knowledge = new ClusterHandle.Knowledge(joiner.self(), views.view(), finder.leader());
         this.own = new ClusterHandle(loop, () -> knowledge, finder::doubt);
         this.watcher = new Watcher(own, timeoutNs, finder::onPong);
+        this.health = new HealthRelay(own, follower, new StatusService(settings, own), routes);
     }
 
     public void start() {
@@ -109,9 +112,10 @@ public final class NodeAgent implements Agent {
         return handle(on);
     }
 
-    /** Whether the node has joined, and has not been declared dead since. Any thread may ask. */
-    public boolean isUp() {
-        return knowledge.self().up();
+    /** Any thread may ask. The answer comes on the agent's loop, within about two seconds. */
+    public void askHealth(Consumer<Health> onHealth) {
+        loop.execute(() -> health.ask(report ->
+                onHealth.accept(new Health(own.self(), own.view().members().size(), report))));
     }
 
     /** See {@link ClusterView#upgraded}. Any thread may ask. */
@@ -183,6 +187,7 @@ public final class NodeAgent implements Agent {
     private void tick() {
         follower.tick();
         server.send(follower.isInTouch());
+        health.tick();
         if (knowledge.self().incarnation() != 0) {
             watcher.tick();
         }

@@ -37,7 +37,8 @@ final class StatusService {
 
     private final Settings settings;
     private final ClusterHandle cluster;
-    private final SharedQuestion<Status.Report> status = new SharedQuestion<>(this::inquire);
+    private final SharedQuestion<Status.Report> status =
+            new SharedQuestion<>(onReport -> inquire(new AskReport(), onReport));
 
     StatusService(Settings settings, ClusterHandle cluster) {
         this.settings = settings;
@@ -52,16 +53,22 @@ final class StatusService {
         status.ask(reply::send);
     }
 
-    private void inquire(Consumer<Status.Report> onReport) {
+    void inquire(Request<Status.Report> question, Consumer<Status.Report> onReport) {
         if (cluster.rootLeader() == null) {
             askVoters(onReport);
         } else {
             cluster.root()
                     .ask(
-                            new AskReport(),
+                            question,
                             LEADER_NS,
                             report -> addAbsentVoters(report, next -> addBarredBrokers(next, onReport)),
-                            failure -> askVoters(onReport));
+                            failure -> {
+                                if (failure.code() == Failure.Code.FULL) {
+                                    onReport.accept(withoutLeader(failure.message()));
+                                } else {
+                                    askVoters(onReport);
+                                }
+                            });
         }
     }
 
@@ -200,7 +207,10 @@ final class StatusService {
                 -1,
                 false,
                 waitingFor,
-                StatusViews.nodes(view, member -> cluster.leader().voters().contains(member.address()), member -> 0),
+                StatusViews.nodes(
+                        view.members().values().stream(),
+                        member -> cluster.leader().voters().contains(member.address()),
+                        member -> 0),
                 StatusViews.shards(view),
                 view.shards().size(),
                 0,

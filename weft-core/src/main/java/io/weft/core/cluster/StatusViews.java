@@ -6,15 +6,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Turns a view into the parts of a {@link Status.Report}. */
 public final class StatusViews {
     private StatusViews() {}
 
     public static List<Status.Node> nodes(
-            ClusterView view, Predicate<Member> isVoter, ToLongFunction<Member> segments) {
-        return view.members().values().stream()
-                .map(member -> new Status.Node(
+            Stream<Member> members, Predicate<Member> isVoter, ToLongFunction<Member> segments) {
+        return members.map(member -> new Status.Node(
                         member.id(),
                         member.up(),
                         member.address(),

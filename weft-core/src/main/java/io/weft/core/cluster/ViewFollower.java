@@ -70,6 +70,16 @@ final class ViewFollower {
         connect();
     }
 
+    boolean isLeading() {
+        return leading;
+    }
+
+    /** With the node that is followed now. */
+    @Nullable
+    Session session() {
+        return session;
+    }
+
     boolean isInTouch() {
         return leading || ticksWithoutNews < OUT_OF_TOUCH_TICKS;
     }

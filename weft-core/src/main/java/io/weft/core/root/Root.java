@@ -5,8 +5,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.ClusterSettings;
-import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.MemberMessages.Accuse;
+import io.weft.core.cluster.MemberMessages.AskHealth;
 import io.weft.core.cluster.MemberMessages.AskReport;
 import io.weft.core.cluster.MemberMessages.AskWaiting;
 import io.weft.core.cluster.MemberMessages.Heard;
@@ -16,7 +16,6 @@ import io.weft.core.cluster.NodeAgent;
 import io.weft.core.cluster.PeerMessages.Leader;
 import io.weft.core.cluster.Pinger;
 import io.weft.core.cluster.SettingsInForce;
-import io.weft.core.cluster.StatusViews;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.Consensus.Voter;
@@ -62,7 +61,6 @@ public final class Root implements Requests, LocalRoot {
     private final Shards shards = new Shards(machine);
     private final Histories histories = new Histories(machine, members, shards);
     private final ViewFeed feed;
-    private final ShardProbe probe;
     private Consumer<Root> addParts = blank -> {};
     private List<Voter> voters = List.of();
     private @Nullable LeaderTerm leaderTerm;
@@ -79,7 +77,6 @@ public final class Root implements Requests, LocalRoot {
         this.loop = loop;
         this.node = host.settings().get(NodeSettings.NODE_ID);
         this.feed = new ViewFeed(loop, machine, agent);
-        this.probe = new ShardProbe(loop, machine);
         add(members);
         add(shards);
         add(histories);
@@ -231,21 +228,15 @@ public final class Root implements Requests, LocalRoot {
                 leading.submit(new Members.Forget(remove.node()), reply::send, reply::fail);
             }
         });
-        onLeader(AskReport.class, (LeaderTerm leading, AskReport ask, Reply<Status.Report> reply) -> {
-            Consumer<String> answer = shardsWaitFor -> leading.barrier(passed -> {
-                if (passed) {
-                    reply.send(report(consensus, shardsWaitFor));
-                } else {
-                    reply.fail(LeaderTerm.NOT_LEADER);
-                }
-            });
-            String obstacle = waitingFor();
-            if (obstacle.isEmpty()) {
-                probe.check(answer);
-            } else {
-                answer.accept(obstacle);
-            }
-        });
+        StatusReporter reporter = new StatusReporter(loop, node, machine, members, shards, consensus);
+        onLeader(
+                AskReport.class,
+                (LeaderTerm leading, AskReport ask, Reply<Status.Report> reply) ->
+                        reporter.onAskReport(leading, reply));
+        onLeader(
+                AskHealth.class,
+                (LeaderTerm leading, AskHealth ask, Reply<Status.Report> reply) ->
+                        reporter.onAskHealth(leading, reply));
         routes.onRequest(AskWaiting.class, (ask, reply) -> reply.send(new Waiting(node, consensus.waitingFor())));
         routes.onRequest(Recover.class, (recover, reply) -> {
             if (consensus.waitingFor().isEmpty()) {
@@ -274,42 +265,8 @@ public final class Root implements Requests, LocalRoot {
         });
     }
 
-    private static boolean isVoter(Consensus consensus, int node) {
+    static boolean isVoter(Consensus consensus, int node) {
         return consensus.voters().stream().anyMatch(voter -> voter.node() == node);
-    }
-
-    /** What the root's own state shows to be in the way of publishers, or nothing. */
-    private String waitingFor() {
-        return machine.parts().stream()
-                .map(RootPart::waitingFor)
-                .filter(reason -> !reason.isEmpty())
-                .findFirst()
-                .orElseGet(() -> StatusViews.waitingFor(machine.view(), machine.faults()));
-    }
-
-    private Status.Report report(Consensus consensus, String foundEarlier) {
-        ClusterView view = machine.view();
-        String obstacle = waitingFor();
-        String waitingFor = obstacle.isEmpty() ? foundEarlier : obstacle;
-        return new Status.Report(
-                members.clusterId(),
-                node,
-                machine.faults(),
-                node,
-                view.start(),
-                machine.end(),
-                waitingFor.isEmpty(),
-                waitingFor,
-                StatusViews.nodes(
-                        view,
-                        member -> isVoter(consensus, member.id()),
-                        member -> member.draining() ? members.dependents(member.id()) : 0),
-                StatusViews.shards(view),
-                shards.wanted(),
-                machine.parts().stream()
-                        .mapToLong(RootPart::underReplicatedSegments)
-                        .sum(),
-                List.of());
     }
 
     private void onApplied(long entryId, List<Object> outcomes, List<ViewChange> changes) {

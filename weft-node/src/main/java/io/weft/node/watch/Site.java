@@ -12,6 +12,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.weft.client.GroupInfo;
 import io.weft.core.Node;
 import io.weft.core.cluster.FrontRoutes;
+import io.weft.core.cluster.Health;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.protocol.front.Status;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a node serves over HTTP. All of it is read-only, and is made on a loop that no role uses. Any thread may ask. */
 public final class Site {
+    /** In a larger cluster only the voters report groups and topics, since each scrape of those asks about all of them. */
+    private static final int MOST_SURVEYING_NODES = 64;
+
     private final PrometheusMeterRegistry metrics;
     private final Node node;
     private final Loop loop;
@@ -90,7 +94,7 @@ public final class Site {
     Optional<CompletableFuture<Answer>> probe(String path) {
         return switch (path) {
             case "/health" -> Optional.of(completedFuture(Answer.line(OK, "ok")));
-            case "/ready" -> Optional.of(onLoop(() -> survey().status().thenApply(this::readiness)));
+            case "/ready" -> Optional.of(node.health().thenApply(this::readiness));
             default -> Optional.empty();
         };
     }
@@ -101,7 +105,7 @@ public final class Site {
             case "/page.css" -> file("page.css", "text/css");
             case "/page.js" -> file("page.js", "text/javascript");
             case "/overview" -> overview(watcher);
-            case "/metrics" -> survey().status().thenCombineAsync(survey().consumption(watcher), this::scrape, loop);
+            case "/metrics" -> metrics(watcher);
             default -> completedFuture(Answer.line(NOT_FOUND, "no such page. Try /, /metrics, /health or /ready"));
         });
     }
@@ -110,13 +114,21 @@ public final class Site {
         return CompletableFuture.supplyAsync(task, loop).thenCompose(answer -> answer);
     }
 
-    private Answer readiness(Optional<Status.Report> status) {
-        boolean ready = !stopping
-                && node.isUp()
-                && status.filter(report ->
-                                report.ready() && !report.absentVoters().contains(id))
-                        .isPresent();
-        return ready ? Answer.line(OK, "ready") : Answer.line(SERVICE_UNAVAILABLE, "waiting");
+    private Answer readiness(Health health) {
+        return !stopping && health.isReady() ? Answer.line(OK, "ready") : Answer.line(SERVICE_UNAVAILABLE, "waiting");
+    }
+
+    private CompletableFuture<Answer> metrics(Principal watcher) {
+        return node.health()
+                .thenComposeAsync(
+                        health -> {
+                            CompletableFuture<Survey.Consumption> seen =
+                                    health.members() <= MOST_SURVEYING_NODES || health.isVoter()
+                                            ? survey().consumption(watcher)
+                                            : completedFuture(Survey.Consumption.NONE);
+                            return seen.thenApplyAsync(consumption -> scrape(health.report(), consumption), loop);
+                        },
+                        loop);
     }
 
     private Answer scrape(Optional<Status.Report> status, Survey.Consumption consumption) {

@@ -48,6 +48,8 @@ final class Survey {
 
     /** What one watcher may see. A group has no lag if it has committed nothing, or if that could not be counted in time. */
     record Consumption(List<GroupInfo> groups, Map<String, Lag> lags, Totals totals) {
+        static final Consumption NONE = new Consumption(List.of(), Map.of(), new Totals(0, Map.of()));
+
         @Nullable
         Long lag(GroupInfo group) {
             Lag lag = lags.get(group.name());

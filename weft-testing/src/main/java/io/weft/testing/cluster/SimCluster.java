@@ -101,9 +101,14 @@ public final class SimCluster {
 
     /** Has a node hand over and exit, as on SIGTERM, and runs until it has. */
     public void stop(int id) {
-        Objects.requireNonNull(started.get(id)).stop(() -> world.after(Duration.ZERO, machine(id)::kill));
+        node(id).stop(() -> world.after(Duration.ZERO, machine(id)::kill));
         world.runUntil(
                 "node " + id + " has stopped", PATIENCE, () -> !machine(id).isRunning());
+    }
+
+    /** The latest process of a node. */
+    public Node node(int id) {
+        return Objects.requireNonNull(started.get(id));
     }
 
     public SimWorld world() {

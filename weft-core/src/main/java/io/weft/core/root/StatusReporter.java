@@ -1,0 +1,114 @@
+package io.weft.core.root;
+
+import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.Member;
+import io.weft.core.cluster.StatusViews;
+import io.weft.core.consensus.Consensus;
+import io.weft.protocol.front.Status;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.wire.Failure;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * The leader's reports on the cluster. One that lists every member costs the root's loop and its link in proportion to the
+ * cluster, so those take turns, and no number of askers can make the leader miss its beats.
+ */
+final class StatusReporter {
+    private static final long GAP_FOR_EACH_MEMBER_NS = 20_000;
+    private static final long LONGEST_WAIT_NS = 500_000_000L;
+
+    private final Loop loop;
+    private final int node;
+    private final RootMachine machine;
+    private final Members members;
+    private final Shards shards;
+    private final Consensus consensus;
+    private final ShardProbe probe;
+    private long nextTurnNs;
+
+    StatusReporter(Loop loop, int node, RootMachine machine, Members members, Shards shards, Consensus consensus) {
+        this.loop = loop;
+        this.node = node;
+        this.machine = machine;
+        this.members = members;
+        this.shards = shards;
+        this.consensus = consensus;
+        this.probe = new ShardProbe(loop, machine);
+        this.nextTurnNs = loop.nowNs();
+    }
+
+    void onAskReport(Leadership leading, Reply<Status.Report> reply) {
+        long waitNs = Math.max(0, nextTurnNs - loop.nowNs());
+        if (waitNs > LONGEST_WAIT_NS) {
+            reply.fail(Failure.Code.FULL, "the root's leader, which too many nodes are asking for the status");
+            return;
+        }
+        nextTurnNs = loop.nowNs() + waitNs + machine.view().members().size() * GAP_FOR_EACH_MEMBER_NS;
+        if (waitNs == 0) {
+            answer(leading, member -> true, reply);
+        } else {
+            loop.schedule(waitNs, () -> answer(leading, member -> true, reply));
+        }
+    }
+
+    void onAskHealth(Leadership leading, Reply<Status.Report> reply) {
+        answer(leading, this::isVoter, reply);
+    }
+
+    private void answer(Leadership leading, Predicate<Member> isListed, Reply<Status.Report> reply) {
+        Consumer<String> answer = shardsWaitFor -> leading.barrier(passed -> {
+            if (passed) {
+                reply.send(report(isListed, shardsWaitFor));
+            } else {
+                reply.fail(LeaderTerm.NOT_LEADER);
+            }
+        });
+        String obstacle = waitingFor();
+        if (obstacle.isEmpty()) {
+            probe.check(answer);
+        } else {
+            answer.accept(obstacle);
+        }
+    }
+
+    private boolean isVoter(Member member) {
+        return Root.isVoter(consensus, member.id());
+    }
+
+    /** What the root's own state shows to be in the way of publishers, or nothing. */
+    private String waitingFor() {
+        return machine.parts().stream()
+                .map(RootPart::waitingFor)
+                .filter(reason -> !reason.isEmpty())
+                .findFirst()
+                .orElseGet(() -> StatusViews.waitingFor(machine.view(), machine.faults()));
+    }
+
+    private Status.Report report(Predicate<Member> isListed, String foundEarlier) {
+        ClusterView view = machine.view();
+        String obstacle = waitingFor();
+        String waitingFor = obstacle.isEmpty() ? foundEarlier : obstacle;
+        return new Status.Report(
+                members.clusterId(),
+                node,
+                machine.faults(),
+                node,
+                view.start(),
+                machine.end(),
+                waitingFor.isEmpty(),
+                waitingFor,
+                StatusViews.nodes(
+                        view.members().values().stream().filter(isListed),
+                        this::isVoter,
+                        member -> member.draining() ? members.dependents(member.id()) : 0),
+                StatusViews.shards(view),
+                shards.wanted(),
+                machine.parts().stream()
+                        .mapToLong(RootPart::underReplicatedSegments)
+                        .sum(),
+                List.of());
+    }
+}
