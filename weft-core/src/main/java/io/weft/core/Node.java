@@ -1,5 +1,7 @@
 package io.weft.core;
 
+import org.jspecify.annotations.Nullable;
+import io.weft.core.cluster.Lineage;
 import io.weft.core.access.Authenticator;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
@@ -120,6 +122,11 @@ public final class Node {
     /** The node's settings, with the cluster's in their place. It is the same object until they change. For any thread. */
     public Settings settingsInForce() {
         return settings.inForce();
+    }
+
+    /** For any thread. Null until the node has joined, and the cluster's upgrade has ended. */
+    public @Nullable Lineage lineage() {
+        return agent.lineage();
     }
 
     /** For the host's own requests, which it adds before {@link #start}. */

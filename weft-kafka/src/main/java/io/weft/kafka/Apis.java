@@ -1,5 +1,7 @@
 package io.weft.kafka;
 
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.net.netty.Transport;
 import java.util.EnumMap;
@@ -24,12 +26,13 @@ import org.apache.kafka.common.requests.ResponseHeader;
 
 /** The requests that a listener takes. Any other is not advertised, and closes its connection. */
 final class Apis {
-    /** Each stops short of the version that brings topic ids, batched lookups, or a feature that Weft lacks. */
+    /** Each stops short of the version that names topics by their ids, or brings batched lookups, or a feature that Weft lacks. */
     private static final Map<ApiKeys, Integer> NEWEST = new EnumMap<>(Map.ofEntries(
             Map.entry(ApiKeys.PRODUCE, 11),
             Map.entry(ApiKeys.FETCH, 12),
             Map.entry(ApiKeys.LIST_OFFSETS, 6),
-            Map.entry(ApiKeys.METADATA, 9),
+            Map.entry(ApiKeys.METADATA, 10),
+Map.entry(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 4),
             Map.entry(ApiKeys.OFFSET_COMMIT, 8),
             Map.entry(ApiKeys.OFFSET_FETCH, 7),
             Map.entry(ApiKeys.FIND_COORDINATOR, 3),
@@ -76,7 +79,9 @@ final class Apis {
             return fetch.topics().stream().map(FetchTopic::topic);
         } else if (request instanceof ListOffsetsRequestData list) {
             return list.topics().stream().map(ListOffsetsTopic::name);
-        } else if (request instanceof OffsetCommitRequestData commit) {
+        } else if (request instanceof OffsetForLeaderEpochRequestData ends) {
+ return ends.topics().stream().map(OffsetForLeaderTopic::topic);
+} else if (request instanceof OffsetCommitRequestData commit) {
             return commit.topics().stream().map(OffsetCommitRequestTopic::name);
         }
         return Stream.of();

@@ -1,5 +1,7 @@
 package io.weft.kafka;
 
+import io.weft.kafka.fetch.EpochEnds;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -299,19 +301,23 @@ final class Client extends ChannelInboundHandlerAdapter {
         } else if (request.data() instanceof FetchRequestData fetch) {
             return fetcher.fetch(principal, fetch, exchange::encode);
         } else if (request.data() instanceof ListOffsetsRequestData list) {
-            return new OffsetFinder(lane.fetching()).find(principal, list).thenApply(exchange::encode);
-        } else if (request.data() instanceof InitProducerIdRequestData init) {
+            return new OffsetFinder(lane.fetching(), caller(exchange, principal)).find(list).thenApply(exchange::encode);
+        } else if (request.data() instanceof OffsetForLeaderEpochRequestData ends) {
+return EpochEnds.find(lane.fetching(), principal, ends).thenApply(exchange::encode);
+} else if (request.data() instanceof InitProducerIdRequestData init) {
             return producer.newId(init).thenApply(exchange::encode);
         }
-        String host = "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString();
-        Caller caller =
-                new Caller(principal, request.version(), exchange.header.clientId(), host, connectedNs, channel::close);
-        CompletableFuture<ApiMessage> answer = lane.control().handle(caller, request);
+        CompletableFuture<ApiMessage> answer = lane.control().handle(caller(exchange, principal), request);
         inControl = answer;
         return onLane(answer).thenApply(exchange::encode);
     }
 
-    /** With no acknowledgement, closing the connection is the only way to tell of a failure. */
+    private Caller caller(Exchange exchange, Principal principal) {
+String host = "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString();
+return new Caller(principal, exchange.header.apiVersion(), exchange.header.clientId(), host, connectedNs, channel::close);
+}
+
+/** With no acknowledgement, closing the connection is the only way to tell of a failure. */
     private static ByteBuf silence(ProduceResponseData response) {
         response.responses()
                 .forEach(topic -> topic.partitionResponses()

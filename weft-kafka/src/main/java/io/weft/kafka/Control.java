@@ -51,10 +51,10 @@ final class Control {
     Control(Loop loop, KafkaListener.Options options) {
         Weft weft = Weft.inNode(List.of(loop), options.nodeAddress());
         contact = new Contact(loop, weft.log());
-        listeners = new Listeners(loop, weft, options.nodeId());
+        listeners = new Listeners(loop, weft, options.nodeId(), () -> options.epochs().get().areInUse());
         this.loop = loop;
         topics = new TopicTable(loop, weft, options.nodeId(), options.shared());
-        discovery = new Discovery(options.clusterId(), listeners, topics);
+        discovery = new Discovery(options.clusterId(), options.epochs(), listeners, topics);
         topicAdmin = new TopicAdmin(topics, options.shared());
         coordinator = new Coordinator(
                 loop,
@@ -62,7 +62,7 @@ final class Control {
                 listeners,
                 options.history(),
                 options.memory().share(MemoryUse.KAFKA_GROUPS));
-        offsets = new Offsets(weft.groups(), coordinator, topics);
+        offsets = new Offsets(weft.groups(), coordinator, topics, options.epochs());
         groupAdmin = new GroupAdmin(weft.groups(), coordinator);
         loop.execute(new Sweeper(loop, weft.groups(), coordinator, options.shared())::sweepLater);
         loop.execute(new Takeovers(loop, weft.groups(), coordinator, listeners)::start);

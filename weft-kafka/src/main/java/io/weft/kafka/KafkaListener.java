@@ -1,5 +1,6 @@
 package io.weft.kafka;
 
+import io.weft.kafka.common.LeaderEpochs;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -57,6 +58,7 @@ public final class KafkaListener {
      * @param gate decides who a client is
      * @param cacheBytes how much of the log is kept for fetches
      * @param shared is cheap, and any thread may ask it
+     * @param epochs the same
      */
     public record Options(
             String clusterId,
@@ -70,7 +72,8 @@ public final class KafkaListener {
             ConnectionLimit clients,
             MemoryBudget memory,
             long cacheBytes,
-            Supplier<SharedSettings> shared) {}
+            Supplier<SharedSettings> shared,
+Supplier<LeaderEpochs> epochs) {}
 
     /** Binds the port, and serves it for as long as the loops run. */
     public KafkaListener(Options options, Function<String, NettyLoop> newLoop) throws IOException {

@@ -44,6 +44,7 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
                         control.topics,
                         cache,
                         new Budget(loop, options.memory().share(MemoryUse.KAFKA_RESPONSES), options.threads()),
-                        options.shared()));
+                        options.shared(),
+options.epochs()));
     }
 }

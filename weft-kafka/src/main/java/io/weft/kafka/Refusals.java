@@ -38,7 +38,7 @@ final class Refusals {
 
     private static Errors retried(AbstractRequest request) {
         return switch (request.apiKey()) {
-            case FETCH, LIST_OFFSETS -> Errors.NOT_LEADER_OR_FOLLOWER;
+            case FETCH, LIST_OFFSETS, OFFSET_FOR_LEADER_EPOCH -> Errors.NOT_LEADER_OR_FOLLOWER;
             case OFFSET_COMMIT, LIST_GROUPS -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
             default -> Errors.REQUEST_TIMED_OUT;
         };

@@ -1,5 +1,10 @@
 package io.weft.node;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import io.weft.kafka.common.LeaderEpochs;
+import io.weft.core.cluster.Lineage.Ancestor;
+import io.weft.core.cluster.Lineage;
 import io.weft.core.Node;
 import io.weft.core.broker.BrokerSettings;
 import io.weft.core.cluster.ClusterSettings;
@@ -62,9 +67,18 @@ final class KafkaRole {
                 host.clients(),
                 host.memory(),
                 settings.get(CACHE_BYTES),
-                new Shared(node));
+                new Shared(node),
+() -> epochs(node.lineage()));
         KafkaListener listener = new KafkaListener(options, name -> (NettyLoop) host.newLoop(name));
         host.metrics().gauge("weft.kafka.connections", listener, KafkaListener::connections);
+    }
+
+    private static LeaderEpochs epochs(@Nullable Lineage lineage) {
+        return lineage == null
+                ? LeaderEpochs.NONE
+                : new LeaderEpochs(
+                        lineage.number(),
+                        lineage.ancestors().stream().collect(Collectors.toMap(Ancestor::number, Ancestor::sharedEnd)));
     }
 
     private static SharedSettings shared(Settings settings) {

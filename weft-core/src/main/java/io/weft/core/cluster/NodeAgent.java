@@ -123,6 +123,11 @@ public final class NodeAgent implements Agent {
         return knowledge.view().upgraded();
     }
 
+    /** For any thread. Null until the cluster has one, which is after its upgrade. */
+    public @Nullable Lineage lineage() {
+        return knowledge.view().fact(Lineage.class);
+    }
+
     /** Hands over shards and the root's lead, and leaves. {@code onDone} runs within a few seconds whatever happens. */
     public void depart(Runnable onDone) {
         loop.execute(() -> {
@@ -230,7 +235,7 @@ public final class NodeAgent implements Agent {
             if (!history.equals(host.historyGate().history())) {
                 LOG.info("Node {} has the history {}", joiner.self().id(), history);
             }
-            host.historyGate().enter(history, lineage.earlier().isKnown() ? lineage.firstSerial() : 0);
+            host.historyGate().enter(history, lineage.ancestors().isEmpty() ? 0 : lineage.firstSerial());
         }
         if (before.self() != joiner.self() || before.view() != views.view() || before.leader() != finder.leader()) {
             knowledge = new ClusterHandle.Knowledge(joiner.self(), views.view(), finder.leader());

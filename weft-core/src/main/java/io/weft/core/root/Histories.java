@@ -94,9 +94,9 @@ final class Histories implements RootPart {
         if (!machine.view().upgraded()) {
             return new Done();
         } else if (known == null && isNew()) {
-            set(new Lineage(history, command.era, SERIAL_STEP + command.log % FIRST_SERIALS, History.NONE, 0));
+            set(Lineage.first(history, command.era, SERIAL_STEP + command.log % FIRST_SERIALS, machine.wallMs()));
         } else if (known == null) {
-            set(new Lineage(History.inherited(members.clusterId()), command.era, 0, History.NONE, 0));
+            set(Lineage.inherited(members.clusterId(), command.era));
         } else if (known.era() < command.era) {
             follow(known, history, command.era, command.log);
             members.endAll();
@@ -115,7 +115,7 @@ final class Histories implements RootPart {
 
     private void follow(Lineage known, History next, int nextEra, long random) {
         long firstSerial = known.firstSerial() + SERIAL_STEP + random % SERIAL_STEP;
-        set(new Lineage(next, nextEra, firstSerial, known.history(), machine.end()));
+        set(known.next(next, nextEra, firstSerial, machine.end(), machine.wallMs()));
         skipSegmentIds();
     }
 

@@ -1,5 +1,7 @@
 package io.weft.kafka.common;
 
+import java.util.function.BooleanSupplier;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.weft.client.Weft;
@@ -19,12 +21,18 @@ import org.apache.kafka.common.Node;
 public final class Listeners {
     private static final long REFRESH_NS = 200_000_000;
 
-    private final Loop loop;
+    /** A turn of the ring divided by the golden ratio. Its multiples are spread evenly, however many there are. */
+private static final int GOLDEN_STEP = 0x9E3779B9;
+
+private final Loop loop;
     private final Weft weft;
     private final int selfId;
-    private volatile List<Node> nodes = List.of();
+    private final BooleanSupplier upgraded;
+private volatile List<Node> nodes = List.of();
+private volatile boolean onRing;
 
-    public Listeners(Loop loop, Weft weft, int selfId) {
+    public Listeners(Loop loop, Weft weft, int selfId, BooleanSupplier upgraded) {
+this.upgraded = upgraded;
         this.loop = loop;
         this.weft = weft;
         this.selfId = selfId;
@@ -35,19 +43,28 @@ public final class Listeners {
         return selfId;
     }
 
-    /** By id, and the same object until they change. There are none until this node has heard from its cluster. */
+    /** By id, and the same object until any partition moves. There are none until this node has heard from its cluster. */
     public List<Node> all() {
         return nodes;
     }
 
-    /** Only batches without a producer id must go there. For all else this is advice, which spreads the load. */
-    public static Node leader(List<Node> nodes, String topic, int partition) {
-        return nodes.get(Math.floorMod((long) topic.hashCode() + partition, nodes.size()));
+    /**
+     * Only batches without a producer id must go there. For all else this is advice, which spreads the load.
+     *
+     * <p>A topic's partitions lie evenly on a ring, and each goes to the nearest listener. So one moves only when its own
+     * listener goes, or a nearer one comes. During an upgrade the choice must agree with that of release 0.1.
+     */
+    public Node leader(List<Node> among, String topic, int partition, int partitions) {
+        if (!onRing) {
+            return among.get(Math.floorMod((long) topic.hashCode() + partition, among.size()));
+        }
+        int place = topic.hashCode() * GOLDEN_STEP + (int) (((long) partition << Integer.SIZE) / partitions);
+        return Collections.min(among, Comparator.comparingLong(node -> Math.abs((long) (node.id() * GOLDEN_STEP - place))));
     }
 
-    public boolean leads(String topic, int partition) {
+    public boolean leads(String topic, int partition, int partitions) {
         List<Node> now = nodes;
-        return !now.isEmpty() && leader(now, topic, partition).id() == selfId;
+        return !now.isEmpty() && leader(now, topic, partition, partitions).id() == selfId;
     }
 
     /** Chosen by rendezvous hashing, so a group moves only when its own listener goes, or a better one comes. */
@@ -69,7 +86,9 @@ public final class Listeners {
                         .filter(server -> !server.kafkaAddress().isEmpty())
                         .map(Listeners::node)
                         .toList();
-                nodes = now.equals(nodes) ? nodes : now;
+                boolean wasOnRing = onRing;
+onRing = upgraded.getAsBoolean();
+nodes = now.equals(nodes) && onRing == wasOnRing ? nodes : now;
             }
         });
     }

@@ -1,5 +1,6 @@
 package io.weft.kafka.fetch;
 
+import io.weft.kafka.common.LeaderEpochs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Bounds;
@@ -46,6 +47,9 @@ public final class Fetcher {
     /** For how long after they were asked for bounds serve a replay, which is how late it can hear of a trim. */
     private static final long REUSE_NS = 250_000_000;
 
+    /** How long a listener may be behind the others in hearing of a new history. */
+    private static final long LAG_NS = 3_000_000_000L;
+
     private final Context context;
     /** What the last fetch found of each of its partitions. So a quiet one is never read twice, nor passed by a trim. */
     private Map<TopicPartition, Vacant> vacant = Map.of();
@@ -56,6 +60,11 @@ public final class Fetcher {
     private @Nullable Known known;
     private @Nullable Walk walk;
     private boolean closed;
+
+/** When the client first named an epoch above {@code aheadOf}. */
+private long aheadSinceNs;
+
+private int aheadOf = Integer.MIN_VALUE;
 
     /**
      * What the connections of one loop share.
@@ -70,7 +79,8 @@ public final class Fetcher {
             TopicTable topics,
             BlockCache cache,
             Budget unsent,
-            Supplier<SharedSettings> shared) {}
+            Supplier<SharedSettings> shared,
+Supplier<LeaderEpochs> epochs) {}
 
     /** A range of positions in which a partition has no record. */
     private record Vacant(long from, long to) {}
@@ -171,15 +181,16 @@ public final class Fetcher {
         private final List<Gathering> partitions = new ArrayList<>();
         private final Gathering.Room room;
         private final long startNs = context.loop().nowNs();
-        private final long end;
-        private boolean hasErrors;
+        private final LeaderEpochs epochs = context.epochs().get();
+private final long end;
+private boolean hasErrors;
 
         Fetch(Principal principal, FetchRequestData request, @Nullable Bounds bounds) {
             this.principal = principal;
             this.request = request;
             this.room =
-                    new Gathering.Room(Math.max(0, Math.min(MAX_FETCH_BYTES, request.maxBytes())), context.unsent());
-            this.end = bounds == null ? -1 : bounds.end();
+                    new Gathering.Room(Math.max(0, Math.min(MAX_FETCH_BYTES, request.maxBytes())), context.unsent(), epochs.current());
+this.end = bounds == null ? -1 : bounds.end();
             context.cache().dropBelow(bounds == null ? 0 : bounds.start());
             for (FetchTopic topic : request.topics()) {
                 FetchableTopicResponse ofTopic = new FetchableTopicResponse().setTopic(topic.topic());
@@ -196,7 +207,8 @@ public final class Fetcher {
                     .setHighWatermark(-1)
                     .setRecords(MemoryRecords.EMPTY);
             Errors error = context.topics().check(principal, Right.READ, topic, wanted.partition());
-            if (error == Errors.NONE && bounds == null) {
+            error = error == Errors.NONE ? checkEpoch(wanted.currentLeaderEpoch()) : error;
+if (error == Errors.NONE && bounds == null) {
                 error = Errors.NOT_LEADER_OR_FOLLOWER;
             } else if (error == Errors.NONE && bounds != null) {
                 error = begin(topic, wanted, answer, bounds);
@@ -205,7 +217,17 @@ public final class Fetcher {
             return answer.setErrorCode(error.code());
         }
 
-        /** An offset past the partition's last record is in range up to the log's end, where earlier releases left groups. */
+        /** Clients never take an epoch below one that they have seen, and would ask again for ever without a word. */
+private Errors checkEpoch(int believed) {
+    Errors error = epochs.check(believed);
+    if (error == Errors.UNKNOWN_LEADER_EPOCH && aheadOf != epochs.current()) {
+        aheadOf = epochs.current();
+        aheadSinceNs = startNs;
+    }
+    return error == Errors.UNKNOWN_LEADER_EPOCH && startNs - aheadSinceNs > LAG_NS ? Errors.INCONSISTENT_CLUSTER_ID : error;
+}
+
+/** An offset past the partition's last record is in range up to the log's end, where earlier releases left groups. */
         private Errors begin(String topic, FetchPartition wanted, PartitionData answer, Bounds bounds) {
             TopicPartition name = new TopicPartition(topic, wanted.partition());
             Contents contents = context.summaries().of(name);

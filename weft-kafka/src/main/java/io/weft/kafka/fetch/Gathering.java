@@ -41,12 +41,14 @@ final class Gathering extends Partition {
     static final class Room {
         final int maxBytes;
         final Budget budget;
+final int leaderEpoch;
         int takenBytes;
 
         /** Whether it has no record only because the lane had no memory for one. */
         boolean starved;
 
-        Room(int maxBytes, Budget budget) {
+        Room(int maxBytes, Budget budget, int leaderEpoch) {
+this.leaderEpoch = leaderEpoch;
             this.maxBytes = maxBytes;
             this.budget = budget;
         }
@@ -186,7 +188,7 @@ final class Gathering extends Partition {
                 false,
                 false,
                 false,
-                RecordBatch.NO_PARTITION_LEADER_EPOCH,
+                room.leaderEpoch,
                 batchRecords);
         batchRecords = 0;
     }

@@ -1,5 +1,6 @@
 package io.weft.kafka.fetch;
 
+import io.weft.kafka.common.Caller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Bounds;
@@ -39,13 +40,19 @@ public final class OffsetFinder {
 
     private static final long PAUSE_NS = 100_000_000;
 
-    private final Fetcher.Context context;
+    private static final int FIRST_WITH_EPOCH = 4;
 
-    public OffsetFinder(Fetcher.Context context) {
+private final Fetcher.Context context;
+private final Caller caller;
+private final Principal principal;
+
+public OffsetFinder(Fetcher.Context context, Caller caller) {
+this.caller = caller;
+this.principal = caller.principal();
         this.context = context;
     }
 
-    public CompletableFuture<ListOffsetsResponseData> find(Principal principal, ListOffsetsRequestData request) {
+    public CompletableFuture<ListOffsetsResponseData> find(ListOffsetsRequestData request) {
         List<String> topics = request.topics().stream()
                 .map(ListOffsetsTopic::name)
                 .filter(topic -> context.topics().check(principal, Right.READ, topic, 0) == Errors.NONE)
@@ -53,11 +60,10 @@ public final class OffsetFinder {
         return context.bounds()
                 .get()
                 .thenCompose(bounds ->
-                        context.summaries().refresh(topics).thenCompose(done -> find(principal, request, bounds)));
+                        context.summaries().refresh(topics).thenCompose(done -> find(request, bounds)));
     }
 
-    private CompletableFuture<ListOffsetsResponseData> find(
-            Principal principal, ListOffsetsRequestData request, Bounds bounds) {
+    private CompletableFuture<ListOffsetsResponseData> find(ListOffsetsRequestData request, Bounds bounds) {
         ListOffsetsResponseData response = new ListOffsetsResponseData();
         List<Search> searches = new ArrayList<>();
         Map<TopicPartition, List<ListOffsetsPartitionResponse>> guessed = new HashMap<>();
@@ -73,9 +79,9 @@ public final class OffsetFinder {
                 if (error != Errors.NONE) {
                     answer.setErrorCode(error.code());
                 } else if (wanted.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
-                    answer.setOffset(bounds(principal, name).earliest());
+                    answer.setOffset(bounds(name).earliest());
                 } else if (wanted.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
-                    PartitionBounds own = bounds(principal, name);
+                    PartitionBounds own = bounds(name);
                     answer.setOffset(own.latest());
                     if (!own.exact()) {
                         guessed.computeIfAbsent(name, absent -> new ArrayList<>())
@@ -90,10 +96,19 @@ public final class OffsetFinder {
             }
         }
         CompletableFuture<Void> searched = searches.isEmpty() ? completedFuture(null) : search(searches, bounds);
-        return settle(guessed, context.loop().nowNs() + PATIENCE_NS).thenCombine(searched, (settled, done) -> response);
+        return settle(guessed, context.loop().nowNs() + PATIENCE_NS).thenCombine(searched, (settled, done) -> withEpochs(response));
     }
 
-    private PartitionBounds bounds(Principal principal, TopicPartition name) {
+    private ListOffsetsResponseData withEpochs(ListOffsetsResponseData response) {
+        int epoch = caller.version() >= FIRST_WITH_EPOCH ? context.epochs().get().current() : -1;
+        response.topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .filter(answer -> answer.offset() >= 0)
+                .forEach(answer -> answer.setLeaderEpoch(epoch));
+        return response;
+    }
+
+    private PartitionBounds bounds(TopicPartition name) {
         return PartitionBounds.of(principal, name, context.summaries().of(name));
     }
 

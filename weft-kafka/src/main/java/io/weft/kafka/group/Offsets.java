@@ -1,5 +1,7 @@
 package io.weft.kafka.group;
 
+import java.util.function.Supplier;
+import io.weft.kafka.common.LeaderEpochs;
 import io.weft.client.GroupInfo;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Groups;
@@ -36,16 +38,19 @@ public final class Offsets {
     private final Groups store;
     private final Coordinator coordinator;
     private final TopicTable topics;
+private final Supplier<LeaderEpochs> epochs;
 
-    public Offsets(Groups store, Coordinator coordinator, TopicTable topics) {
-        this.store = store;
+    public Offsets(Groups store, Coordinator coordinator, TopicTable topics, Supplier<LeaderEpochs> epochs) {
+this.epochs = epochs;
+this.store = store;
         this.coordinator = coordinator;
         this.topics = topics;
     }
 
     public CompletableFuture<OffsetCommitResponseData> commit(Caller caller, OffsetCommitRequestData request) {
         coordinator.checkHistory(request.memberId());
-        OffsetCommitResponseData response = new OffsetCommitResponseData();
+        LeaderEpochs known = epochs.get();
+OffsetCommitResponseData response = new OffsetCommitResponseData();
         Map<String, Offset> offsets = new HashMap<>();
         List<OffsetCommitResponsePartition> accepted = new ArrayList<>();
         for (OffsetCommitRequestTopic topic : request.topics()) {
@@ -56,7 +61,11 @@ public final class Offsets {
                 Errors error = note.length() > MAX_NOTE_CHARS
                         ? Errors.OFFSET_METADATA_TOO_LARGE
                         : topics.check(caller.principal(), Right.READ, topic.name(), partition.partitionIndex());
-                OffsetCommitResponsePartition answer = new OffsetCommitResponsePartition()
+                if (error == Errors.NONE && partition.committedOffset() > known.sharedEnd(partition.committedLeaderEpoch())) {
+ // It was reached in another history, and would make the group skip records of this one.
+ error = Errors.OFFSET_OUT_OF_RANGE;
+}
+OffsetCommitResponsePartition answer = new OffsetCommitResponsePartition()
                         .setPartitionIndex(partition.partitionIndex())
                         .setErrorCode(error.code());
                 ofTopic.partitions().add(answer);

@@ -45,14 +45,14 @@ final class PartitionWriter extends AppendQueue {
         if (append.origin.closed) {
             queue.remove().fail(Errors.REQUEST_TIMED_OUT, "the connection has closed");
             return true;
-        } else if (publisher != null && inFlight == 0 && listeners.all() != listenersAtOpen && leads()) {
+        } else if (publisher != null && inFlight == 0 && listeners.all() != listenersAtOpen && leads(append)) {
             // Another listener may have led meanwhile. Finding that by a failed publish would lose a batch with acks=0.
             dropPublisher();
         }
         if (publisher == null) {
             if (inFlight == 0) {
-                open();
-            }
+                open(append);
+}
             return false;
         } else if (append.origin.logEnd < foreignEnd) {
             append.origin.retire.run();
@@ -73,12 +73,12 @@ final class PartitionWriter extends AppendQueue {
         return Errors.NOT_LEADER_OR_FOLLOWER;
     }
 
-    private boolean leads() {
-        return listeners.leads(partition.topic(), partition.partition());
-    }
+    private boolean leads(Append append) {
+return listeners.leads(append.topic, append.partition, append.partitions);
+}
 
-    private void open() {
-        if (!leads()) {
+    private void open(Append append) {
+if (!leads(append)) {
             failQueue(Errors.NOT_LEADER_OR_FOLLOWER, "another listener leads the partition");
             return;
         }

@@ -1,5 +1,6 @@
 package io.weft.testing.kafka;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -170,9 +171,11 @@ class KafkaClientsTest extends OnThreeListeners {
                     time -> consumer.offsetsForTimes(Map.of(partition, time)).get(partition);
             assertThat(consumer.beginningOffsets(List.of(partition))).containsValue(0L);
             assertThat(consumer.endOffsets(List.of(partition))).containsValue(offsets.get(3) + 1);
-            assertThat(at.apply(1000L)).isEqualTo(new OffsetAndTimestamp(offsets.get(0), 1000));
-            assertThat(at.apply(1001L)).isEqualTo(new OffsetAndTimestamp(offsets.get(1), 3000));
-            assertThat(at.apply(soon)).isEqualTo(new OffsetAndTimestamp(offsets.get(3), soon));
+            Optional<Integer> epoch = cluster.fetchAll(List.of(partition)).get(0).leaderEpoch();
+assertThat(epoch).isPresent();
+assertThat(at.apply(1000L)).isEqualTo(new OffsetAndTimestamp(offsets.get(0), 1000, epoch));
+            assertThat(at.apply(1001L)).isEqualTo(new OffsetAndTimestamp(offsets.get(1), 3000, epoch));
+            assertThat(at.apply(soon)).isEqualTo(new OffsetAndTimestamp(offsets.get(3), soon, epoch));
             assertThat(at.apply(soon + 1)).isNull();
         }
     }

@@ -1,5 +1,20 @@
 package io.weft.testing.kafka;
 
+import org.junit.jupiter.api.Timeout;
+import java.util.stream.Stream;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.Map;
+import java.util.ArrayList;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,7 +33,10 @@ import org.junit.jupiter.api.parallel.Isolated;
 
 /** Kafka's clients that stay running while the cluster begins another history. */
 @Isolated
+@Timeout(180)
 class KafkaHistoryTest {
+    private static final TopicPartition PARTITION = new TopicPartition("t", 0);
+
     @TempDir
     private Path folder;
 
@@ -50,5 +68,92 @@ class KafkaHistoryTest {
             }
             assertThat(weft.run("read").expect(0).lines()).containsExactly("kept", "new");
         }
+    }
+
+    @Test
+    void row21AConsumerWithNoGroupIsToldWhereItsHistoryEnded() throws Exception {
+        try (KafkaCluster cluster = new KafkaCluster(folder, 1, new Layout());
+                KafkaConsumer<String, String> strict = cluster.consumer("auto.offset.reset=none");
+                KafkaConsumer<String, String> lenient = cluster.consumer("auto.offset.reset=latest")) {
+            Cli weft = Cli.at(cluster.nodes.servers());
+            LocalNode node = cluster.nodes.node(1);
+            produce(cluster, "kept");
+            weft.run("admin backup", folder.resolve("backup")).expect(0);
+            produce(cluster, "lost 1", "lost 2");
+            List<ConsumerRecord<String, String>> before = read(at(strict, new OffsetAndMetadata(0)), 3);
+            read(at(lenient, new OffsetAndMetadata(0)), 3);
+
+            node.kill();
+            node.wipe();
+            weft.run("restore --config", node.settingsFile(), folder.resolve("backup")).expect(0);
+            cluster.nodes.up();
+            produce(cluster, "a", "b", "c");
+            assertThat(read(lenient, 1)).extracting(ConsumerRecord::value).containsExactly("a", "b", "c");
+            assertDivergesAt(strict, 1);
+            assertThat(read(at(strict, after(before.get(0))), 3)).extracting(ConsumerRecord::value).containsExactly("a", "b", "c");
+            try (KafkaConsumer<String, String> restarted = cluster.consumer("auto.offset.reset=none", "group.id=g", "enable.auto.commit=false")) {
+                assertDivergesAt(at(restarted, after(before.get(1))), 1);
+                assertThatThrownBy(() -> restarted.commitSync(Map.of(PARTITION, after(before.get(1))))).hasMessageContaining("range");
+                restarted.commitSync(Map.of(PARTITION, after(before.get(0))));
+            }
+
+            node.kill();
+            node.wipe();
+            weft.run("init --config", node.settingsFile()).expect(0);
+            cluster.nodes.up();
+            produce(cluster, "1", "2", "3", "4", "5");
+            assertThat(read(lenient, 1)).extracting(ConsumerRecord::value).containsExactly("1", "2", "3", "4", "5");
+            assertDivergesAt(strict, 0);
+        }
+    }
+
+    /** As after a move to a cluster that is older, or that was created under a slow clock. */
+    @Test
+    void anEpochThatIsAheadOfTheClustersFailsOnceWaitingHasNotHelped() throws Exception {
+        try (KafkaCluster cluster = new KafkaCluster(folder, 1, new Layout());
+                Line line = new Line(cluster.port(1))) {
+            produce(cluster, "other");
+            FetchRequestData fetch = new FetchRequestData()
+                    .setTopics(List.of(new FetchTopic()
+                            .setTopic("t")
+                            .setPartitions(List.of(new FetchPartition().setCurrentLeaderEpoch(Integer.MAX_VALUE)))));
+            Set<Errors> answers = new LinkedHashSet<>();
+            do {
+                answers.add(Errors.forCode(line.call(fetch, 12, FetchResponseData.class).responses().get(0).partitions().get(0).errorCode()));
+                Thread.sleep(200);
+            } while (answers.equals(Set.of(Errors.UNKNOWN_LEADER_EPOCH)));
+            assertThat(answers).containsExactly(Errors.UNKNOWN_LEADER_EPOCH, Errors.INCONSISTENT_CLUSTER_ID);
+        }
+    }
+
+    private static void produce(KafkaCluster cluster, String... values) {
+        try (KafkaProducer<String, String> producer = cluster.producer("linger.ms=1000")) {
+            Stream.of(values).forEach(value -> producer.send(new ProducerRecord<>("t", 0, null, value)));
+        }
+    }
+
+    private static KafkaConsumer<String, String> at(KafkaConsumer<String, String> consumer, OffsetAndMetadata offset) {
+        consumer.assign(List.of(PARTITION));
+        consumer.seek(PARTITION, offset);
+        return consumer;
+    }
+
+    private static OffsetAndMetadata after(ConsumerRecord<String, String> record) {
+        return new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), "");
+    }
+
+    private static List<ConsumerRecord<String, String>> read(KafkaConsumer<String, String> consumer, int least) {
+        List<ConsumerRecord<String, String>> records = new ArrayList<>();
+        while (records.size() < least || consumer.currentLag(PARTITION).orElse(1) > 0) {
+            consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+        }
+        return records;
+    }
+
+    private static void assertDivergesAt(KafkaConsumer<String, String> consumer, long offset) {
+        assertThatThrownBy(() -> read(consumer, 1))
+                .isInstanceOfSatisfying(
+                        LogTruncationException.class,
+                        told -> assertThat(told.divergentOffsets().get(PARTITION).offset()).isEqualTo(offset));
     }
 }

@@ -1,5 +1,7 @@
 package io.weft.testing.kafka;
 
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -61,6 +63,27 @@ class KafkaLateRequestsTest extends OnThreeListeners {
             assertThat(delayed.isClosedByListener()).isTrue();
         }
         assertThat(cluster.values(topic)).isEqualTo(expected);
+    }
+
+    @Test
+    void onlyAFailedListenersPartitionsMove() throws Exception {
+        cluster.create("spread", 12);
+        List<Integer> before = leaders(3);
+        assertThat(List.of(1, 2, 3)).allMatch(node -> Collections.frequency(before, node) >= 3);
+        cluster.nodes.node(2).kill();
+        try {
+            List<Integer> after = leaders(2);
+            assertThat(IntStream.range(0, 12)).allMatch(i -> before.get(i).equals(after.get(i)) == (before.get(i) != 2));
+        } finally {
+            cluster.nodes.up();
+        }
+        assertThat(leaders(3)).isEqualTo(before);
+    }
+
+    private static List<Integer> leaders(int listed) throws Exception {
+        return metadata(1, listed, List.of(new MetadataRequestTopic().setName("spread"))).topics().find("spread").partitions().stream()
+                .map(partition -> partition.leaderId())
+                .toList();
     }
 
     @Test

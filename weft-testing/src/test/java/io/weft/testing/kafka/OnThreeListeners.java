@@ -72,7 +72,7 @@ abstract class OnThreeListeners {
         }
     }
 
-    private static MetadataResponseData metadata(int asked, int listed, List<MetadataRequestTopic> topics)
+    static MetadataResponseData metadata(int asked, int listed, List<MetadataRequestTopic> topics)
             throws IOException, InterruptedException {
         try (Line line = line(asked)) {
             while (true) {

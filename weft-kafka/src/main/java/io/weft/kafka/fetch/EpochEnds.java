@@ -1,0 +1,44 @@
+package io.weft.kafka.fetch;
+
+import io.weft.kafka.common.LeaderEpochs;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Principal.Right;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Answers OffsetsForLeaderEpoch. A consumer that has read beyond the answer goes back to it, or fails if it has no policy for
+ * resets. An epoch of another cluster ends at 0, since "unknown" would let the policy skip to the latest offset.
+ */
+public final class EpochEnds {
+    private EpochEnds() {}
+
+    public static CompletableFuture<OffsetForLeaderEpochResponseData> find(
+            Fetcher.Context context, Principal principal, OffsetForLeaderEpochRequestData request) {
+        return context.bounds().get().thenApply(bounds -> {
+            LeaderEpochs epochs = context.epochs().get();
+            OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
+            for (OffsetForLeaderTopic topic : request.topics()) {
+                OffsetForLeaderTopicResult ofTopic = new OffsetForLeaderTopicResult().setTopic(topic.topic());
+                response.topics().add(ofTopic);
+                for (OffsetForLeaderPartition wanted : topic.partitions()) {
+                    Errors error = context.topics().check(principal, Right.READ, topic.topic(), wanted.partition());
+                    error = error == Errors.NONE ? epochs.check(wanted.currentLeaderEpoch()) : error;
+                    EpochEndOffset answer = new EpochEndOffset().setPartition(wanted.partition()).setErrorCode(error.code());
+                    if (error == Errors.NONE) {
+                        answer.setLeaderEpoch(Math.max(0, epochs.current()))
+                                .setEndOffset(Math.min(bounds.end(), epochs.sharedEnd(wanted.leaderEpoch())));
+                    }
+                    ofTopic.partitions().add(answer);
+                }
+            }
+            return response;
+        });
+    }
+}
