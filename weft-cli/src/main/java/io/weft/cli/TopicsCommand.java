@@ -1,5 +1,9 @@
 package io.weft.cli;
 
+import io.weft.protocol.wire.Failure;
+import io.weft.client.WeftException;
+import io.weft.client.KafkaGroups;
+import java.util.TreeSet;
 import io.weft.cli.common.Output;
 import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.UsageException;
@@ -54,7 +58,7 @@ final class TopicsCommand implements Callable<Integer> {
         try (Weft weft = server.connect()) {
             List<String> topics = weft.topics();
             if (deletes) {
-                delete(weft, topics);
+                delete(weft, withKafkas(weft, topics));
             } else if (rates) {
                 printRates(weft);
             } else {
@@ -87,7 +91,20 @@ final class TopicsCommand implements Callable<Integer> {
         }
     }
 
-    private void delete(Weft weft, List<String> listed) throws IOException {
+    /** A topic that a Kafka client has created is not listed until its first message. */
+private static List<String> withKafkas(Weft weft, List<String> listed) {
+    Set<String> all = new TreeSet<>(listed);
+    try {
+        all.addAll(weft.groups().describe(KafkaGroups.PARTITION_COUNTS).offsets().keySet());
+    } catch (WeftException e) {
+        if (e.code() != Failure.Code.NOT_FOUND) {
+            throw e;
+        }
+    }
+    return all.stream().filter(Topics::isValid).toList();
+}
+
+private void delete(Weft weft, List<String> listed) throws IOException {
         List<String> unknown = without(named, listed);
         if (!unknown.isEmpty()) {
             throw new IllegalStateException("there is no topic " + String.join(", ", unknown) + ": see `weft topics`");
@@ -98,7 +115,7 @@ final class TopicsCommand implements Callable<Integer> {
         List<String> kept = without(named, deleted);
         if (!kept.isEmpty()) {
             throw new IllegalStateException("the log may still hold messages of " + String.join(", ", kept)
-                    + ": wait for retention, or run `weft admin trim`");
+                    + ", or Kafka's clients still use them: stop those, and wait for retention or run `weft admin trim`");
         }
     }
 

@@ -1,5 +1,7 @@
 package io.weft.client;
 
+import io.weft.protocol.batch.Topics;
+import java.util.Set;
 import io.weft.client.context.ClientContext;
 import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
@@ -81,32 +83,42 @@ public final class Admin {
     }
 
     /**
-     * Deletes those of the topics of which the log holds no message, which makes room under {@code topics.max}, and returns
-     * them. A topic's next message creates it again.
+     * Deletes those of the topics of which the log holds no message, which makes room under {@code topics.max} and the Kafka
+     * listener's limits, and returns them. A topic's next message creates it again. If Kafka's clients have used any, this
+     * takes six seconds, and spares one that is asked for again meanwhile.
      */
     public CompletableFuture<List<String>> deleteEmptyTopics(List<String> topics) {
-        List<Partitioned> all = topics.stream()
-                .distinct()
-                .map(topic -> new Partitioned(topic, 1))
-                .toList();
-        CompletableFuture<List<String>> deleted = CompletableFuture.completedFuture(List.of());
-        for (int from = 0; from < all.size(); from += TOPICS_AT_ONCE) {
-            List<Partitioned> some = all.subList(from, Math.min(all.size(), from + TOPICS_AT_ONCE));
-            deleted = deleted.thenCompose(earlier -> deleteIfEmpty(some)
-                    .thenApply(more ->
-                            Stream.concat(earlier.stream(), more.stream()).toList()));
-        }
-        return deleted;
+        List<String> distinct = topics.stream().distinct().map(Topics::check).toList();
+        return CompletableFuture.supplyAsync(() -> context.loop().random().nextInt(), context.loop())
+                .thenCompose(ticket -> deleteIfEmpty(distinct, ticket, false).thenCompose(first -> {
+                    long waitNs = first.marked().isEmpty() ? 0 : DeleteTopics.LEASE_NS * 6 / 5;
+                    return after(waitNs)
+                            .thenCompose(due -> deleteIfEmpty(first.marked(), ticket, true))
+                            .thenApply(second -> Set.copyOf(concat(first.deleted(), second.deleted())));
+                }))
+                .thenApply(deleted -> distinct.stream().filter(deleted::contains).toList());
     }
 
-    private CompletableFuture<List<String>> deleteIfEmpty(List<Partitioned> topics) {
-        return log.get().summarizeAsync(topics).thenCompose(summaries -> {
-            List<String> empty = IntStream.range(0, topics.size())
-                    .filter(i -> summaries.get(i).contents(0).countFrom(0) == 0)
-                    .mapToObj(i -> topics.get(i).topic())
-                    .toList();
-            return change(new DeleteTopics(empty)).thenApply(done -> empty);
-        });
+    private CompletableFuture<DeleteTopics.Outcome> deleteIfEmpty(List<String> topics, int ticket, boolean second) {
+        if (topics.isEmpty()) {
+            return CompletableFuture.completedFuture(new DeleteTopics.Outcome(List.of(), List.of()));
+        }
+        List<Partitioned> some = topics.stream().limit(TOPICS_AT_ONCE).map(topic -> new Partitioned(topic, 1)).toList();
+        return log.get()
+                .summarizeAsync(some)
+                .thenCompose(summaries -> change(new DeleteTopics(
+                        IntStream.range(0, some.size())
+                                .filter(i -> summaries.get(i).contents(0).countFrom(0) == 0)
+                                .mapToObj(topics::get)
+                                .toList(),
+                        ticket,
+                        second)))
+                .thenCompose(head -> deleteIfEmpty(topics.subList(some.size(), topics.size()), ticket, second)
+                        .thenApply(tail -> new DeleteTopics.Outcome(concat(head.deleted(), tail.deleted()), concat(head.marked(), tail.marked()))));
+    }
+
+    private static List<String> concat(List<String> first, List<String> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
     }
 
     /** Starts moving a node's shards, copies and vote to other nodes. {@link #status} shows what is left. */
@@ -180,12 +192,13 @@ public final class Admin {
             if (!state.work().equals(told)) {
                 onWork.accept(state.work());
             }
-            return Weft.<Done>start(
-                            context.loop(),
-                            (onDue, never) -> context.loop().schedule(POLL_NS, () -> onDue.accept(new Done())))
-                    .thenCompose(due -> poll(request, state.work(), onWork));
-        });
-    }
+            return after(POLL_NS).thenCompose(due -> poll(request, state.work(), onWork));
+});
+}
+
+private CompletableFuture<Done> after(long delayNs) {
+return Weft.start(context.loop(), (onDue, never) -> context.loop().schedule(delayNs, () -> onDue.accept(new Done())));
+}
 
     /** Learns of the present nodes too, so that this client outlasts the ones that it was first given. */
     private <R> CompletableFuture<R> change(Request<R> request) {

@@ -30,7 +30,22 @@ public final class KafkaGroups {
     private static final Pattern OWNER = Pattern.compile("([0-9a-f]{1,16}):(\\d{1,9})");
     private static final Pattern PARTITION = Pattern.compile("[^/#]+/\\d{1,9}");
 
-    private KafkaGroups() {}
+    private static final Pattern DELETION_MARK = Pattern.compile("^deleted=\\p{XDigit}+ ");
+
+private KafkaGroups() {}
+
+/** The note of an entry of {@link #PARTITION_COUNTS} while its topic is being deleted. */
+public static String withDeletionMark(String note, int ticket) {
+    return "deleted=" + Integer.toHexString(ticket) + " " + withoutDeletionMark(note);
+}
+
+public static String withoutDeletionMark(String note) {
+    return DELETION_MARK.matcher(note).replaceFirst("");
+}
+
+public static boolean hasDeletionMark(String note) {
+    return DELETION_MARK.matcher(note).lookingAt();
+}
 
     public static Offset owners(long generation, List<Member> members) {
         return new Offset(

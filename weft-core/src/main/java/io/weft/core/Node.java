@@ -102,6 +102,7 @@ public final class Node {
         }
         Broker.addFrontRoutes(front);
         GroupRoutes.addTo(front);
+summaries.addFrontRoutes(front);
         KeyReporter.addFrontRoutes(front);
         Recovery.addFrontRoutes(front);
         Feed.start(host, agent, front);
@@ -162,7 +163,8 @@ public final class Node {
         root.add(new UserTable(host.settings()));
         root.add(new NodeKeys(root.state()));
         root.add(new SettingsRegistry(root.state()));
-        topics.onDeleted(root.add(new SummaryTable(root.state(), summaries, topics::relist))::forget);
+        SummaryTable table = root.add(new SummaryTable(root.state(), summaries, topics));
+topics.observe(table::onListing, table::forget);
         root.add(new Recovery(host, agent, root, catalog, checkpoints, log, new Coordinator(agent::isUpgraded)));
         BackupSource.addTo(root, catalog);
     }

@@ -280,7 +280,7 @@ final class Client extends ChannelInboundHandlerAdapter {
         return (known == null ? login.check("") : completedFuture(known)).thenCompose(principal -> {
             List<String> unresolved = Apis.topics(request.data())
                     .filter(topic ->
-                            lane.control().topics.partitions(topic) == 0 && TopicTable.maySee(principal, topic))
+                            !lane.control().topics.isResolved(topic) && TopicTable.maySee(principal, topic))
                     .toList();
             return unresolved.isEmpty()
                     ? handle(exchange, principal, request)
@@ -299,7 +299,7 @@ final class Client extends ChannelInboundHandlerAdapter {
             framer.resume();
             return answered;
         } else if (request.data() instanceof FetchRequestData fetch) {
-            return fetcher.fetch(principal, fetch, exchange::encode);
+            return fetcher.fetch(caller(exchange, principal), fetch, exchange::encode);
         } else if (request.data() instanceof ListOffsetsRequestData list) {
             return new OffsetFinder(lane.fetching(), caller(exchange, principal)).find(list).thenApply(exchange::encode);
         } else if (request.data() instanceof OffsetForLeaderEpochRequestData ends) {

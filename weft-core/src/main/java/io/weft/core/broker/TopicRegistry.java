@@ -1,5 +1,9 @@
 package io.weft.core.broker;
 
+import io.weft.protocol.batch.Topics;
+import java.util.Set;
+import java.util.function.Predicate;
+import io.weft.core.summary.SummaryTable;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.cluster.Upgrade;
@@ -19,19 +23,21 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** The root's list of the topics that have been published to and not deleted since, up to a quota. Nothing about ordering depends on it. */
-public final class TopicRegistry implements RootPart {
+public final class TopicRegistry implements RootPart, SummaryTable.TopicList {
     private static final int VERSION = 1;
 
     private final RootState root;
     private final SortedSet<String> topics = new TreeSet<>();
-    private Consumer<String> onDeleted = topic -> {};
+    private Consumer<String> onListing = topic -> {};
+private Predicate<String> forget = topic -> true;
 
     /** Lists the topics that fit. The reply is empty while there is room left, and otherwise names every topic. */
     @Tag(0xA907F9C7)
     record RegisterTopics(List<String> topics, int quota) implements Request<ListTopics.Names> {}
 
-    @Tag(0x9F6FBEDB)
-    record UnlistTopics(List<String> topics) implements Request<Done>, Upgrade.Required {}
+    /** The reply leaves out those of which the root knows a message that is kept. They stay listed. */
+@Tag(0x9F6FBEDB)
+record UnlistTopics(List<String> topics) implements Request<ListTopics.Names>, Upgrade.Required {}
 
     /** A fact of the view, by which lanes notice that what they know of the topics is out of date. */
     @Tag(0xAF734E35)
@@ -41,15 +47,23 @@ public final class TopicRegistry implements RootPart {
         this.root = root;
     }
 
-    public void onDeleted(Consumer<String> listener) {
-        onDeleted = listener;
-    }
+    /** {@code forgetIfEmpty} says whether a topic may be deleted. */
+public void observe(Consumer<String> beforeListing, Predicate<String> forgetIfEmpty) {
+onListing = beforeListing;
+forget = forgetIfEmpty;
+}
+
+@Override
+public boolean has(String topic) {
+return topics.contains(topic);
+}
 
     /**
      * From a command: the log holds a message of this topic. It may have been on its way, through a lane that knew the topic,
      * while the topic was deleted.
      */
-    public void relist(String topic) {
+    @Override
+public void relist(String topic) {
         if (!topics.contains(topic)
                 && topics.size() < SettingsInForce.of(root.view()).get(BrokerSettings.TOPICS_MAX)) {
             topics.add(topic);
@@ -83,20 +97,19 @@ public final class TopicRegistry implements RootPart {
     private ListTopics.Names add(RegisterTopics request) {
         for (String topic : request.topics()) {
             if (topics.size() < request.quota()) {
-                topics.add(topic);
+onListing.accept(topic);
+topics.add(topic);
             }
         }
         return topics.size() < request.quota() ? new ListTopics.Names(List.of()) : names();
     }
 
-    private Done delete(UnlistTopics command) {
-        List<String> deleted = command.topics.stream().filter(topics::contains).toList();
-        if (!deleted.isEmpty()) {
-            deleted.forEach(topics::remove);
-            deleted.forEach(onDeleted);
+    private ListTopics.Names delete(UnlistTopics command) {
+List<String> deleted = command.topics.stream().filter(Topics::isValid).filter(forget).toList();
+if (topics.removeAll(Set.copyOf(deleted))) {
             root.change(ViewChange.FactSet.of(new TopicsDeleted(root.view().version())));
         }
-        return new Done();
+        return new ListTopics.Names(deleted);
     }
 
     private ListTopics.Names names() {

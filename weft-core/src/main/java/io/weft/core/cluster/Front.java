@@ -51,7 +51,7 @@ public final class Front implements FrontRoutes {
         onRequest(
                 Describe.class,
                 (Cluster joined, Describe request, Reply<Describe.Topology> reply) -> reply.send(describe()));
-        forwardAdmin(Trim.class, request -> request);
+        
         forwardAdmin(Drain.class, request -> request);
         forwardAdmin(Remove.class, request -> request);
         forwardAdmin(Reshard.class, request -> request);

@@ -1,5 +1,6 @@
 package io.weft.core.group;
 
+import io.weft.client.KafkaGroups;
 import io.netty.buffer.ByteBufUtil;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages;
@@ -194,9 +195,16 @@ final class Group {
         changedAt = revision;
     }
 
-    /** Whether storing an offset would replace or remove one that differs. */
-    boolean wouldChange(Offset offset) {
-        return !offsets.getOrDefault(offset.name(), offset).equals(offset);
+    boolean has(Offset offset) {
+    return offsets.containsKey(offset.name());
+}
+
+/** Whether storing an offset would replace or remove one, other than by the steps that delete a Kafka topic. */
+boolean wouldChange(Offset offset) {
+    Offset old = offsets.getOrDefault(offset.name(), offset);
+    boolean same = old.offset() == offset.offset()
+            && KafkaGroups.withoutDeletionMark(old.note()).equals(KafkaGroups.withoutDeletionMark(offset.note()));
+    return !same && !(offset.offset() < 0 && KafkaGroups.hasDeletionMark(old.note()));
     }
 
     Collection<Member> members() {

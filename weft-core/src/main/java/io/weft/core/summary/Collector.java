@@ -23,7 +23,7 @@ final class Collector {
     private static final long PERIOD_FOR_MEMBER_NS = 2_000_000;
 
     /** One command has at most this many, so that epochs are not held up. A range with more is read in smaller steps. */
-    private static final int MAX_TRACKS = 1 << 15;
+    static final int MAX_TRACKS = 1 << 15;
 
     private static final long LEAST_STEP = 64;
     private static final long MOST_STEP = 1 << 22;

@@ -33,9 +33,11 @@ final class Holes {
         return true;
     }
 
+    /** Keeps the last one that begins below it, which says how far the log was trimmed unseen. */
     void dropBelow(long position) {
-        while (!ranges.isEmpty() && ranges.firstEntry().getValue() <= position) {
-            ranges.pollFirstEntry();
+        Long last = ranges.lowerKey(position);
+        if (last != null) {
+            ranges.headMap(last).clear();
         }
     }
 

@@ -1,5 +1,7 @@
 package io.weft.core.summary;
 
+import io.weft.protocol.admin.AdminMessages.Trimmed;
+import io.weft.protocol.admin.AdminMessages.Trim;
 import static io.weft.protocol.summary.SummaryMessages.MAX_GROUPS_ASKED;
 import static io.weft.protocol.summary.SummaryMessages.MAX_PARTITIONS_ASKED;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
@@ -76,6 +78,26 @@ public final class SummaryService {
         RecentBatches lane = new RecentBatches();
         lanes.add(lane);
         return lane;
+    }
+
+    /** Has the node take an admin's trims, and first note which records Kafka's partitions lose by them. */
+    public void addFrontRoutes(FrontRoutes front) {
+        front.onRequest(Trim.class, (Cluster cluster, Trim request, Reply<Trimmed> reply) -> {
+            if (!FrontRoutes.isAdmin(reply)) {
+                return;
+            }
+            Runnable trim = () -> cluster.askRoot(request, reply::send, reply::fail);
+            if (cluster.view().upgraded()) {
+                execute(reader -> EdgeScan.start(
+                        joined().cluster,
+                        reader,
+                        request.position(),
+                        () -> front.loop().execute(trim),
+                        failure -> front.loop().execute(() -> reply.fail(failure))));
+            } else {
+                trim.run();
+            }
+        });
     }
 
     /** From any loop. The task runs on this one, once the node has joined. */

@@ -1,5 +1,12 @@
 package io.weft.core.summary;
 
+import java.util.stream.IntStream;
+import java.util.OptionalLong;
+import io.weft.protocol.summary.Contents;
+import io.weft.protocol.front.Buckets;
+import io.weft.core.summary.TallyMessages.SetEdges;
+import io.weft.core.summary.TallyMessages.Doubts;
+import io.weft.core.summary.TallyMessages.AskDoubts;
 import static io.weft.core.summary.TallyMessages.WHOLE_TOPIC;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 
@@ -51,24 +58,35 @@ public final class SummaryTable implements RootPart {
 
     private final RootState root;
     private final SummaryService service;
-    private final Consumer<String> onKept;
+    private final TopicList list;
     private final Map<String, TopicTracks> topics = new TreeMap<>();
     private final Holes holes = new Holes();
-    private long covered;
+    
+/** By a hash of their names, where the messages of deleted topics ended. */
+private long[] forgottenEnds = new long[Buckets.COUNT];
+
+private long covered;
     private long partitioning;
     private int tracks;
 
     /** Whether this node has been asked for a summary. Only the leader's work reads it. */
     private boolean asked;
 
-    record SavedSummaries(long covered, long partitioning, Track holes, List<TopicTracks.Saved> topics) {}
+    record SavedSummaries(long covered, long partitioning, Track holes, List<TopicTracks.Saved> topics, long[] forgottenEnds) {}
+
+/** The root's list of topics. */
+public interface TopicList {
+    boolean has(String topic);
+
+    /** The log holds messages of it, which have just been summarized. */
+    void relist(String topic);
+}
 
     /** Positions that must be read from the log. */
     record Range(long from, long to) {}
 
-    /** {@code onKept} gets the topic of messages that have just been summarized, unless they are trimmed already. */
-    public SummaryTable(RootState root, SummaryService service, Consumer<String> onKept) {
-        this.onKept = onKept;
+    public SummaryTable(RootState root, SummaryService service, TopicList list) {
+this.list = list;
         this.root = root;
         this.service = service;
     }
@@ -83,7 +101,9 @@ public final class SummaryTable implements RootPart {
         requests.command(AddSummary.class, this::add);
         requests.command(FillSummary.class, this::fill);
         requests.command(PartitionTopics.class, this::partition);
-        requests.query(AskStoredSummary.class, this::summarize);
+        requests.command(SetEdges.class, this::setEdges);
+requests.query(AskDoubts.class, this::doubts);
+requests.query(AskStoredSummary.class, this::summarize);
         requests.query(AskStoredTotals.class, query -> totals());
     }
 
@@ -99,7 +119,7 @@ public final class SummaryTable implements RootPart {
         Wire.write(
                 out.writeByte(VERSION),
                 SavedSummaries.class,
-                new SavedSummaries(covered, partitioning, holes.from(0).build(), saved));
+                new SavedSummaries(covered, partitioning, holes.from(0).build(), saved, forgottenEnds));
     }
 
     @Override
@@ -109,6 +129,7 @@ public final class SummaryTable implements RootPart {
         covered = saved.covered;
         partitioning = saved.partitioning;
         holes.load(saved.holes);
+forgottenEnds = saved.forgottenEnds;
         topics.clear();
         saved.topics.forEach(topic -> topics.put(topic.topic(), TopicTracks.of(topic)));
         tracks = saved.topics.stream()
@@ -116,15 +137,25 @@ public final class SummaryTable implements RootPart {
                 .sum();
     }
 
-    /** Drops a deleted topic's track, unless Kafka's clients have offsets that only it can judge. */
-    public void forget(String name) {
-        TopicTracks topic = topics.get(name);
-        if (topic != null
-                && topic.partitioning == 0
-                && topic.whole.endBelow(Long.MAX_VALUE) <= root.view().start()) {
-            topics.remove(name);
-            tracks--;
+    /** From a command: a topic is about to be listed. */
+    public void onListing(String name) {
+        if (root.view().upgraded()) {
+            topic(name);
         }
+    }
+
+    /** From a command: drops a topic's tracks, unless they show a message that is kept. Returns whether it did. */
+    public boolean forget(String name) {
+        TopicTracks topic = find(name);
+        long start = root.view().start();
+        long end = topic.whole.endBelow(Long.MAX_VALUE);
+        if (end > start) {
+            return false;
+        }
+        int hash = Buckets.ofName(name);
+        forgottenEnds[hash] = Math.max(forgottenEnds[hash], Math.max(end, topic.blindEnd(start, holes)));
+        tracks -= topics.remove(name) == null ? 0 : 1 + topic.partitions.size();
+        return true;
     }
 
     long covered() {
@@ -206,7 +237,7 @@ public final class SummaryTable implements RootPart {
             if (named.partition() == WHOLE_TOPIC) {
                 add(topic(named.topic()).whole, named.track());
                 if (named.track().end() > root.view().start()) {
-                    onKept.accept(named.topic());
+                    list.relist(named.topic());
                 }
                 for (int run = 0; run < named.track().runs(); run++) {
                     latestMs = Math.max(latestMs, named.track().latestMs(run));
@@ -218,8 +249,10 @@ public final class SummaryTable implements RootPart {
 
     private void addPartitions(List<NamedTrack> added, Predicate<TopicTracks> lacks) {
         for (NamedTrack named : added) {
-            if (named.partition() != WHOLE_TOPIC && lacks.test(topic(named.topic()))) {
-                add(topic(named.topic()).track(named.partition()), named.track());
+            TopicTracks topic = topics.get(named.topic());
+// It has no partitions if it was deleted during the tally.
+if (named.partition() != WHOLE_TOPIC && topic != null && !topic.partitions.isEmpty() && lacks.test(topic)) {
+add(topic.track(named.partition()), named.track());
             }
         }
     }
@@ -265,10 +298,52 @@ public final class SummaryTable implements RootPart {
     }
 
     private TopicTracks topic(String name) {
-        return topics.computeIfAbsent(name, absent -> {
-            tracks++;
-            return new TopicTracks();
-        });
+        TopicTracks topic = find(name);
+        tracks += topics.put(name, topic) == null ? 1 : 0;
+        return topic;
+    }
+
+    /** Its tracks, or those with which it would begin. */
+    private TopicTracks find(String name) {
+        TopicTracks topic = topics.get(name);
+        if (topic == null) {
+            topic = new TopicTracks();
+            topic.listedAt = list.has(name) ? 0 : root.view().start();
+            topic.forgottenEnd = forgottenEnds[Buckets.ofName(name)];
+        }
+        return topic;
+    }
+
+    private Doubts doubts(AskDoubts query) {
+        long start = root.view().start();
+        long to = query.position();
+        long from = to;
+        int room = Collector.MAX_TRACKS;
+        List<Partitioned> doubted = new ArrayList<>();
+        for (Map.Entry<String, TopicTracks> entry : topics.entrySet()) {
+            TopicTracks topic = entry.getValue();
+            int count = topic.partitionCount();
+            if (topic.partitioning > 0 && count <= room && start < to && to <= root.end()) {
+                long blindEnd = to > covered ? to : topic.blindEnd(to, holes);
+                TopicSummary summary = topic.summary(count, to, blindEnd, new TrackBuilder());
+                OptionalLong lowest = IntStream.range(0, count)
+                        .mapToObj(partition -> Contents.of(to, to, summary, partition))
+                        .filter(after -> Math.max(start, after.earliest()) < after.endOfLoss())
+                        .mapToLong(after -> after.earliest() - 1)
+                        .min();
+                if (lowest.isPresent()) {
+                    doubted.add(new Partitioned(entry.getKey(), count));
+                    from = Math.max(start, Math.min(from, lowest.getAsLong()));
+                    room -= count;
+                }
+            }
+        }
+        return new Doubts(from, doubted);
+    }
+
+    private Done setEdges(SetEdges command) {
+        command.edges().forEach(named -> find(named.topic()).setEdge(named.edge()));
+        return new Done();
     }
 
     private StoredTotals totals() {
@@ -287,8 +362,10 @@ public final class SummaryTable implements RootPart {
         thinned.thin(LEAST_TRACK_RUNS * LEAST_TRACK_RUNS, 0);
         Track unknown = thinned.build();
         List<TopicSummary> summaries = query.topics().stream()
-                .map(wanted -> topics.getOrDefault(wanted.topic(), new TopicTracks())
-                        .summary(wanted.partitions(), start, new TrackBuilder().add(unknown)))
+                .map(wanted -> {
+ TopicTracks topic = find(wanted.topic());
+ return topic.summary(wanted.partitions(), start, topic.blindEnd(start, holes), new TrackBuilder().add(unknown));
+})
                 .toList();
         return new StoredSummary(start, covered, root.end(), summaries);
     }

@@ -1,5 +1,6 @@
 package io.weft.core.summary;
 
+import io.weft.protocol.summary.SummaryMessages.Edge;
 import io.weft.core.cluster.Upgrade;
 import io.weft.protocol.summary.SummaryMessages.NamedCount;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
@@ -52,6 +53,18 @@ final class TallyMessages {
 
     @Tag(0x4AD0388E)
     record PartitionTopics(List<Partitioned> topics) implements Request<Done>, Upgrade.Required {}
+
+    /** Asks which Kafka topics have a partition whose last message below a position is not known exactly. */
+    @Tag(0x6B1E93A4)
+    record AskDoubts(long position) implements Request<Doubts> {}
+
+    /** Reading the log from {@code from} on settles all that can be settled. */
+    record Doubts(long from, List<Partitioned> topics) {}
+
+    @Tag(0xA27C50D9)
+    record SetEdges(List<NamedEdge> edges) implements Request<Done>, Upgrade.Required {}
+
+    record NamedEdge(String topic, Edge edge) {}
 
     @Tag(0x1C15B02B)
     record AskStoredTotals() implements Request<StoredTotals> {}

@@ -1,5 +1,7 @@
 package io.weft.core.summary;
 
+import java.util.Arrays;
+import io.weft.protocol.summary.SummaryMessages.Edge;
 import static io.weft.core.summary.TallyMessages.WHOLE_TOPIC;
 
 import io.weft.protocol.summary.SummaryMessages.TopicSummary;
@@ -22,7 +24,15 @@ final class TopicTracks {
     /** The partitions' tracks lack the messages below this, which came before they were set. */
     long unsortedEnd;
 
-    record Saved(String topic, Track whole, List<Track> partitions, long partitioning, long unsortedEnd) {}
+    /** It had no message in the holes below this, since it was not listed yet. */
+    long listedAt;
+
+    /** A deleted topic of its name may have had messages below this. */
+    long forgottenEnd;
+
+    Edge edge = Edge.NONE;
+
+    record Saved(String topic, Track whole, List<Track> partitions, long partitioning, long unsortedEnd, long listedAt, long forgottenEnd, Edge edge) {}
 
     static TopicTracks of(Saved saved) {
         TopicTracks topic = new TopicTracks();
@@ -30,11 +40,14 @@ final class TopicTracks {
         saved.partitions.forEach(track -> topic.partitions.add(new TrackBuilder().add(track)));
         topic.partitioning = saved.partitioning;
         topic.unsortedEnd = saved.unsortedEnd;
+topic.listedAt = saved.listedAt;
+topic.forgottenEnd = saved.forgottenEnd;
+topic.edge = saved.edge;
         return topic;
     }
 
     Saved save(String name) {
-        return new Saved(name, whole.build(), partitionTracks(), partitioning, unsortedEnd);
+        return new Saved(name, whole.build(), partitionTracks(), partitioning, unsortedEnd, listedAt, forgottenEnd, edge);
     }
 
     int partitionCount() {
@@ -52,10 +65,26 @@ final class TopicTracks {
         return partition == WHOLE_TOPIC ? whole : partitions.get(partition);
     }
 
+    /** Takes what has been read below a coming trim point. Where that shows no message, the last edge may go on from it. */
+    void setEdge(Edge read) {
+        long[] ends = read.ends().clone();
+        boolean joins = edge.ends().length == ends.length && edge.from() <= read.from() && read.from() <= edge.to() && edge.to() <= read.to();
+        if (joins) {
+            Arrays.setAll(ends, i -> ends[i] > read.from() ? ends[i] : edge.ends()[i]);
+        }
+        edge = new Edge(joins ? edge.from() : read.from(), read.to(), ends);
+    }
+
+    /** One past the last trimmed position that may have held a message which its whole track does not show. */
+    long blindEnd(long start, Holes holes) {
+        long holesEnd = holes.endBelow(start);
+        return Math.max(forgottenEnd, holesEnd > listedAt ? holesEnd : 0);
+    }
+
     /** Where its messages have not been sorted into that many partitions, they may be in any. */
-    TopicSummary summary(int count, long start, TrackBuilder unknown) {
+    TopicSummary summary(int count, long start, long blindEnd, TrackBuilder unknown) {
         if (count == 1) {
-            return new TopicSummary(List.of(whole.build()), unknown.build());
+            return new TopicSummary(List.of(whole.build()), unknown.build(), blindEnd, edge);
         }
         boolean sorted = count == partitions.size();
         long end = sorted ? unsortedEnd : Long.MAX_VALUE;
@@ -65,7 +94,7 @@ final class TopicTracks {
             unknown.add(
                     all.first(run), last, Math.min(all.count(run), last + 1 - all.first(run)), 0, all.latestMs(run));
         }
-        return new TopicSummary(sorted ? partitionTracks() : Collections.nCopies(count, Track.EMPTY), unknown.build());
+        return new TopicSummary(sorted ? partitionTracks() : Collections.nCopies(count, Track.EMPTY), unknown.build(), Math.max(blindEnd, whole.endBelow(Math.min(start, end))), edge);
     }
 
     private List<Track> partitionTracks() {

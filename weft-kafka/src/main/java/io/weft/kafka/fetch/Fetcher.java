@@ -1,5 +1,8 @@
 package io.weft.kafka.fetch;
 
+import java.util.HashSet;
+import java.util.Set;
+import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.LeaderEpochs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -51,6 +54,10 @@ public final class Fetcher {
     private static final long LAG_NS = 3_000_000_000L;
 
     private final Context context;
+
+/** The partitions that this connection has in {@link DoubtedResets}. */
+private final Set<TopicPartition> doubted = new HashSet<>();
+
     /** What the last fetch found of each of its partitions. So a quiet one is never read twice, nor passed by a trim. */
     private Map<TopicPartition, Vacant> vacant = Map.of();
 
@@ -93,7 +100,7 @@ Supplier<LeaderEpochs> epochs) {}
 
     /** The response is valid only during the call of {@code encode}. */
     public <T> CompletableFuture<T> fetch(
-            Principal principal, FetchRequestData request, Function<ApiMessage, T> encode) {
+            Caller caller, FetchRequestData request, Function<ApiMessage, T> encode) {
         if (request.sessionEpoch() > 0) {
             return completedFuture(
                     encode.apply(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code())));
@@ -102,25 +109,25 @@ Supplier<LeaderEpochs> epochs) {}
         if (recent == null
                 || context.loop().nowNs() - recent.askedNs > REUSE_NS
                 || !goesOnReplaying(request, recent.bounds)) {
-            return fetchAfresh(principal, request, encode);
+            return fetchAfresh(caller, request, encode);
         }
         askBounds();
-        Fetch fetch = new Fetch(principal, request, recent.bounds);
+        Fetch fetch = new Fetch(caller, request, recent.bounds);
         // Errors, an empty answer and the news that a partition is at its end all need fresh bounds.
         return fetch.gather()
                 .thenApply(done -> fetch.isReplay() ? Optional.of(fetch.answer(encode)) : Optional.<T>empty())
                 .whenComplete((encoded, thrown) -> fetch.release())
                 .thenCompose(encoded -> encoded.map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> fetchAfresh(principal, request, encode)));
+                        .orElseGet(() -> fetchAfresh(caller, request, encode)));
     }
 
     private <T> CompletableFuture<T> fetchAfresh(
-            Principal principal, FetchRequestData request, Function<ApiMessage, T> encode) {
+            Caller caller, FetchRequestData request, Function<ApiMessage, T> encode) {
         return askBounds()
                 .thenCompose(bounds -> context.summaries()
-                        .refresh(passedByTrim(principal, request, bounds))
+                        .refresh(passedByTrim(caller.principal(), request, bounds))
                         .thenApply(done -> bounds))
-                .handle((bounds, thrown) -> new Fetch(principal, request, bounds))
+                .handle((bounds, thrown) -> new Fetch(caller, request, bounds))
                 .thenCompose(fetch -> fetch.gather()
                         .thenCompose(done -> fetch.awaitRoom())
                         .thenApply(done -> fetch.answer(encode))
@@ -175,7 +182,8 @@ Supplier<LeaderEpochs> epochs) {}
     }
 
     private final class Fetch {
-        private final Principal principal;
+        private final Caller caller;
+private final Principal principal;
         private final FetchRequestData request;
         private final FetchResponseData response = new FetchResponseData();
         private final List<Gathering> partitions = new ArrayList<>();
@@ -185,8 +193,9 @@ Supplier<LeaderEpochs> epochs) {}
 private final long end;
 private boolean hasErrors;
 
-        Fetch(Principal principal, FetchRequestData request, @Nullable Bounds bounds) {
-            this.principal = principal;
+        Fetch(Caller caller, FetchRequestData request, @Nullable Bounds bounds) {
+this.caller = caller;
+this.principal = caller.principal();
             this.request = request;
             this.room =
                     new Gathering.Room(Math.max(0, Math.min(MAX_FETCH_BYTES, request.maxBytes())), context.unsent(), epochs.current());
@@ -230,17 +239,29 @@ private Errors checkEpoch(int believed) {
 /** An offset past the partition's last record is in range up to the log's end, where earlier releases left groups. */
         private Errors begin(String topic, FetchPartition wanted, PartitionData answer, Bounds bounds) {
             TopicPartition name = new TopicPartition(topic, wanted.partition());
-            Contents contents = context.summaries().of(name);
+            int count = context.topics().partitions(topic);
+if (wanted.partition() >= count) {
+return Errors.UNKNOWN_TOPIC_OR_PARTITION;
+}
+Contents contents = context.summaries().of(name, count);
             PartitionBounds own = PartitionBounds.of(principal, name, contents);
             long from = firstToRead(topic, wanted);
             answer.setLogStartOffset(own.earliest())
                     .setHighWatermark(own.latest())
                     .setLastStableOffset(own.latest());
-            if (wanted.fetchOffset() > end || from < own.earliest()) {
-                return Errors.OFFSET_OUT_OF_RANGE;
-            }
-            Gathering partition =
-                    new Gathering(principal, topic, context.topics().partitions(topic), wanted, answer, room);
+            DoubtedResets resets = context.cache().doubtedResets;
+if (wanted.fetchOffset() > end || from < own.surelyLostEnd()) {
+    return Errors.OFFSET_OUT_OF_RANGE;
+} else if (from < own.earliest()) {
+    if (!resets.expect(caller, name, !doubted.contains(name))) {
+        return Errors.NOT_LEADER_OR_FOLLOWER;
+    }
+    doubted.add(name);
+    return Errors.OFFSET_OUT_OF_RANGE;
+} else if (doubted.remove(name)) {
+    resets.onResumed(caller, name);
+}
+Gathering partition = new Gathering(principal, topic, count, wanted, answer, room);
             partition.cursor = Math.max(from, Math.max(bounds.start(), contents.start()));
             partitions.add(partition);
             return Errors.NONE;
@@ -309,6 +330,11 @@ private Errors checkEpoch(int believed) {
 
         /** A client knows that it is at a partition's end when its offset is the high watermark. */
         private void finish(Gathering partition) {
+if (!context.topics().isResolved(partition.topic) || context.topics().partitions(partition.topic) != partition.partitions) {
+    // The topic may have been deleted during the wait, and have come back with other partitions.
+    partition.response.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    return;
+}
             long guessedEnd = context.cache().guessedEnds.getOrDefault(partition.name, 0L);
             if (!partition.isDone()
                     && partition.isEmpty()
@@ -320,7 +346,7 @@ private Errors checkEpoch(int believed) {
             if (partition.isDone() || partition.cursor < end) {
                 watermark = Math.max(
                         partition.cursor + 1,
-                        context.summaries().of(partition.name).latest());
+                        context.summaries().of(partition.name, partition.partitions).latest());
                 context.summaries().refreshSoon(partition.topic);
             }
             vacant.put(partition.name, new Vacant(partition.nextOffset(), partition.cursor));

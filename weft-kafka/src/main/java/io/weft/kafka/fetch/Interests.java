@@ -18,19 +18,24 @@ import org.jspecify.annotations.Nullable;
 final class Interests {
     private static final long FORGET_NS = 60_000_000_000L;
 
-    private final Map<TopicPartition, Entry> entries = new HashMap<>();
+    private final Map<Key, Entry> entries = new HashMap<>();
     private long version;
     private @Nullable Selection selection;
     private long sweptNs = System.nanoTime();
 
-    private static final class Entry {
-        final int partitions;
+    /** A deleted topic can come back with another number of partitions. */
+private record Key(TopicPartition name, int partitions) {
+static Key of(Partition partition) {
+return new Key(partition.name, partition.partitions);
+}
+}
+
+private static final class Entry {
         final long since;
         int holders;
         boolean usedSinceSweep;
 
-        Entry(int partitions, long since) {
-            this.partitions = partitions;
+        Entry(long since) {
             this.since = since;
         }
     }
@@ -47,7 +52,7 @@ final class Interests {
     synchronized long hold(List<? extends Partition> partitions) {
         long since = 0;
         for (Partition partition : partitions) {
-            Entry entry = entries.computeIfAbsent(partition.name, absent -> new Entry(partition.partitions, ++version));
+            Entry entry = entries.computeIfAbsent(Key.of(partition), absent -> new Entry(++version));
             entry.holders++;
             entry.usedSinceSweep = true;
             since = Math.max(since, entry.since);
@@ -56,7 +61,7 @@ final class Interests {
     }
 
     synchronized void release(List<? extends Partition> partitions) {
-        partitions.forEach(partition -> Objects.requireNonNull(entries.get(partition.name)).holders--);
+        partitions.forEach(partition -> Objects.requireNonNull(entries.get(Key.of(partition))).holders--);
     }
 
     synchronized Selection selection() {
@@ -68,8 +73,14 @@ final class Interests {
         }
         if (selection == null || selection.version() != version) {
             Map<String, boolean[]> wanted = new HashMap<>();
-            entries.forEach((name, entry) -> wanted.computeIfAbsent(
-                            name.topic(), absent -> new boolean[entry.partitions])[name.partition()] = true);
+            for (Key key : entries.keySet()) {
+boolean[] ofTopic = wanted.computeIfAbsent(key.name.topic(), absent -> new boolean[key.partitions]);
+if (ofTopic.length == key.partitions) {
+ofTopic[key.name.partition()] = true;
+} else {
+wanted.put(key.name.topic(), new boolean[] {true});
+}
+}
             selection = new Selection(version, wanted.containsKey(TopicTable.WHOLE_LOG), wanted);
         }
         return selection;

@@ -80,7 +80,9 @@ this.principal = caller.principal();
                     answer.setErrorCode(error.code());
                 } else if (wanted.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
                     answer.setOffset(bounds(name).earliest());
-                } else if (wanted.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
+} else if (wanted.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP && context.cache().doubtedResets.isExpected(caller, name)) {
+answer.setOffset(bounds(name).earliest());
+} else if (wanted.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
                     PartitionBounds own = bounds(name);
                     answer.setOffset(own.latest());
                     if (!own.exact()) {
@@ -109,7 +111,7 @@ this.principal = caller.principal();
     }
 
     private PartitionBounds bounds(TopicPartition name) {
-        return PartitionBounds.of(principal, name, context.summaries().of(name));
+        return PartitionBounds.of(principal, name, context.summaries().of(name, context.topics().partitions(name.topic())));
     }
 
     /** Lowers latest offsets that are too high as the summaries are filled in. None rises, which could skip a new record. */
@@ -136,9 +138,9 @@ this.principal = caller.principal();
 
     /** Returns whether the answers are exact now. */
     private boolean lower(TopicPartition name, List<ListOffsetsPartitionResponse> answers) {
-        Contents contents = context.summaries().of(name);
-        answers.forEach(answer -> answer.setOffset(Math.min(answer.offset(), contents.latest())));
-        return contents.isLatestExact();
+        PartitionBounds own = bounds(name);
+answers.forEach(answer -> answer.setOffset(Math.min(answer.offset(), own.latest())));
+return own.exact();
     }
 
     private CompletableFuture<Void> search(List<Search> searches, Bounds bounds) {
@@ -195,7 +197,7 @@ this.principal = caller.principal();
                 ListOffsetsPartition wanted,
                 ListOffsetsPartitionResponse answer) {
             super(principal, topic, wanted.partitionIndex(), partitions, 0);
-            this.key = new Searched.Key(name, isWholeLog() ? principal.readScope() : 0);
+            this.key = new Searched.Key(name, partitions, isWholeLog() ? principal.readScope() : 0);
             this.timeMs = wanted.timestamp();
             this.answer = answer;
         }

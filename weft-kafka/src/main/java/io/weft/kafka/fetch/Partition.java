@@ -41,7 +41,7 @@ abstract class Partition {
     /** Moves the cursor over what it is known to have no use for, unless reading on is as quick as beginning elsewhere. */
     final void skip(Contents contents) {
         long next = contents.next(cursor, timeMs());
-        if (next - cursor >= LEAST_SKIP || next == contents.end()) {
+        if (cursor >= contents.endOfLoss() && (next - cursor >= LEAST_SKIP || next == contents.end())) {
             cursor = next;
         }
     }

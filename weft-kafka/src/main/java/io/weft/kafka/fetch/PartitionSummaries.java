@@ -1,5 +1,6 @@
 package io.weft.kafka.fetch;
 
+import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import io.weft.client.Log;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.topic.TopicTable;
@@ -62,10 +63,11 @@ public final class PartitionSummaries {
         return soon;
     }
 
-    /** If they have not been asked for, those of a log that is still empty. */
-    Contents of(TopicPartition partition) {
-        Summary summary = summaries.get(partition.topic());
-        return summary == null ? Contents.unknown(0, 0) : summary.contents(partition.partition());
+    /** If they have not been asked for with that many partitions, those of a log that is still empty. */
+Contents of(TopicPartition partition, int partitions) {
+Summary summary = summaries.get(partition.topic());
+TopicSummary topic = summary == null ? null : summary.topic();
+        return summary == null || (topic != null && (topic.partitions().size() != partitions || partition.partition() >= partitions)) ? Contents.unknown(0, 0) : summary.contents(partition.partition());
     }
 
     /** False until the cluster is upgraded. */
@@ -77,9 +79,10 @@ public final class PartitionSummaries {
     private CompletableFuture<Void> ask() {
         List<String> names = List.copyOf(wanted);
         wanted.clear();
+summaries.keySet().removeIf(name -> topics.partitions(name) == 0);
         List<Partitioned> asked = names.stream()
                 .map(name -> new Partitioned(
-                        name.equals(TopicTable.WHOLE_LOG) ? SummaryMessages.WHOLE_LOG : name, topics.partitions(name)))
+                        name.equals(TopicTable.WHOLE_LOG) ? SummaryMessages.WHOLE_LOG : name, Math.max(1, topics.partitions(name))))
                 .toList();
         return log.summarizeAsync(asked).thenAccept(answers -> {
             for (int i = 0; i < names.size(); i++) {

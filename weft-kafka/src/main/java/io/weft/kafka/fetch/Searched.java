@@ -16,7 +16,7 @@ final class Searched {
     private final Map<Key, TreeMap<Long, Long>> marks = new HashMap<>();
 
     /** Users with other rights see other records in the whole log. */
-    record Key(TopicPartition partition, long readScope) {}
+    record Key(TopicPartition partition, int partitions, long readScope) {}
 
     synchronized long from(Key key, long timeMs) {
         return marks.getOrDefault(key, new TreeMap<>()).headMap(timeMs, true).values().stream()

@@ -89,7 +89,7 @@ final class Walk {
     }
 
     private void advance(Partition partition) {
-        Contents contents = summaries.of(partition.name);
+        Contents contents = summaries.of(partition.name, partition.partitions);
         for (int left = BLOCKS_PER_STEP; left > 0 && !partition.isDone(); left--) {
             partition.skip(contents);
             Block block = cache.at(partition.cursor, since);

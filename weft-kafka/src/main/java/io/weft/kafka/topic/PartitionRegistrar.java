@@ -1,5 +1,7 @@
 package io.weft.kafka.topic;
 
+import java.util.Objects;
+import java.util.HashMap;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Log;
 import io.weft.protocol.batch.Topics;
@@ -17,39 +19,39 @@ final class PartitionRegistrar {
 
     private final Loop loop;
     private final Log log;
-    private final Set<String> seen = new HashSet<>();
-    private final List<Partitioned> pending = new ArrayList<>();
+    private final Map<String, Integer> seen = new HashMap<>();
+    private final Set<Partitioned> pending = new HashSet<>();
+    private boolean sending;
 
     PartitionRegistrar(Loop loop, Log log) {
         this.loop = loop;
         this.log = log;
     }
 
-    /** Takes the stored numbers of partitions, by topic. */
-    void add(Map<String, Offset> counts) {
-        boolean idle = pending.isEmpty();
-        counts.forEach((topic, count) -> {
-            if (Topics.isValid(topic)
-                    && count.offset() >= 1
-                    && count.offset() <= TopicTable.MAX_PARTITIONS
-                    && seen.add(topic)) {
-                pending.add(new Partitioned(topic, (int) count.offset()));
+    /** Takes all the topics that there are. A deletion drops a topic's summaries, so one that returns is sent again. */
+    void set(Map<String, TopicTable.Shape> topics) {
+        seen.keySet().retainAll(topics.keySet());
+        topics.forEach((topic, shape) -> {
+            if (!Objects.equals(seen.put(topic, shape.partitions()), shape.partitions())) {
+                pending.add(new Partitioned(topic, shape.partitions()));
             }
         });
-        if (idle && !pending.isEmpty()) {
+        pending.removeIf(topic -> !Objects.equals(seen.get(topic.topic()), topic.partitions()));
+        if (!sending) {
             send();
         }
     }
 
     private void send() {
-        int sent = pending.size();
-        log.setPartitionsAsync(List.copyOf(pending)).whenComplete((done, thrown) -> {
-            if (thrown == null) {
-                pending.subList(0, sent).clear();
-            }
-            if (!pending.isEmpty()) {
+        Set<Partitioned> sent = Set.copyOf(pending);
+        sending = !sent.isEmpty();
+        if (sending) {
+            log.setPartitionsAsync(List.copyOf(sent)).whenComplete((done, thrown) -> {
+                if (thrown == null) {
+                    pending.removeAll(sent);
+                }
                 loop.schedule(thrown == null ? 0 : RETRY_NS, this::send);
-            }
-        });
+            });
+        }
     }
 }

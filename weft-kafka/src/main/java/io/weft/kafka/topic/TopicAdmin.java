@@ -57,7 +57,7 @@ public final class TopicAdmin {
         CompletableFuture<Set<String>> creation = request.validateOnly()
                 ? table.refresh()
                         .thenApply(done -> wanted.keySet().stream()
-                                .filter(topic -> table.partitions(topic) == 0)
+                                .filter(topic -> table.partitions(topic) == 0 && !table.isBeingDeleted(topic))
                                 .collect(Collectors.toSet()))
                 : table.create(wanted);
         return creation.thenApply(created -> {
@@ -68,9 +68,11 @@ public final class TopicAdmin {
                 } else if (table.partitions(topic) > 0) {
                     result.setErrorCode(Errors.TOPIC_ALREADY_EXISTS.code())
                             .setErrorMessage("Topic '" + topic + "' already exists.");
-                } else {
-                    result.setErrorCode(Errors.POLICY_VIOLATION.code())
-                            .setErrorMessage("the cluster is at its limit of Kafka topics or partitions");
+                } else if (table.isBeingDeleted(topic)) {
+result.setErrorCode(Errors.TOPIC_ALREADY_EXISTS.code()).setErrorMessage("Topic '" + topic + "' is being deleted: wait for `weft topics delete`, or run it again.");
+} else {
+result.setErrorCode(Errors.POLICY_VIOLATION.code())
+                            .setErrorMessage("the cluster is at its limit of Kafka topics or partitions: see `weft topics delete`");
                 }
             });
             return response;

@@ -1,5 +1,6 @@
 package io.weft.kafka.topic;
 
+import io.weft.protocol.admin.DeleteTopics;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -33,8 +34,8 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * How many partitions each topic has, and its largest batch. Both are stored once, in a reserved group, where they can
- * never change, so they can be cached for good. A topic that Weft's own clients began is shown with the default number,
+ * How many partitions each topic has, and its largest batch. Both are stored once, in a reserved group, where they stay
+ * until the topic is deleted. A deletion waits for the lease of what is cached here to end. See {@link DeleteTopics}. A topic that Weft's own clients began is shown with the default number,
  * and gets that once a Kafka client uses one of its partitions.
  *
  * <p>{@link #partitions} and the checks are for any thread, and the rest for the control loop. At its limits it refuses new topics.
@@ -49,18 +50,25 @@ public final class TopicTable {
     private static final Pattern LIMIT = Pattern.compile(TopicSettings.MAX_BATCH_BYTES + "=(\\d{1,9})");
     private static final int MAX_TOPICS = 10_000;
     private static final int MAX_PARTITIONS_IN_ALL = 200_000;
-    private static final int ATTEMPTS = 10;
+    private static final Shape ONE_PARTITION = new Shape(1, 0);
+private static final int ATTEMPTS = 10;
     private static final long BACK_OFF_NS = 20_000_000;
+private static final long RENEW_NS = DeleteTopics.LEASE_NS / 5;
 
     private final Loop loop;
     private final Weft weft;
     private final PartitionRegistrar registrar;
     private final int nodeId;
     private final Supplier<SharedSettings> shared;
-    private final Map<String, Shape> shapes = new ConcurrentHashMap<>(Map.of(WHOLE_LOG, new Shape(1, 0)));
-    private final Supplier<CompletableFuture<Optional<GroupInfo>>> stored;
+    private final Supplier<CompletableFuture<Void>> stored = Futures.shared(this::read);
     private final Supplier<CompletableFuture<List<String>>> published;
     private CompletableFuture<?> lastCreation = completedFuture(null);
+private volatile Map<String, Shape> shapes = Map.of(WHOLE_LOG, ONE_PARTITION);
+/** The entries as they were last read, also those that are being deleted, and their fence. */
+private Map<String, Offset> entries = Map.of();
+
+private long fence;
+private volatile long leaseEndNs = Long.MIN_VALUE;
 
     /** {@code maxBatchBytes} is 0 if the topic has no limit of its own. */
     record Shape(int partitions, int maxBatchBytes) {
@@ -84,12 +92,13 @@ public final class TopicTable {
         this.nodeId = nodeId;
         this.shared = shared;
         this.published = Futures.shared(weft::topicsAsync);
-        this.stored =
-                Futures.shared(() -> FencedOffsets.read(weft.groups(), GROUP).thenApply(info -> {
-                    info.ifPresent(group -> learn(group.offsets()));
-                    return info;
-                }));
-    }
+        loop.execute(this::renew);
+}
+
+/** Whether {@link #resolve} has nothing to do for a topic. */
+public boolean isResolved(String topic) {
+    return topic.equals(WHOLE_LOG) || (isLeased() && shapes.containsKey(topic));
+}
 
     /** 0 for a topic that has not been resolved, or does not exist. */
     public int partitions(String topic) {
@@ -130,7 +139,7 @@ public final class TopicTable {
 
     /** Makes {@link #partitions} know those of the topics that exist, for a request that uses their partitions. */
     public CompletableFuture<?> resolve(Collection<String> topics) {
-        return unfixed(topics).thenCompose(this::createDefault);
+        return isLeased() ? unfixed(topics).thenCompose(this::createDefault) : stored.get().thenCompose(read -> resolve(topics));
     }
 
     /** The shapes of those of the topics that exist. It fixes none, except by creating one where that is allowed. */
@@ -159,7 +168,7 @@ public final class TopicTable {
         Map<String, Shape> found = new TreeMap<>();
         topics.stream()
                 .filter(topic -> shapes.containsKey(topic) || inLog.contains(topic))
-                .forEach(topic -> found.put(topic, shapes.getOrDefault(topic, byDefault)));
+                .forEach(topic -> found.put(topic, isBeingDeleted(topic) ? Shape.of(entries.get(topic)) : shapes.getOrDefault(topic, byDefault)));
         return found;
     }
 
@@ -175,58 +184,67 @@ public final class TopicTable {
                         .collect(Collectors.toSet()));
     }
 
-    CompletableFuture<?> refresh() {
+    boolean isBeingDeleted(String topic) {
+    return entries.containsKey(topic) && KafkaGroups.hasDeletionMark(entries.get(topic).note());
+}
+
+CompletableFuture<?> refresh() {
         return stored.get();
     }
 
-    /** Returns the topics that this call created. Each of the others existed already, or is beyond the limits. */
-    CompletableFuture<Set<String>> create(Map<String, Shape> wanted) {
+    /** Returns the topics that this call created. Each of the others existed already, is being deleted, or is beyond the limits. */
+CompletableFuture<Set<String>> create(Map<String, Shape> wanted) {
+    return create(wanted, false);
+}
+
+private CompletableFuture<Set<String>> create(Map<String, Shape> wanted, boolean revives) {
         if (wanted.isEmpty()) {
             return completedFuture(Set.of());
         }
         CompletableFuture<Set<String>> created =
-                lastCreation.handle((done, thrown) -> wanted).thenCompose(topics -> attempt(topics, 1));
+                lastCreation.handle((done, thrown) -> wanted).thenCompose(topics -> attempt(topics, revives, 1));
         lastCreation = created;
         return created.copy();
     }
 
     private CompletableFuture<Set<String>> createDefault(Collection<String> topics) {
         return create(
-                topics.stream().collect(Collectors.toMap(topic -> topic, topic -> new Shape(defaultPartitions(), 0))));
+                topics.stream().collect(Collectors.toMap(topic -> topic, topic -> new Shape(defaultPartitions(), 0))), true);
     }
 
-    private CompletableFuture<Set<String>> attempt(Map<String, Shape> wanted, int attempt) {
+    private CompletableFuture<Set<String>> attempt(Map<String, Shape> wanted, boolean revives, int attempt) {
         return stored.get()
-                .thenCompose(seen -> admissible(wanted).isEmpty()
+                .thenCompose(seen -> admissible(wanted, revives, entries).isEmpty()
                         ? completedFuture(Set.<String>of())
-                        : FencedOffsets.take(weft.groups(), GROUP, nodeId).thenCompose(taken -> store(wanted, taken)))
+                        : FencedOffsets.take(weft.groups(), GROUP, nodeId).thenCompose(taken -> store(admissible(wanted, revives, taken.offsets()), taken)))
                 .exceptionallyCompose(thrown -> {
                     if (!Futures.is(thrown, Failure.Code.FENCED) || attempt == ATTEMPTS) {
                         return failedFuture(thrown);
                     }
                     CompletableFuture<Integer> later = new CompletableFuture<>();
                     loop.schedule(loop.random().nextLong(BACK_OFF_NS * attempt), () -> later.complete(attempt + 1));
-                    return later.thenCompose(next -> attempt(wanted, next));
+                    return later.thenCompose(next -> attempt(wanted, revives, next));
                 });
     }
 
-    private CompletableFuture<Set<String>> store(Map<String, Shape> wanted, FencedOffsets.Taken taken) {
-        learn(taken.offsets());
-        Map<String, Offset> added = admissible(wanted);
-        return taken.register().write(added).thenApply(done -> {
-            learn(added);
-            return added.keySet();
-        });
+    private CompletableFuture<Set<String>> store(Map<String, Offset> added, FencedOffsets.Taken taken) {
+        return taken.register().write(added).thenCompose(done -> stored.get()).thenApply(read -> added.keySet());
     }
 
-    private Map<String, Offset> admissible(Map<String, Shape> wanted) {
+    /** A topic that is being deleted may have got a message, so it comes back only as it was. */
+    private static Map<String, Offset> admissible(Map<String, Shape> wanted, boolean revives, Map<String, Offset> present) {
         Map<String, Offset> added = new HashMap<>();
-        long inAll = shapes.values().stream().mapToLong(Shape::partitions).sum();
-        for (String topic : unknown(wanted.keySet())) {
-            Shape shape = wanted.getOrDefault(topic, Shape.ABSENT);
-            if (shapes.size() + added.size() <= MAX_TOPICS && inAll + shape.partitions <= MAX_PARTITIONS_IN_ALL) {
-                inAll += shape.partitions;
-                added.put(topic, shape.toOffset());
+        int topics = present.size();
+        long inAll = present.values().stream().mapToLong(Offset::offset).sum();
+        for (Map.Entry<String, Shape> topic : new TreeMap<>(wanted).entrySet()) {
+            Offset old = present.get(topic.getKey());
+            int partitions = topic.getValue().partitions;
+            if (old != null && revives && KafkaGroups.hasDeletionMark(old.note())) {
+                added.put(topic.getKey(), new Offset(old.offset(), KafkaGroups.withoutDeletionMark(old.note())));
+            } else if (old == null && !topic.getKey().equals(WHOLE_LOG) && topics < MAX_TOPICS && inAll + partitions <= MAX_PARTITIONS_IN_ALL) {
+                topics++;
+                inAll += partitions;
+                added.put(topic.getKey(), topic.getValue().toOffset());
             }
         }
         return added;
@@ -239,12 +257,38 @@ public final class TopicTable {
                 .toList();
     }
 
-    private void learn(Map<String, Offset> offsets) {
-        registrar.add(offsets);
-        offsets.forEach((topic, count) -> {
-            if (count.offset() >= 1 && count.offset() <= MAX_PARTITIONS) {
-                shapes.computeIfAbsent(topic, absent -> Shape.of(count));
-            }
+    private boolean isLeased() {
+        return loop.nowNs() < leaseEndNs;
+    }
+
+    /** Every deletion raises the fence, which is cheaper to ask for than the table. */
+    private void renew() {
+        long askedNs = loop.nowNs();
+        weft.groups()
+                .fenceAsync(GROUP)
+                .thenCompose(now -> now == fence ? completedFuture(null).thenRun(() -> lease(askedNs)) : stored.get())
+                .whenComplete((done, thrown) -> loop.schedule(RENEW_NS, this::renew));
+    }
+
+    private void lease(long askedNs) {
+        leaseEndNs = Math.max(leaseEndNs, askedNs + DeleteTopics.LEASE_NS);
+    }
+
+    private CompletableFuture<Void> read() {
+        long askedNs = loop.nowNs();
+        return FencedOffsets.read(weft.groups(), GROUP).thenAccept(info -> {
+            entries = info.map(GroupInfo::offsets).orElse(Map.of());
+            fence = info.map(GroupInfo::fence).orElse(0L);
+            Map<String, Shape> live = new HashMap<>();
+            entries.forEach((topic, entry) -> {
+                if (Topics.isValid(topic) && entry.offset() >= 1 && entry.offset() <= MAX_PARTITIONS && !isBeingDeleted(topic)) {
+                    live.put(topic, Shape.of(entry));
+                }
+            });
+            registrar.set(live);
+            live.put(WHOLE_LOG, ONE_PARTITION);
+            shapes = live;
+            lease(askedNs);
         });
     }
 }

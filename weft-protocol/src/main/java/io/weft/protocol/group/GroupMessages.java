@@ -37,7 +37,7 @@ public final class GroupMessages {
                         .noneMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE);
     }
 
-    /** Whether a group is Weft's own. It has only named offsets, which nodes add and nobody changes or deletes. */
+    /** Whether a group is Weft's own. It has only named offsets, which nodes add, nobody changes, and only the deletion of a topic removes. */
     public static boolean isReserved(String group) {
         return group.startsWith("__weft_");
     }

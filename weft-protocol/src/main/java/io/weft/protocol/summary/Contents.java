@@ -1,25 +1,37 @@
 package io.weft.protocol.summary;
 
+import io.weft.protocol.summary.SummaryMessages.TopicSummary;
+import io.weft.protocol.summary.SummaryMessages.Edge;
 /**
  * What a log with these bounds holds of one topic or partition, and has held. Where that is not known exactly, every answer
  * errs so that a reader who follows it skips nothing.
  *
  * @param known where its messages are, trimmed ones included
  * @param unknown where it may have more, in parts of the log that have not been summarized
+ * @param earliest one past the last message that was surely trimmed, or 0. A reader below this has lost one
+ * @param endOfLoss a reader from here on has surely lost none. Between the two it is not known
  */
-public record Contents(long start, long end, Track known, Track unknown) {
+public record Contents(long start, long end, Track known, Track unknown, long earliest, long endOfLoss) {
     /** For a log of which nothing is known but its bounds. */
     public static Contents unknown(long start, long end) {
-        return new Contents(start, end, Track.EMPTY, Track.of(start, end));
+        return new Contents(start, end, Track.EMPTY, Track.of(start, end), 0, start);
     }
 
-    /** One past the last message that was surely trimmed, or 0. A reader below this has lost one. */
-    public long earliest() {
+    public static Contents of(long start, long end, TopicSummary topic, int partition) {
+        Track known = topic.partitions().get(partition);
         int run = known.runAt(start);
+        long earliest = run == 0 ? 0 : known.last(run - 1) + 1;
+        long endOfLoss = Math.max(earliest, topic.blindEnd());
         if (run < known.runs() && known.first(run) < start) {
-            return Math.max(known.first(run) + 1, start - known.widestGap(run));
+            earliest = Math.max(known.first(run) + 1, start - known.widestGap(run));
+            endOfLoss = start;
         }
-        return run == 0 ? 0 : known.last(run - 1) + 1;
+        Edge edge = topic.edge();
+        if (edge.ends().length == topic.partitions().size() && edge.ends()[partition] <= start && start <= edge.to()) {
+            endOfLoss = Math.min(endOfLoss, edge.ends()[partition]);
+            earliest = edge.ends()[partition] > edge.from() ? endOfLoss : Math.min(earliest, endOfLoss);
+        }
+        return new Contents(start, end, known, topic.unknown(), earliest, endOfLoss);
     }
 
     /** One past its last message, or 0. Unless {@link #isLatestExact}, it may be higher. */

@@ -16,6 +16,6 @@ public record Summary(long start, long end, @Nullable TopicSummary topic) {
     public Contents contents(int partition) {
         return topic == null
                 ? Contents.unknown(start, end)
-                : new Contents(start, end, topic.partitions().get(partition), topic.unknown());
+                : Contents.of(start, end, topic, partition);
     }
 }

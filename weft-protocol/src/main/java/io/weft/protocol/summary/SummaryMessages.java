@@ -65,6 +65,18 @@ public final class SummaryMessages {
     /** Its topics are in the order in which they were asked for. */
     public record Summaries(long start, long end, List<TopicSummary> topics) {}
 
-    /** Any of the partitions may have further messages in {@code unknown}. */
-    public record TopicSummary(List<Track> partitions, Track unknown) {}
+    /**
+     * Any of the partitions may have further messages in {@code unknown}, and may have lost some below {@code blindEnd}
+     * that its track does not show.
+     */
+    public record TopicSummary(List<Track> partitions, Track unknown, long blindEnd, Edge edge) {}
+
+    /**
+     * What was read of a topic just before a trim at {@code to}.
+     *
+     * @param ends for each partition, one past its last message in the range, or {@code from} if it has none there
+     */
+    public record Edge(long from, long to, long[] ends) {
+        public static final Edge NONE = new Edge(0, 0, new long[0]);
+    }
 }

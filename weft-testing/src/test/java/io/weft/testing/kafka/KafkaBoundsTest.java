@@ -1,5 +1,7 @@
 package io.weft.testing.kafka;
 
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -66,6 +68,71 @@ class KafkaBoundsTest extends OnThreeListeners {
             consumer.seek(partition, lost + 1);
             assertThat(drain(consumer, partition)).containsExactly("kept");
         }
+    }
+
+    /** It has too many records for its summary to keep each apart, and their gaps differ. */
+    @Test
+    void aBusyPartitionIsOutOfRangeExactlyUpToItsLastTrimmedRecord() throws Exception {
+        TopicPartition partition = cluster.create("busy", 2).get(0);
+        List<CompletableFuture<Long>> offsets = new ArrayList<>();
+        try (Publisher publisher = cluster.weft.publisher().open()) {
+            for (int i = 0; i < 20_000; i++) {
+                offsets.add(publisher.publish("busy", 0, 0, null, List.of(), new byte[1]));
+                IntStream.range(0, i % 2 == 0 ? 1 : 6).forEach(other -> publisher.publish("others", new byte[1]));
+            }
+        }
+        for (int lost : List.of(1000, 3001, 5002)) {
+            long last = offsets.get(lost).join();
+            trim(offsets.get(lost + 1).join());
+            assertThat(fetch(partition, last).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+            try (Line line = line(1)) {
+                assertThat(fetch(line, partition, last + 1, 1).errorCode()).isEqualTo(Errors.NONE.code());
+            }
+        }
+    }
+
+    /** The name returns with fewer partitions, so that a listener which kept the old number would misplace records. */
+    @Test
+    void aDeletedTopicFreesItsEntryAndItsOldConsumersAreToldAndSkipNothing() throws Exception {
+        TopicPartition partition = cluster.create("returns", 3).get(1);
+        cluster.create("unused", 4096);
+        long unread = publish(partition, "never read");
+        for (int node = 1; node <= 3; node++) {
+            leader(node, 3, "returns");
+        }
+        Cli weft = Cli.at(cluster.nodes.node(1).address());
+        weft.run("topics delete returns").expect(1);
+        trim(publishOthers());
+        assertThat(weft.run("topics delete returns unused").expect(0).lines()).containsExactly("returns", "unused");
+        assertThat(cluster.weft.groups().describe("__weft_partitions").offsets()).doesNotContainKeys("returns", "unused");
+        assertThat(cluster.weft.log().topicTotalsAsync().join()).doesNotContainKeys("returns", "unused");
+
+        cluster.create("returns", 2);
+        publish(new TopicPartition("returns", 3), "new");
+        for (int node = 1; node <= 3; node++) {
+            assertThat(metadata(node, 3, List.of(new MetadataRequestTopic().setName("returns"))).topics().find("returns").partitions()).hasSize(2);
+        }
+        try (KafkaConsumer<String, String> strict = cluster.consumer("auto.offset.reset=none");
+                KafkaConsumer<String, String> lenient = cluster.consumer("auto.offset.reset=latest")) {
+            for (KafkaConsumer<String, String> consumer : List.of(strict, lenient)) {
+                consumer.assign(List.of(partition));
+                consumer.seek(partition, unread);
+            }
+            assertThatThrownBy(() -> drain(strict, partition)).isInstanceOf(OffsetOutOfRangeException.class);
+            assertThat(drain(lenient, partition)).containsExactly("new");
+        }
+    }
+
+    @Test
+    void aTopicThatIsUsedWhileItIsDeletedKeepsItsPartitions() throws Exception {
+        TopicPartition partition = cluster.create("spared", 5).get(4);
+        CompletableFuture<List<String>> deleted = cluster.weft.admin().deleteEmptyTopics(List.of("spared"));
+        while (!deleted.isDone() && cluster.weft.groups().describe("__weft_partitions").offsets().get("spared").note().isEmpty()) {
+            Thread.sleep(10);
+        }
+        publish(partition, "just in time");
+        assertThat(deleted.join()).isEmpty();
+        assertThat(cluster.fetchAll(List.of(partition))).extracting(record -> record.value()).containsExactly("just in time");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.weft.testing.summary;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
@@ -93,6 +94,46 @@ class SummaryTest {
         assertThat(cluster.metric("weft.summary.scanned")).isLessThan(2.0 * log.size());
     }
 
+    /** Retention does not wait for anything, so it may take what the summaries have only roughly, or not at all. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void noLossToRetentionIsHiddenThoughItTakesHolesAndUnsortedMessages(long seed) {
+        start(seed);
+        cluster.await(weft.admin().changeSettings(Map.of("retention.time", "1s")));
+        for (int round = 0; round < 4; round++) {
+            int victim = cluster.status().rootLeader();
+            cluster.world().after(Duration.ofMillis(random.nextInt(400)), cluster.machine(victim)::kill);
+            for (int i = 0; i < 8; i++) {
+                publish(150);
+                check();
+            }
+            cluster.start(victim);
+            cluster.awaitHealthy();
+            if (round == seed) {
+                setPartitions();
+            }
+        }
+    }
+
+    @Test
+    void anAdminsTrimLeavesNoDoubtAboutWhatEachPartitionLost() {
+        start(4);
+        setPartitions();
+        cluster.world().after(Duration.ofMillis(1400), cluster.machine(cluster.status().rootLeader())::kill);
+        publish(1500);
+        for (long position : List.of(log.lastKey() / 3, log.lastKey() / 3 + 2, log.lastKey() - 9)) {
+            cluster.await(weft.admin().trim(position));
+            List<Summary> summaries = summarize();
+            for (int topic = 0; topic < TOPICS.size(); topic++) {
+                for (int partition = 0; partition < TOPICS.get(topic).partitions(); partition++) {
+                    Contents contents = summaries.get(topic).contents(partition);
+                    assertThat(List.of(contents.earliest(), contents.endOfLoss()))
+                            .containsOnly(positions(TOPICS.get(topic), partition).lower(position) + 1);
+                }
+            }
+        }
+    }
+
     private void start(long seed) {
         random = new SplittableRandom(seed);
         cluster = new SimCluster(seed, 1).start();
@@ -154,7 +195,8 @@ class SummaryTest {
         NavigableSet<Long> kept = own.tailSet(contents.start(), true);
         assertThat(contents.earliest())
                 .isLessThanOrEqualTo(Objects.requireNonNullElse(own.lower(contents.start()), -1L) + 1);
-        long previous = contents.start() - 1;
+        assertThat(contents.endOfLoss()).isBetween(Objects.requireNonNullElse(own.lower(contents.start()), -1L) + 1, contents.start());
+long previous = contents.start() - 1;
         for (long position : kept) {
             assertThat(contents.next(previous + 1, log.get(position).timeMs) <= position)
                     .as("%d is not skipped", position)

@@ -1,0 +1,85 @@
+package io.weft.core.summary;
+
+import io.weft.core.cluster.Cluster;
+import io.weft.core.summary.TallyMessages.AskDoubts;
+import io.weft.core.summary.TallyMessages.Doubts;
+import io.weft.core.summary.TallyMessages.NamedEdge;
+import io.weft.core.summary.TallyMessages.SetEdges;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.summary.SummaryMessages.Edge;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Reads backwards from a coming trim point, to find each Kafka partition's last message below it where the tracks are too coarse.
+ * The trim goes ahead after a second, with whatever has been found.
+ */
+final class EdgeScan {
+    private static final long PATIENCE_NS = 1_000_000_000;
+    private static final long FIRST_STEP = 1 << 10;
+
+    private final Cluster cluster;
+    private final SummaryReader reader;
+    private final long lowest;
+    private final long to;
+    private final long deadlineNs;
+    private final Runnable onDone;
+    private final Map<String, long[]> ends = new TreeMap<>();
+
+    private EdgeScan(Cluster cluster, SummaryReader reader, Doubts doubts, long to, Runnable onDone) {
+        this.cluster = cluster;
+        this.reader = reader;
+        this.lowest = doubts.from();
+        this.to = to;
+        this.deadlineNs = cluster.loop().nowNs() + PATIENCE_NS;
+        this.onDone = onDone;
+        doubts.topics().forEach(topic -> ends.put(topic.topic(), new long[topic.partitions()]));
+    }
+
+    /** It fails only if the root cannot be asked. */
+    static void start(Cluster cluster, SummaryReader reader, long position, Runnable onDone, Consumer<Failure> onFailure) {
+        cluster.askRoot(
+                new AskDoubts(position),
+                doubts -> new EdgeScan(cluster, reader, doubts, position, onDone).readBelow(position),
+                onFailure);
+    }
+
+    private void readBelow(long from) {
+        long leftNs = deadlineNs - cluster.loop().nowNs();
+        if (from <= lowest || leftNs <= 0 || ends.values().stream().flatMapToLong(Arrays::stream).allMatch(end -> end > 0)) {
+            finish(from);
+            return;
+        }
+        long next = Math.max(lowest, from - Math.max(FIRST_STEP, to - from));
+        reader.scan(next, from, leftNs, this::see, whole -> cluster.loop().execute(() -> {
+            if (whole) {
+                readBelow(next);
+            } else {
+                finish(from);
+            }
+        }));
+    }
+
+    private void see(long position, String topic, int routing, long latestMs) {
+        long[] found = ends.get(topic);
+        if (found != null) {
+            found[routing % found.length] = Math.max(found[routing % found.length], position + 1);
+        }
+    }
+
+    private void finish(long from) {
+        if (from == to) {
+            onDone.run();
+            return;
+        }
+        List<NamedEdge> edges = ends.entrySet().stream()
+                .map(topic -> new NamedEdge(
+                        topic.getKey(),
+                        new Edge(from, to, Arrays.stream(topic.getValue()).map(end -> Math.max(from, end)).toArray())))
+                .toList();
+        cluster.askRoot(new SetEdges(edges), done -> onDone.run(), failure -> onDone.run());
+    }
+}
