@@ -1,19 +1,19 @@
 package io.weft.cli;
 
-import io.weft.protocol.wire.Failure;
-import io.weft.client.WeftException;
-import io.weft.client.KafkaGroups;
-import java.util.TreeSet;
 import io.weft.cli.common.Output;
 import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.UsageException;
+import io.weft.client.KafkaGroups;
 import io.weft.client.Weft;
+import io.weft.client.WeftException;
 import io.weft.protocol.batch.Topics;
+import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -92,19 +92,22 @@ final class TopicsCommand implements Callable<Integer> {
     }
 
     /** A topic that a Kafka client has created is not listed until its first message. */
-private static List<String> withKafkas(Weft weft, List<String> listed) {
-    Set<String> all = new TreeSet<>(listed);
-    try {
-        all.addAll(weft.groups().describe(KafkaGroups.PARTITION_COUNTS).offsets().keySet());
-    } catch (WeftException e) {
-        if (e.code() != Failure.Code.NOT_FOUND) {
-            throw e;
+    private static List<String> withKafkas(Weft weft, List<String> listed) {
+        Set<String> all = new TreeSet<>(listed);
+        try {
+            all.addAll(weft.groups()
+                    .describe(KafkaGroups.PARTITION_COUNTS)
+                    .offsets()
+                    .keySet());
+        } catch (WeftException e) {
+            if (e.code() != Failure.Code.NOT_FOUND) {
+                throw e;
+            }
         }
+        return all.stream().filter(Topics::isValid).toList();
     }
-    return all.stream().filter(Topics::isValid).toList();
-}
 
-private void delete(Weft weft, List<String> listed) throws IOException {
+    private void delete(Weft weft, List<String> listed) throws IOException {
         List<String> unknown = without(named, listed);
         if (!unknown.isEmpty()) {
             throw new IllegalStateException("there is no topic " + String.join(", ", unknown) + ": see `weft topics`");
@@ -114,8 +117,9 @@ private void delete(Weft weft, List<String> listed) throws IOException {
         print(deleted);
         List<String> kept = without(named, deleted);
         if (!kept.isEmpty()) {
-            throw new IllegalStateException("the log may still hold messages of " + String.join(", ", kept)
-                    + ", or Kafka's clients still use them: stop those, and wait for retention or run `weft admin trim`");
+            throw new IllegalStateException(
+                    "the log may still hold messages of " + String.join(", ", kept)
+                            + ", or Kafka's clients still use them: stop those, and wait for retention or run `weft admin trim`");
         }
     }
 

@@ -1,7 +1,5 @@
 package io.weft.client;
 
-import io.weft.protocol.batch.Topics;
-import java.util.Set;
 import io.weft.client.context.ClientContext;
 import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
@@ -21,6 +19,7 @@ import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.protocol.admin.SettingsMessages.ListSettings;
 import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.protocol.admin.SettingsMessages.SettingsList;
+import io.weft.protocol.batch.Topics;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.wire.Done;
@@ -28,6 +27,7 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -96,14 +96,18 @@ public final class Admin {
                             .thenCompose(due -> deleteIfEmpty(first.marked(), ticket, true))
                             .thenApply(second -> Set.copyOf(concat(first.deleted(), second.deleted())));
                 }))
-                .thenApply(deleted -> distinct.stream().filter(deleted::contains).toList());
+                .thenApply(
+                        deleted -> distinct.stream().filter(deleted::contains).toList());
     }
 
     private CompletableFuture<DeleteTopics.Outcome> deleteIfEmpty(List<String> topics, int ticket, boolean second) {
         if (topics.isEmpty()) {
             return CompletableFuture.completedFuture(new DeleteTopics.Outcome(List.of(), List.of()));
         }
-        List<Partitioned> some = topics.stream().limit(TOPICS_AT_ONCE).map(topic -> new Partitioned(topic, 1)).toList();
+        List<Partitioned> some = topics.stream()
+                .limit(TOPICS_AT_ONCE)
+                .map(topic -> new Partitioned(topic, 1))
+                .toList();
         return log.get()
                 .summarizeAsync(some)
                 .thenCompose(summaries -> change(new DeleteTopics(
@@ -114,7 +118,8 @@ public final class Admin {
                         ticket,
                         second)))
                 .thenCompose(head -> deleteIfEmpty(topics.subList(some.size(), topics.size()), ticket, second)
-                        .thenApply(tail -> new DeleteTopics.Outcome(concat(head.deleted(), tail.deleted()), concat(head.marked(), tail.marked()))));
+                        .thenApply(tail -> new DeleteTopics.Outcome(
+                                concat(head.deleted(), tail.deleted()), concat(head.marked(), tail.marked()))));
     }
 
     private static List<String> concat(List<String> first, List<String> second) {
@@ -193,12 +198,13 @@ public final class Admin {
                 onWork.accept(state.work());
             }
             return after(POLL_NS).thenCompose(due -> poll(request, state.work(), onWork));
-});
-}
+        });
+    }
 
-private CompletableFuture<Done> after(long delayNs) {
-return Weft.start(context.loop(), (onDue, never) -> context.loop().schedule(delayNs, () -> onDue.accept(new Done())));
-}
+    private CompletableFuture<Done> after(long delayNs) {
+        return Weft.start(
+                context.loop(), (onDue, never) -> context.loop().schedule(delayNs, () -> onDue.accept(new Done())));
+    }
 
     /** Learns of the present nodes too, so that this client outlasts the ones that it was first given. */
     private <R> CompletableFuture<R> change(Request<R> request) {

@@ -32,20 +32,20 @@ public final class KafkaGroups {
 
     private static final Pattern DELETION_MARK = Pattern.compile("^deleted=\\p{XDigit}+ ");
 
-private KafkaGroups() {}
+    private KafkaGroups() {}
 
-/** The note of an entry of {@link #PARTITION_COUNTS} while its topic is being deleted. */
-public static String withDeletionMark(String note, int ticket) {
-    return "deleted=" + Integer.toHexString(ticket) + " " + withoutDeletionMark(note);
-}
+    /** The note of an entry of {@link #PARTITION_COUNTS} while its topic is being deleted. */
+    public static String withDeletionMark(String note, int ticket) {
+        return "deleted=" + Integer.toHexString(ticket) + " " + withoutDeletionMark(note);
+    }
 
-public static String withoutDeletionMark(String note) {
-    return DELETION_MARK.matcher(note).replaceFirst("");
-}
+    public static String withoutDeletionMark(String note) {
+        return DELETION_MARK.matcher(note).replaceFirst("");
+    }
 
-public static boolean hasDeletionMark(String note) {
-    return DELETION_MARK.matcher(note).lookingAt();
-}
+    public static boolean hasDeletionMark(String note) {
+        return DELETION_MARK.matcher(note).lookingAt();
+    }
 
     public static Offset owners(long generation, List<Member> members) {
         return new Offset(

@@ -1,7 +1,5 @@
 package io.weft.core;
 
-import org.jspecify.annotations.Nullable;
-import io.weft.core.cluster.Lineage;
 import io.weft.core.access.Authenticator;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
@@ -14,6 +12,7 @@ import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.cluster.Front;
 import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.Health;
+import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.NodeAgent;
 import io.weft.core.consensus.RaftConsensus;
 import io.weft.core.epoch.EpochSource;
@@ -50,6 +49,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Wires a node's roles onto a host. A process and the simulator both start a node here. */
 public final class Node {
@@ -102,7 +102,7 @@ public final class Node {
         }
         Broker.addFrontRoutes(front);
         GroupRoutes.addTo(front);
-summaries.addFrontRoutes(front);
+        summaries.addFrontRoutes(front);
         KeyReporter.addFrontRoutes(front);
         Recovery.addFrontRoutes(front);
         Feed.start(host, agent, front);
@@ -164,7 +164,7 @@ summaries.addFrontRoutes(front);
         root.add(new NodeKeys(root.state()));
         root.add(new SettingsRegistry(root.state()));
         SummaryTable table = root.add(new SummaryTable(root.state(), summaries, topics));
-topics.observe(table::onListing, table::forget);
+        topics.observe(table::onListing, table::forget);
         root.add(new Recovery(host, agent, root, catalog, checkpoints, log, new Coordinator(agent::isUpgraded)));
         BackupSource.addTo(root, catalog);
     }

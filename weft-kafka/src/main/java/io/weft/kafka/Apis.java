@@ -1,7 +1,5 @@
 package io.weft.kafka;
 
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.net.netty.Transport;
 import java.util.EnumMap;
@@ -15,6 +13,8 @@ import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -32,7 +32,7 @@ final class Apis {
             Map.entry(ApiKeys.FETCH, 12),
             Map.entry(ApiKeys.LIST_OFFSETS, 6),
             Map.entry(ApiKeys.METADATA, 10),
-Map.entry(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 4),
+            Map.entry(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 4),
             Map.entry(ApiKeys.OFFSET_COMMIT, 8),
             Map.entry(ApiKeys.OFFSET_FETCH, 7),
             Map.entry(ApiKeys.FIND_COORDINATOR, 3),
@@ -80,8 +80,8 @@ Map.entry(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 4),
         } else if (request instanceof ListOffsetsRequestData list) {
             return list.topics().stream().map(ListOffsetsTopic::name);
         } else if (request instanceof OffsetForLeaderEpochRequestData ends) {
- return ends.topics().stream().map(OffsetForLeaderTopic::topic);
-} else if (request instanceof OffsetCommitRequestData commit) {
+            return ends.topics().stream().map(OffsetForLeaderTopic::topic);
+        } else if (request instanceof OffsetCommitRequestData commit) {
             return commit.topics().stream().map(OffsetCommitRequestTopic::name);
         }
         return Stream.of();

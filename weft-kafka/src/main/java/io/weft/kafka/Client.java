@@ -1,7 +1,5 @@
 package io.weft.kafka;
 
-import io.weft.kafka.fetch.EpochEnds;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -13,6 +11,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
+import io.weft.kafka.fetch.EpochEnds;
 import io.weft.kafka.fetch.Fetcher;
 import io.weft.kafka.fetch.OffsetFinder;
 import io.weft.kafka.produce.Origin;
@@ -33,6 +32,7 @@ import java.util.concurrent.CompletionException;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -279,8 +279,7 @@ final class Client extends ChannelInboundHandlerAdapter {
         Principal known = login.principal();
         return (known == null ? login.check("") : completedFuture(known)).thenCompose(principal -> {
             List<String> unresolved = Apis.topics(request.data())
-                    .filter(topic ->
-                            !lane.control().topics.isResolved(topic) && TopicTable.maySee(principal, topic))
+                    .filter(topic -> !lane.control().topics.isResolved(topic) && TopicTable.maySee(principal, topic))
                     .toList();
             return unresolved.isEmpty()
                     ? handle(exchange, principal, request)
@@ -301,10 +300,12 @@ final class Client extends ChannelInboundHandlerAdapter {
         } else if (request.data() instanceof FetchRequestData fetch) {
             return fetcher.fetch(caller(exchange, principal), fetch, exchange::encode);
         } else if (request.data() instanceof ListOffsetsRequestData list) {
-            return new OffsetFinder(lane.fetching(), caller(exchange, principal)).find(list).thenApply(exchange::encode);
+            return new OffsetFinder(lane.fetching(), caller(exchange, principal))
+                    .find(list)
+                    .thenApply(exchange::encode);
         } else if (request.data() instanceof OffsetForLeaderEpochRequestData ends) {
-return EpochEnds.find(lane.fetching(), principal, ends).thenApply(exchange::encode);
-} else if (request.data() instanceof InitProducerIdRequestData init) {
+            return EpochEnds.find(lane.fetching(), principal, ends).thenApply(exchange::encode);
+        } else if (request.data() instanceof InitProducerIdRequestData init) {
             return producer.newId(init).thenApply(exchange::encode);
         }
         CompletableFuture<ApiMessage> answer = lane.control().handle(caller(exchange, principal), request);
@@ -313,11 +314,12 @@ return EpochEnds.find(lane.fetching(), principal, ends).thenApply(exchange::enco
     }
 
     private Caller caller(Exchange exchange, Principal principal) {
-String host = "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString();
-return new Caller(principal, exchange.header.apiVersion(), exchange.header.clientId(), host, connectedNs, channel::close);
-}
+        String host = "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString();
+        return new Caller(
+                principal, exchange.header.apiVersion(), exchange.header.clientId(), host, connectedNs, channel::close);
+    }
 
-/** With no acknowledgement, closing the connection is the only way to tell of a failure. */
+    /** With no acknowledgement, closing the connection is the only way to tell of a failure. */
     private static ByteBuf silence(ProduceResponseData response) {
         response.responses()
                 .forEach(topic -> topic.partitionResponses()

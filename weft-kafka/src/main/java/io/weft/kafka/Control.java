@@ -51,7 +51,8 @@ final class Control {
     Control(Loop loop, KafkaListener.Options options) {
         Weft weft = Weft.inNode(List.of(loop), options.nodeAddress());
         contact = new Contact(loop, weft.log());
-        listeners = new Listeners(loop, weft, options.nodeId(), () -> options.epochs().get().areInUse());
+        listeners = new Listeners(
+                loop, weft, options.nodeId(), () -> options.epochs().get().areInUse());
         this.loop = loop;
         topics = new TopicTable(loop, weft, options.nodeId(), options.shared());
         discovery = new Discovery(options.clusterId(), options.epochs(), listeners, topics);

@@ -1,6 +1,5 @@
 package io.weft.kafka;
 
-import io.weft.kafka.common.LeaderEpochs;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -9,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.produce.PartitionWriters;
@@ -73,7 +73,7 @@ public final class KafkaListener {
             MemoryBudget memory,
             long cacheBytes,
             Supplier<SharedSettings> shared,
-Supplier<LeaderEpochs> epochs) {}
+            Supplier<LeaderEpochs> epochs) {}
 
     /** Binds the port, and serves it for as long as the loops run. */
     public KafkaListener(Options options, Function<String, NettyLoop> newLoop) throws IOException {

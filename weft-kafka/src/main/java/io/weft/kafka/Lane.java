@@ -45,6 +45,6 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
                         cache,
                         new Budget(loop, options.memory().share(MemoryUse.KAFKA_RESPONSES), options.threads()),
                         options.shared(),
-options.epochs()));
+                        options.epochs()));
     }
 }

@@ -1,19 +1,17 @@
 package io.weft.node;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import io.weft.kafka.common.LeaderEpochs;
-import io.weft.core.cluster.Lineage.Ancestor;
-import io.weft.core.cluster.Lineage;
 import io.weft.core.Node;
 import io.weft.core.broker.BrokerSettings;
 import io.weft.core.cluster.ClusterSettings;
+import io.weft.core.cluster.Lineage;
+import io.weft.core.cluster.Lineage.Ancestor;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.settings.KafkaSettings;
 import io.weft.kafka.KafkaListener;
+import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.NettyLoop;
@@ -22,6 +20,8 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the Kafka listener beside a node's own port: on the same interface, and behind the same TLS and gate. */
 final class KafkaRole {
@@ -68,7 +68,7 @@ final class KafkaRole {
                 host.memory(),
                 settings.get(CACHE_BYTES),
                 new Shared(node),
-() -> epochs(node.lineage()));
+                () -> epochs(node.lineage()));
         KafkaListener listener = new KafkaListener(options, name -> (NettyLoop) host.newLoop(name));
         host.metrics().gauge("weft.kafka.connections", listener, KafkaListener::connections);
     }

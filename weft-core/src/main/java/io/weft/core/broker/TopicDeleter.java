@@ -8,14 +8,14 @@ import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.ShardRouter;
 import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.admin.DeleteTopics.Outcome;
+import io.weft.protocol.front.Buckets;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.GroupMessages.Offset;
-import io.weft.protocol.front.Buckets;
-import io.weft.protocol.wire.Failure;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -60,7 +60,8 @@ final class TopicDeleter implements FrontRoutes.Handler<DeleteTopics, Outcome> {
     }
 
     /** A commit under the next fence, with no revision, is made only if nothing has been written since the table was read. */
-    private static void change(ShardRouter shards, DeleteTopics request, Set<String> deleted, GroupState table, Reply<Outcome> reply) {
+    private static void change(
+            ShardRouter shards, DeleteTopics request, Set<String> deleted, GroupState table, Reply<Outcome> reply) {
         List<Offset> changes = new ArrayList<>();
         List<String> marked = new ArrayList<>();
         for (Offset entry : table.offsets()) {

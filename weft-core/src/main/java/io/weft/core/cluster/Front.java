@@ -7,7 +7,6 @@ import io.weft.protocol.admin.AdminMessages.MoveShard;
 import io.weft.protocol.admin.AdminMessages.Recover;
 import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.AdminMessages.Reshard;
-import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
 import io.weft.protocol.admin.RecoveryMessages.RootRemains;
 import io.weft.protocol.front.Describe;
@@ -51,7 +50,7 @@ public final class Front implements FrontRoutes {
         onRequest(
                 Describe.class,
                 (Cluster joined, Describe request, Reply<Describe.Topology> reply) -> reply.send(describe()));
-        
+
         forwardAdmin(Drain.class, request -> request);
         forwardAdmin(Remove.class, request -> request);
         forwardAdmin(Reshard.class, request -> request);

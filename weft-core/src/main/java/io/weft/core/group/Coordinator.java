@@ -213,9 +213,11 @@ public final class Coordinator implements Tenant<GroupTable> {
                     Failure.Code.DENIED, "group " + commit.group() + " is Weft's own: its offsets never change");
         }
         // A mark of deletion takes a few bytes, and is how a full table is emptied.
-if (!GroupMessages.isReserved(commit.group()) || !commit.offsets().stream().allMatch(group::has) || commit.offsets().isEmpty()) {
-checkQuota(bucket, commit.group(), false, List.of(), commit.offsets());
-}
+        if (!GroupMessages.isReserved(commit.group())
+                || !commit.offsets().stream().allMatch(group::has)
+                || commit.offsets().isEmpty()) {
+            checkQuota(bucket, commit.group(), false, List.of(), commit.offsets());
+        }
         boolean current = commit.fence() > group.fence() || group.changedAt(commit.offsets()) <= commit.revision();
         return recordIf(current, bucket, commit);
     }

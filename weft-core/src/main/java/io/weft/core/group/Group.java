@@ -1,7 +1,7 @@
 package io.weft.core.group;
 
-import io.weft.client.KafkaGroups;
 import io.netty.buffer.ByteBufUtil;
+import io.weft.client.KafkaGroups;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.Assignment;
@@ -196,15 +196,15 @@ final class Group {
     }
 
     boolean has(Offset offset) {
-    return offsets.containsKey(offset.name());
-}
+        return offsets.containsKey(offset.name());
+    }
 
-/** Whether storing an offset would replace or remove one, other than by the steps that delete a Kafka topic. */
-boolean wouldChange(Offset offset) {
-    Offset old = offsets.getOrDefault(offset.name(), offset);
-    boolean same = old.offset() == offset.offset()
-            && KafkaGroups.withoutDeletionMark(old.note()).equals(KafkaGroups.withoutDeletionMark(offset.note()));
-    return !same && !(offset.offset() < 0 && KafkaGroups.hasDeletionMark(old.note()));
+    /** Whether storing an offset would replace or remove one, other than by the steps that delete a Kafka topic. */
+    boolean wouldChange(Offset offset) {
+        Offset old = offsets.getOrDefault(offset.name(), offset);
+        boolean same = old.offset() == offset.offset()
+                && KafkaGroups.withoutDeletionMark(old.note()).equals(KafkaGroups.withoutDeletionMark(offset.note()));
+        return !same && !(offset.offset() < 0 && KafkaGroups.hasDeletionMark(old.note()));
     }
 
     Collection<Member> members() {

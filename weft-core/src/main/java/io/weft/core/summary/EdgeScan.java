@@ -5,8 +5,8 @@ import io.weft.core.summary.TallyMessages.AskDoubts;
 import io.weft.core.summary.TallyMessages.Doubts;
 import io.weft.core.summary.TallyMessages.NamedEdge;
 import io.weft.core.summary.TallyMessages.SetEdges;
-import io.weft.protocol.wire.Failure;
 import io.weft.protocol.summary.SummaryMessages.Edge;
+import io.weft.protocol.wire.Failure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +40,8 @@ final class EdgeScan {
     }
 
     /** It fails only if the root cannot be asked. */
-    static void start(Cluster cluster, SummaryReader reader, long position, Runnable onDone, Consumer<Failure> onFailure) {
+    static void start(
+            Cluster cluster, SummaryReader reader, long position, Runnable onDone, Consumer<Failure> onFailure) {
         cluster.askRoot(
                 new AskDoubts(position),
                 doubts -> new EdgeScan(cluster, reader, doubts, position, onDone).readBelow(position),
@@ -49,18 +50,25 @@ final class EdgeScan {
 
     private void readBelow(long from) {
         long leftNs = deadlineNs - cluster.loop().nowNs();
-        if (from <= lowest || leftNs <= 0 || ends.values().stream().flatMapToLong(Arrays::stream).allMatch(end -> end > 0)) {
+        if (from <= lowest
+                || leftNs <= 0
+                || ends.values().stream().flatMapToLong(Arrays::stream).allMatch(end -> end > 0)) {
             finish(from);
             return;
         }
         long next = Math.max(lowest, from - Math.max(FIRST_STEP, to - from));
-        reader.scan(next, from, leftNs, this::see, whole -> cluster.loop().execute(() -> {
-            if (whole) {
-                readBelow(next);
-            } else {
-                finish(from);
-            }
-        }));
+        reader.scan(
+                next,
+                from,
+                leftNs,
+                this::see,
+                whole -> cluster.loop().execute(() -> {
+                    if (whole) {
+                        readBelow(next);
+                    } else {
+                        finish(from);
+                    }
+                }));
     }
 
     private void see(long position, String topic, int routing, long latestMs) {
@@ -78,7 +86,12 @@ final class EdgeScan {
         List<NamedEdge> edges = ends.entrySet().stream()
                 .map(topic -> new NamedEdge(
                         topic.getKey(),
-                        new Edge(from, to, Arrays.stream(topic.getValue()).map(end -> Math.max(from, end)).toArray())))
+                        new Edge(
+                                from,
+                                to,
+                                Arrays.stream(topic.getValue())
+                                        .map(end -> Math.max(from, end))
+                                        .toArray())))
                 .toList();
         cluster.askRoot(new SetEdges(edges), done -> onDone.run(), failure -> onDone.run());
     }

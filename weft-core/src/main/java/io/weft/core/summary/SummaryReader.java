@@ -87,13 +87,13 @@ final class SummaryReader {
             TopicSummary old = stored.topics().get(i);
             List<Track> partitions = new ArrayList<>(old.partitions());
             Track unknown = old.unknown();
-long blindEnd = old.blindEnd();
+            long blindEnd = old.blindEnd();
             if (name.equals(WHOLE_LOG)) {
                 partitions.set(0, join(partitions.get(0), Track.of(stored.covered(), stored.end())));
             } else if (tail == null) {
                 unknown = join(unknown, Track.of(Math.max(stored.start(), stored.covered()), stored.end()));
-blindEnd = stored.start() > stored.covered() ? stored.start() : blindEnd;
-} else {
+                blindEnd = stored.start() > stored.covered() ? stored.start() : blindEnd;
+            } else {
                 for (int at = 0; at < partitions.size(); at++) {
                     Track recent = tail.track(name, partitions.size() == 1 ? WHOLE_TOPIC : at);
                     partitions.set(at, join(partitions.get(at), recent));

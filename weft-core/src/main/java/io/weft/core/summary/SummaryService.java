@@ -1,7 +1,5 @@
 package io.weft.core.summary;
 
-import io.weft.protocol.admin.AdminMessages.Trimmed;
-import io.weft.protocol.admin.AdminMessages.Trim;
 import static io.weft.protocol.summary.SummaryMessages.MAX_GROUPS_ASKED;
 import static io.weft.protocol.summary.SummaryMessages.MAX_PARTITIONS_ASKED;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
@@ -14,6 +12,8 @@ import io.weft.core.host.Host;
 import io.weft.core.summary.TallyMessages.AskTally;
 import io.weft.core.summary.TallyMessages.PartitionTopics;
 import io.weft.core.summary.TallyMessages.Tallied;
+import io.weft.protocol.admin.AdminMessages.Trim;
+import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;

@@ -1,12 +1,5 @@
 package io.weft.core.summary;
 
-import java.util.stream.IntStream;
-import java.util.OptionalLong;
-import io.weft.protocol.summary.Contents;
-import io.weft.protocol.front.Buckets;
-import io.weft.core.summary.TallyMessages.SetEdges;
-import io.weft.core.summary.TallyMessages.Doubts;
-import io.weft.core.summary.TallyMessages.AskDoubts;
 import static io.weft.core.summary.TallyMessages.WHOLE_TOPIC;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 
@@ -17,13 +10,18 @@ import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.summary.TallyMessages.AddSummary;
+import io.weft.core.summary.TallyMessages.AskDoubts;
 import io.weft.core.summary.TallyMessages.AskStoredSummary;
 import io.weft.core.summary.TallyMessages.AskStoredTotals;
+import io.weft.core.summary.TallyMessages.Doubts;
 import io.weft.core.summary.TallyMessages.FillSummary;
 import io.weft.core.summary.TallyMessages.NamedTrack;
 import io.weft.core.summary.TallyMessages.PartitionTopics;
+import io.weft.core.summary.TallyMessages.SetEdges;
 import io.weft.core.summary.TallyMessages.StoredSummary;
 import io.weft.core.summary.TallyMessages.StoredTotals;
+import io.weft.protocol.front.Buckets;
+import io.weft.protocol.summary.Contents;
 import io.weft.protocol.summary.SummaryMessages.NamedCount;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.summary.SummaryMessages.TopicSummary;
@@ -35,9 +33,10 @@ import io.weft.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,32 +60,33 @@ public final class SummaryTable implements RootPart {
     private final TopicList list;
     private final Map<String, TopicTracks> topics = new TreeMap<>();
     private final Holes holes = new Holes();
-    
-/** By a hash of their names, where the messages of deleted topics ended. */
-private long[] forgottenEnds = new long[Buckets.COUNT];
 
-private long covered;
+    /** By a hash of their names, where the messages of deleted topics ended. */
+    private long[] forgottenEnds = new long[Buckets.COUNT];
+
+    private long covered;
     private long partitioning;
     private int tracks;
 
     /** Whether this node has been asked for a summary. Only the leader's work reads it. */
     private boolean asked;
 
-    record SavedSummaries(long covered, long partitioning, Track holes, List<TopicTracks.Saved> topics, long[] forgottenEnds) {}
+    record SavedSummaries(
+            long covered, long partitioning, Track holes, List<TopicTracks.Saved> topics, long[] forgottenEnds) {}
 
-/** The root's list of topics. */
-public interface TopicList {
-    boolean has(String topic);
+    /** The root's list of topics. */
+    public interface TopicList {
+        boolean has(String topic);
 
-    /** The log holds messages of it, which have just been summarized. */
-    void relist(String topic);
-}
+        /** The log holds messages of it, which have just been summarized. */
+        void relist(String topic);
+    }
 
     /** Positions that must be read from the log. */
     record Range(long from, long to) {}
 
     public SummaryTable(RootState root, SummaryService service, TopicList list) {
-this.list = list;
+        this.list = list;
         this.root = root;
         this.service = service;
     }
@@ -102,8 +102,8 @@ this.list = list;
         requests.command(FillSummary.class, this::fill);
         requests.command(PartitionTopics.class, this::partition);
         requests.command(SetEdges.class, this::setEdges);
-requests.query(AskDoubts.class, this::doubts);
-requests.query(AskStoredSummary.class, this::summarize);
+        requests.query(AskDoubts.class, this::doubts);
+        requests.query(AskStoredSummary.class, this::summarize);
         requests.query(AskStoredTotals.class, query -> totals());
     }
 
@@ -129,7 +129,7 @@ requests.query(AskStoredSummary.class, this::summarize);
         covered = saved.covered;
         partitioning = saved.partitioning;
         holes.load(saved.holes);
-forgottenEnds = saved.forgottenEnds;
+        forgottenEnds = saved.forgottenEnds;
         topics.clear();
         saved.topics.forEach(topic -> topics.put(topic.topic(), TopicTracks.of(topic)));
         tracks = saved.topics.stream()
@@ -250,9 +250,9 @@ forgottenEnds = saved.forgottenEnds;
     private void addPartitions(List<NamedTrack> added, Predicate<TopicTracks> lacks) {
         for (NamedTrack named : added) {
             TopicTracks topic = topics.get(named.topic());
-// It has no partitions if it was deleted during the tally.
-if (named.partition() != WHOLE_TOPIC && topic != null && !topic.partitions.isEmpty() && lacks.test(topic)) {
-add(topic.track(named.partition()), named.track());
+            // It has no partitions if it was deleted during the tally.
+            if (named.partition() != WHOLE_TOPIC && topic != null && !topic.partitions.isEmpty() && lacks.test(topic)) {
+                add(topic.track(named.partition()), named.track());
             }
         }
     }
@@ -363,9 +363,10 @@ add(topic.track(named.partition()), named.track());
         Track unknown = thinned.build();
         List<TopicSummary> summaries = query.topics().stream()
                 .map(wanted -> {
- TopicTracks topic = find(wanted.topic());
- return topic.summary(wanted.partitions(), start, topic.blindEnd(start, holes), new TrackBuilder().add(unknown));
-})
+                    TopicTracks topic = find(wanted.topic());
+                    return topic.summary(
+                            wanted.partitions(), start, topic.blindEnd(start, holes), new TrackBuilder().add(unknown));
+                })
                 .toList();
         return new StoredSummary(start, covered, root.end(), summaries);
     }

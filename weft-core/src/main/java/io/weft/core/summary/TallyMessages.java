@@ -1,7 +1,7 @@
 package io.weft.core.summary;
 
-import io.weft.protocol.summary.SummaryMessages.Edge;
 import io.weft.core.cluster.Upgrade;
+import io.weft.protocol.summary.SummaryMessages.Edge;
 import io.weft.protocol.summary.SummaryMessages.NamedCount;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.summary.SummaryMessages.TopicSummary;

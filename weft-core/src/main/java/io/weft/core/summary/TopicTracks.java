@@ -1,12 +1,12 @@
 package io.weft.core.summary;
 
-import java.util.Arrays;
-import io.weft.protocol.summary.SummaryMessages.Edge;
 import static io.weft.core.summary.TallyMessages.WHOLE_TOPIC;
 
+import io.weft.protocol.summary.SummaryMessages.Edge;
 import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import io.weft.protocol.summary.Track;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -32,7 +32,15 @@ final class TopicTracks {
 
     Edge edge = Edge.NONE;
 
-    record Saved(String topic, Track whole, List<Track> partitions, long partitioning, long unsortedEnd, long listedAt, long forgottenEnd, Edge edge) {}
+    record Saved(
+            String topic,
+            Track whole,
+            List<Track> partitions,
+            long partitioning,
+            long unsortedEnd,
+            long listedAt,
+            long forgottenEnd,
+            Edge edge) {}
 
     static TopicTracks of(Saved saved) {
         TopicTracks topic = new TopicTracks();
@@ -40,14 +48,15 @@ final class TopicTracks {
         saved.partitions.forEach(track -> topic.partitions.add(new TrackBuilder().add(track)));
         topic.partitioning = saved.partitioning;
         topic.unsortedEnd = saved.unsortedEnd;
-topic.listedAt = saved.listedAt;
-topic.forgottenEnd = saved.forgottenEnd;
-topic.edge = saved.edge;
+        topic.listedAt = saved.listedAt;
+        topic.forgottenEnd = saved.forgottenEnd;
+        topic.edge = saved.edge;
         return topic;
     }
 
     Saved save(String name) {
-        return new Saved(name, whole.build(), partitionTracks(), partitioning, unsortedEnd, listedAt, forgottenEnd, edge);
+        return new Saved(
+                name, whole.build(), partitionTracks(), partitioning, unsortedEnd, listedAt, forgottenEnd, edge);
     }
 
     int partitionCount() {
@@ -68,7 +77,10 @@ topic.edge = saved.edge;
     /** Takes what has been read below a coming trim point. Where that shows no message, the last edge may go on from it. */
     void setEdge(Edge read) {
         long[] ends = read.ends().clone();
-        boolean joins = edge.ends().length == ends.length && edge.from() <= read.from() && read.from() <= edge.to() && edge.to() <= read.to();
+        boolean joins = edge.ends().length == ends.length
+                && edge.from() <= read.from()
+                && read.from() <= edge.to()
+                && edge.to() <= read.to();
         if (joins) {
             Arrays.setAll(ends, i -> ends[i] > read.from() ? ends[i] : edge.ends()[i]);
         }
@@ -94,7 +106,11 @@ topic.edge = saved.edge;
             unknown.add(
                     all.first(run), last, Math.min(all.count(run), last + 1 - all.first(run)), 0, all.latestMs(run));
         }
-        return new TopicSummary(sorted ? partitionTracks() : Collections.nCopies(count, Track.EMPTY), unknown.build(), Math.max(blindEnd, whole.endBelow(Math.min(start, end))), edge);
+        return new TopicSummary(
+                sorted ? partitionTracks() : Collections.nCopies(count, Track.EMPTY),
+                unknown.build(),
+                Math.max(blindEnd, whole.endBelow(Math.min(start, end))),
+                edge);
     }
 
     private List<Track> partitionTracks() {

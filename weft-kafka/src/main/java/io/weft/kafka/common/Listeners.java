@@ -1,7 +1,5 @@
 package io.weft.kafka.common;
 
-import java.util.function.BooleanSupplier;
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.weft.client.Weft;
@@ -10,8 +8,10 @@ import io.weft.protocol.front.Describe;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.netty.Addresses;
 import java.net.InetSocketAddress;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.Node;
 
 /**
@@ -22,17 +22,17 @@ public final class Listeners {
     private static final long REFRESH_NS = 200_000_000;
 
     /** A turn of the ring divided by the golden ratio. Its multiples are spread evenly, however many there are. */
-private static final int GOLDEN_STEP = 0x9E3779B9;
+    private static final int GOLDEN_STEP = 0x9E3779B9;
 
-private final Loop loop;
+    private final Loop loop;
     private final Weft weft;
     private final int selfId;
     private final BooleanSupplier upgraded;
-private volatile List<Node> nodes = List.of();
-private volatile boolean onRing;
+    private volatile List<Node> nodes = List.of();
+    private volatile boolean onRing;
 
     public Listeners(Loop loop, Weft weft, int selfId, BooleanSupplier upgraded) {
-this.upgraded = upgraded;
+        this.upgraded = upgraded;
         this.loop = loop;
         this.weft = weft;
         this.selfId = selfId;
@@ -59,7 +59,8 @@ this.upgraded = upgraded;
             return among.get(Math.floorMod((long) topic.hashCode() + partition, among.size()));
         }
         int place = topic.hashCode() * GOLDEN_STEP + (int) (((long) partition << Integer.SIZE) / partitions);
-        return Collections.min(among, Comparator.comparingLong(node -> Math.abs((long) (node.id() * GOLDEN_STEP - place))));
+        return Collections.min(
+                among, Comparator.comparingLong(node -> Math.abs((long) (node.id() * GOLDEN_STEP - place))));
     }
 
     public boolean leads(String topic, int partition, int partitions) {
@@ -87,8 +88,8 @@ this.upgraded = upgraded;
                         .map(Listeners::node)
                         .toList();
                 boolean wasOnRing = onRing;
-onRing = upgraded.getAsBoolean();
-nodes = now.equals(nodes) && onRing == wasOnRing ? nodes : now;
+                onRing = upgraded.getAsBoolean();
+                nodes = now.equals(nodes) && onRing == wasOnRing ? nodes : now;
             }
         });
     }

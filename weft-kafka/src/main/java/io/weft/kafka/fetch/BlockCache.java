@@ -40,7 +40,7 @@ public final class BlockCache {
 
     final Interests interests = new Interests();
     final Searched searched = new Searched();
-final DoubtedResets doubtedResets = new DoubtedResets();
+    final DoubtedResets doubtedResets = new DoubtedResets();
 
     /** For each partition, the highest latest offset that was given out here without knowing that a record lies just below it. */
     final Map<TopicPartition, Long> guessedEnds = new ConcurrentHashMap<>();

@@ -51,7 +51,8 @@ final class DoubtedResets {
     }
 
     private void expire() {
-        while (!entries.isEmpty() && System.nanoTime() - entries.values().iterator().next().toldNs > KEEP_NS) {
+        while (!entries.isEmpty()
+                && System.nanoTime() - entries.values().iterator().next().toldNs > KEEP_NS) {
             entries.remove(entries.keySet().iterator().next());
         }
     }

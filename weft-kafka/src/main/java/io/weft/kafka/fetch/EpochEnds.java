@@ -30,7 +30,9 @@ public final class EpochEnds {
                 for (OffsetForLeaderPartition wanted : topic.partitions()) {
                     Errors error = context.topics().check(principal, Right.READ, topic.topic(), wanted.partition());
                     error = error == Errors.NONE ? epochs.check(wanted.currentLeaderEpoch()) : error;
-                    EpochEndOffset answer = new EpochEndOffset().setPartition(wanted.partition()).setErrorCode(error.code());
+                    EpochEndOffset answer = new EpochEndOffset()
+                            .setPartition(wanted.partition())
+                            .setErrorCode(error.code());
                     if (error == Errors.NONE) {
                         answer.setLeaderEpoch(Math.max(0, epochs.current()))
                                 .setEndOffset(Math.min(bounds.end(), epochs.sharedEnd(wanted.leaderEpoch())));

@@ -1,14 +1,12 @@
 package io.weft.kafka.fetch;
 
-import java.util.HashSet;
-import java.util.Set;
-import io.weft.kafka.common.Caller;
-import io.weft.kafka.common.LeaderEpochs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Bounds;
 import io.weft.client.Log;
 import io.weft.kafka.common.Budget;
+import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
@@ -17,9 +15,11 @@ import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.summary.Contents;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -55,8 +55,8 @@ public final class Fetcher {
 
     private final Context context;
 
-/** The partitions that this connection has in {@link DoubtedResets}. */
-private final Set<TopicPartition> doubted = new HashSet<>();
+    /** The partitions that this connection has in {@link DoubtedResets}. */
+    private final Set<TopicPartition> doubted = new HashSet<>();
 
     /** What the last fetch found of each of its partitions. So a quiet one is never read twice, nor passed by a trim. */
     private Map<TopicPartition, Vacant> vacant = Map.of();
@@ -68,10 +68,10 @@ private final Set<TopicPartition> doubted = new HashSet<>();
     private @Nullable Walk walk;
     private boolean closed;
 
-/** When the client first named an epoch above {@code aheadOf}. */
-private long aheadSinceNs;
+    /** When the client first named an epoch above {@code aheadOf}. */
+    private long aheadSinceNs;
 
-private int aheadOf = Integer.MIN_VALUE;
+    private int aheadOf = Integer.MIN_VALUE;
 
     /**
      * What the connections of one loop share.
@@ -87,7 +87,7 @@ private int aheadOf = Integer.MIN_VALUE;
             BlockCache cache,
             Budget unsent,
             Supplier<SharedSettings> shared,
-Supplier<LeaderEpochs> epochs) {}
+            Supplier<LeaderEpochs> epochs) {}
 
     /** A range of positions in which a partition has no record. */
     private record Vacant(long from, long to) {}
@@ -99,8 +99,7 @@ Supplier<LeaderEpochs> epochs) {}
     }
 
     /** The response is valid only during the call of {@code encode}. */
-    public <T> CompletableFuture<T> fetch(
-            Caller caller, FetchRequestData request, Function<ApiMessage, T> encode) {
+    public <T> CompletableFuture<T> fetch(Caller caller, FetchRequestData request, Function<ApiMessage, T> encode) {
         if (request.sessionEpoch() > 0) {
             return completedFuture(
                     encode.apply(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code())));
@@ -183,23 +182,23 @@ Supplier<LeaderEpochs> epochs) {}
 
     private final class Fetch {
         private final Caller caller;
-private final Principal principal;
+        private final Principal principal;
         private final FetchRequestData request;
         private final FetchResponseData response = new FetchResponseData();
         private final List<Gathering> partitions = new ArrayList<>();
         private final Gathering.Room room;
         private final long startNs = context.loop().nowNs();
         private final LeaderEpochs epochs = context.epochs().get();
-private final long end;
-private boolean hasErrors;
+        private final long end;
+        private boolean hasErrors;
 
         Fetch(Caller caller, FetchRequestData request, @Nullable Bounds bounds) {
-this.caller = caller;
-this.principal = caller.principal();
+            this.caller = caller;
+            this.principal = caller.principal();
             this.request = request;
-            this.room =
-                    new Gathering.Room(Math.max(0, Math.min(MAX_FETCH_BYTES, request.maxBytes())), context.unsent(), epochs.current());
-this.end = bounds == null ? -1 : bounds.end();
+            this.room = new Gathering.Room(
+                    Math.max(0, Math.min(MAX_FETCH_BYTES, request.maxBytes())), context.unsent(), epochs.current());
+            this.end = bounds == null ? -1 : bounds.end();
             context.cache().dropBelow(bounds == null ? 0 : bounds.start());
             for (FetchTopic topic : request.topics()) {
                 FetchableTopicResponse ofTopic = new FetchableTopicResponse().setTopic(topic.topic());
@@ -217,7 +216,7 @@ this.end = bounds == null ? -1 : bounds.end();
                     .setRecords(MemoryRecords.EMPTY);
             Errors error = context.topics().check(principal, Right.READ, topic, wanted.partition());
             error = error == Errors.NONE ? checkEpoch(wanted.currentLeaderEpoch()) : error;
-if (error == Errors.NONE && bounds == null) {
+            if (error == Errors.NONE && bounds == null) {
                 error = Errors.NOT_LEADER_OR_FOLLOWER;
             } else if (error == Errors.NONE && bounds != null) {
                 error = begin(topic, wanted, answer, bounds);
@@ -227,41 +226,43 @@ if (error == Errors.NONE && bounds == null) {
         }
 
         /** Clients never take an epoch below one that they have seen, and would ask again for ever without a word. */
-private Errors checkEpoch(int believed) {
-    Errors error = epochs.check(believed);
-    if (error == Errors.UNKNOWN_LEADER_EPOCH && aheadOf != epochs.current()) {
-        aheadOf = epochs.current();
-        aheadSinceNs = startNs;
-    }
-    return error == Errors.UNKNOWN_LEADER_EPOCH && startNs - aheadSinceNs > LAG_NS ? Errors.INCONSISTENT_CLUSTER_ID : error;
-}
+        private Errors checkEpoch(int believed) {
+            Errors error = epochs.check(believed);
+            if (error == Errors.UNKNOWN_LEADER_EPOCH && aheadOf != epochs.current()) {
+                aheadOf = epochs.current();
+                aheadSinceNs = startNs;
+            }
+            return error == Errors.UNKNOWN_LEADER_EPOCH && startNs - aheadSinceNs > LAG_NS
+                    ? Errors.INCONSISTENT_CLUSTER_ID
+                    : error;
+        }
 
-/** An offset past the partition's last record is in range up to the log's end, where earlier releases left groups. */
+        /** An offset past the partition's last record is in range up to the log's end, where earlier releases left groups. */
         private Errors begin(String topic, FetchPartition wanted, PartitionData answer, Bounds bounds) {
             TopicPartition name = new TopicPartition(topic, wanted.partition());
             int count = context.topics().partitions(topic);
-if (wanted.partition() >= count) {
-return Errors.UNKNOWN_TOPIC_OR_PARTITION;
-}
-Contents contents = context.summaries().of(name, count);
+            if (wanted.partition() >= count) {
+                return Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            }
+            Contents contents = context.summaries().of(name, count);
             PartitionBounds own = PartitionBounds.of(principal, name, contents);
             long from = firstToRead(topic, wanted);
             answer.setLogStartOffset(own.earliest())
                     .setHighWatermark(own.latest())
                     .setLastStableOffset(own.latest());
             DoubtedResets resets = context.cache().doubtedResets;
-if (wanted.fetchOffset() > end || from < own.surelyLostEnd()) {
-    return Errors.OFFSET_OUT_OF_RANGE;
-} else if (from < own.earliest()) {
-    if (!resets.expect(caller, name, !doubted.contains(name))) {
-        return Errors.NOT_LEADER_OR_FOLLOWER;
-    }
-    doubted.add(name);
-    return Errors.OFFSET_OUT_OF_RANGE;
-} else if (doubted.remove(name)) {
-    resets.onResumed(caller, name);
-}
-Gathering partition = new Gathering(principal, topic, count, wanted, answer, room);
+            if (wanted.fetchOffset() > end || from < own.surelyLostEnd()) {
+                return Errors.OFFSET_OUT_OF_RANGE;
+            } else if (from < own.earliest()) {
+                if (!resets.expect(caller, name, !doubted.contains(name))) {
+                    return Errors.NOT_LEADER_OR_FOLLOWER;
+                }
+                doubted.add(name);
+                return Errors.OFFSET_OUT_OF_RANGE;
+            } else if (doubted.remove(name)) {
+                resets.onResumed(caller, name);
+            }
+            Gathering partition = new Gathering(principal, topic, count, wanted, answer, room);
             partition.cursor = Math.max(from, Math.max(bounds.start(), contents.start()));
             partitions.add(partition);
             return Errors.NONE;
@@ -330,11 +331,12 @@ Gathering partition = new Gathering(principal, topic, count, wanted, answer, roo
 
         /** A client knows that it is at a partition's end when its offset is the high watermark. */
         private void finish(Gathering partition) {
-if (!context.topics().isResolved(partition.topic) || context.topics().partitions(partition.topic) != partition.partitions) {
-    // The topic may have been deleted during the wait, and have come back with other partitions.
-    partition.response.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
-    return;
-}
+            if (!context.topics().isResolved(partition.topic)
+                    || context.topics().partitions(partition.topic) != partition.partitions) {
+                // The topic may have been deleted during the wait, and have come back with other partitions.
+                partition.response.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+                return;
+            }
             long guessedEnd = context.cache().guessedEnds.getOrDefault(partition.name, 0L);
             if (!partition.isDone()
                     && partition.isEmpty()
@@ -346,7 +348,9 @@ if (!context.topics().isResolved(partition.topic) || context.topics().partitions
             if (partition.isDone() || partition.cursor < end) {
                 watermark = Math.max(
                         partition.cursor + 1,
-                        context.summaries().of(partition.name, partition.partitions).latest());
+                        context.summaries()
+                                .of(partition.name, partition.partitions)
+                                .latest());
                 context.summaries().refreshSoon(partition.topic);
             }
             vacant.put(partition.name, new Vacant(partition.nextOffset(), partition.cursor));

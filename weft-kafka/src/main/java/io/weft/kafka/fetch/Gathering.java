@@ -41,14 +41,14 @@ final class Gathering extends Partition {
     static final class Room {
         final int maxBytes;
         final Budget budget;
-final int leaderEpoch;
+        final int leaderEpoch;
         int takenBytes;
 
         /** Whether it has no record only because the lane had no memory for one. */
         boolean starved;
 
         Room(int maxBytes, Budget budget, int leaderEpoch) {
-this.leaderEpoch = leaderEpoch;
+            this.leaderEpoch = leaderEpoch;
             this.maxBytes = maxBytes;
             this.budget = budget;
         }

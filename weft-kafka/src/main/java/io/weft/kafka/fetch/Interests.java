@@ -24,13 +24,13 @@ final class Interests {
     private long sweptNs = System.nanoTime();
 
     /** A deleted topic can come back with another number of partitions. */
-private record Key(TopicPartition name, int partitions) {
-static Key of(Partition partition) {
-return new Key(partition.name, partition.partitions);
-}
-}
+    private record Key(TopicPartition name, int partitions) {
+        static Key of(Partition partition) {
+            return new Key(partition.name, partition.partitions);
+        }
+    }
 
-private static final class Entry {
+    private static final class Entry {
         final long since;
         int holders;
         boolean usedSinceSweep;
@@ -74,13 +74,13 @@ private static final class Entry {
         if (selection == null || selection.version() != version) {
             Map<String, boolean[]> wanted = new HashMap<>();
             for (Key key : entries.keySet()) {
-boolean[] ofTopic = wanted.computeIfAbsent(key.name.topic(), absent -> new boolean[key.partitions]);
-if (ofTopic.length == key.partitions) {
-ofTopic[key.name.partition()] = true;
-} else {
-wanted.put(key.name.topic(), new boolean[] {true});
-}
-}
+                boolean[] ofTopic = wanted.computeIfAbsent(key.name.topic(), absent -> new boolean[key.partitions]);
+                if (ofTopic.length == key.partitions) {
+                    ofTopic[key.name.partition()] = true;
+                } else {
+                    wanted.put(key.name.topic(), new boolean[] {true});
+                }
+            }
             selection = new Selection(version, wanted.containsKey(TopicTable.WHOLE_LOG), wanted);
         }
         return selection;

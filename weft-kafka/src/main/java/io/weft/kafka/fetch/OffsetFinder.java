@@ -1,13 +1,12 @@
 package io.weft.kafka.fetch;
 
-import io.weft.kafka.common.Caller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Bounds;
+import io.weft.kafka.common.Caller;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
-import io.weft.protocol.summary.Contents;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,13 +41,13 @@ public final class OffsetFinder {
 
     private static final int FIRST_WITH_EPOCH = 4;
 
-private final Fetcher.Context context;
-private final Caller caller;
-private final Principal principal;
+    private final Fetcher.Context context;
+    private final Caller caller;
+    private final Principal principal;
 
-public OffsetFinder(Fetcher.Context context, Caller caller) {
-this.caller = caller;
-this.principal = caller.principal();
+    public OffsetFinder(Fetcher.Context context, Caller caller) {
+        this.caller = caller;
+        this.principal = caller.principal();
         this.context = context;
     }
 
@@ -59,8 +58,7 @@ this.principal = caller.principal();
                 .toList();
         return context.bounds()
                 .get()
-                .thenCompose(bounds ->
-                        context.summaries().refresh(topics).thenCompose(done -> find(request, bounds)));
+                .thenCompose(bounds -> context.summaries().refresh(topics).thenCompose(done -> find(request, bounds)));
     }
 
     private CompletableFuture<ListOffsetsResponseData> find(ListOffsetsRequestData request, Bounds bounds) {
@@ -80,9 +78,10 @@ this.principal = caller.principal();
                     answer.setErrorCode(error.code());
                 } else if (wanted.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
                     answer.setOffset(bounds(name).earliest());
-} else if (wanted.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP && context.cache().doubtedResets.isExpected(caller, name)) {
-answer.setOffset(bounds(name).earliest());
-} else if (wanted.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
+                } else if (wanted.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP
+                        && context.cache().doubtedResets.isExpected(caller, name)) {
+                    answer.setOffset(bounds(name).earliest());
+                } else if (wanted.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
                     PartitionBounds own = bounds(name);
                     answer.setOffset(own.latest());
                     if (!own.exact()) {
@@ -98,11 +97,13 @@ answer.setOffset(bounds(name).earliest());
             }
         }
         CompletableFuture<Void> searched = searches.isEmpty() ? completedFuture(null) : search(searches, bounds);
-        return settle(guessed, context.loop().nowNs() + PATIENCE_NS).thenCombine(searched, (settled, done) -> withEpochs(response));
+        return settle(guessed, context.loop().nowNs() + PATIENCE_NS)
+                .thenCombine(searched, (settled, done) -> withEpochs(response));
     }
 
     private ListOffsetsResponseData withEpochs(ListOffsetsResponseData response) {
-        int epoch = caller.version() >= FIRST_WITH_EPOCH ? context.epochs().get().current() : -1;
+        int epoch =
+                caller.version() >= FIRST_WITH_EPOCH ? context.epochs().get().current() : -1;
         response.topics().stream()
                 .flatMap(topic -> topic.partitions().stream())
                 .filter(answer -> answer.offset() >= 0)
@@ -111,7 +112,8 @@ answer.setOffset(bounds(name).earliest());
     }
 
     private PartitionBounds bounds(TopicPartition name) {
-        return PartitionBounds.of(principal, name, context.summaries().of(name, context.topics().partitions(name.topic())));
+        return PartitionBounds.of(
+                principal, name, context.summaries().of(name, context.topics().partitions(name.topic())));
     }
 
     /** Lowers latest offsets that are too high as the summaries are filled in. None rises, which could skip a new record. */
@@ -139,8 +141,8 @@ answer.setOffset(bounds(name).earliest());
     /** Returns whether the answers are exact now. */
     private boolean lower(TopicPartition name, List<ListOffsetsPartitionResponse> answers) {
         PartitionBounds own = bounds(name);
-answers.forEach(answer -> answer.setOffset(Math.min(answer.offset(), own.latest())));
-return own.exact();
+        answers.forEach(answer -> answer.setOffset(Math.min(answer.offset(), own.latest())));
+        return own.exact();
     }
 
     private CompletableFuture<Void> search(List<Search> searches, Bounds bounds) {

@@ -16,7 +16,11 @@ record PartitionBounds(long surelyLostEnd, long earliest, long latest, boolean e
     /** What the whole log shows depends on the reader's rights, and is summarized only for those who may read all. */
     static PartitionBounds of(Principal principal, TopicPartition name, Contents contents) {
         if (!name.topic().equals(TopicTable.WHOLE_LOG)) {
-            return new PartitionBounds(contents.earliest(), contents.endOfLoss(), Math.max(contents.endOfLoss(), contents.latest()), contents.isLatestExact());
+            return new PartitionBounds(
+                    contents.earliest(),
+                    contents.endOfLoss(),
+                    Math.max(contents.endOfLoss(), contents.latest()),
+                    contents.isLatestExact());
         }
         boolean readsAll = principal.mayAll(Principal.Right.READ);
         return new PartitionBounds(readsAll ? contents.start() : 0, contents.start(), contents.end(), readsAll);

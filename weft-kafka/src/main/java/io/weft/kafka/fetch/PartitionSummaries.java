@@ -1,6 +1,5 @@
 package io.weft.kafka.fetch;
 
-import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import io.weft.client.Log;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.topic.TopicTable;
@@ -9,6 +8,7 @@ import io.weft.protocol.summary.Contents;
 import io.weft.protocol.summary.Summary;
 import io.weft.protocol.summary.SummaryMessages;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -64,10 +64,14 @@ public final class PartitionSummaries {
     }
 
     /** If they have not been asked for with that many partitions, those of a log that is still empty. */
-Contents of(TopicPartition partition, int partitions) {
-Summary summary = summaries.get(partition.topic());
-TopicSummary topic = summary == null ? null : summary.topic();
-        return summary == null || (topic != null && (topic.partitions().size() != partitions || partition.partition() >= partitions)) ? Contents.unknown(0, 0) : summary.contents(partition.partition());
+    Contents of(TopicPartition partition, int partitions) {
+        Summary summary = summaries.get(partition.topic());
+        TopicSummary topic = summary == null ? null : summary.topic();
+        return summary == null
+                        || (topic != null
+                                && (topic.partitions().size() != partitions || partition.partition() >= partitions))
+                ? Contents.unknown(0, 0)
+                : summary.contents(partition.partition());
     }
 
     /** False until the cluster is upgraded. */
@@ -79,10 +83,11 @@ TopicSummary topic = summary == null ? null : summary.topic();
     private CompletableFuture<Void> ask() {
         List<String> names = List.copyOf(wanted);
         wanted.clear();
-summaries.keySet().removeIf(name -> topics.partitions(name) == 0);
+        summaries.keySet().removeIf(name -> topics.partitions(name) == 0);
         List<Partitioned> asked = names.stream()
                 .map(name -> new Partitioned(
-                        name.equals(TopicTable.WHOLE_LOG) ? SummaryMessages.WHOLE_LOG : name, Math.max(1, topics.partitions(name))))
+                        name.equals(TopicTable.WHOLE_LOG) ? SummaryMessages.WHOLE_LOG : name,
+                        Math.max(1, topics.partitions(name))))
                 .toList();
         return log.summarizeAsync(asked).thenAccept(answers -> {
             for (int i = 0; i < names.size(); i++) {

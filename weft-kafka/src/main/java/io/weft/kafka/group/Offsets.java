@@ -1,13 +1,12 @@
 package io.weft.kafka.group;
 
-import java.util.function.Supplier;
-import io.weft.kafka.common.LeaderEpochs;
 import io.weft.client.GroupInfo;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Groups;
 import io.weft.client.WeftException;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Principal.Right;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -38,11 +38,11 @@ public final class Offsets {
     private final Groups store;
     private final Coordinator coordinator;
     private final TopicTable topics;
-private final Supplier<LeaderEpochs> epochs;
+    private final Supplier<LeaderEpochs> epochs;
 
     public Offsets(Groups store, Coordinator coordinator, TopicTable topics, Supplier<LeaderEpochs> epochs) {
-this.epochs = epochs;
-this.store = store;
+        this.epochs = epochs;
+        this.store = store;
         this.coordinator = coordinator;
         this.topics = topics;
     }
@@ -50,7 +50,7 @@ this.store = store;
     public CompletableFuture<OffsetCommitResponseData> commit(Caller caller, OffsetCommitRequestData request) {
         coordinator.checkHistory(request.memberId());
         LeaderEpochs known = epochs.get();
-OffsetCommitResponseData response = new OffsetCommitResponseData();
+        OffsetCommitResponseData response = new OffsetCommitResponseData();
         Map<String, Offset> offsets = new HashMap<>();
         List<OffsetCommitResponsePartition> accepted = new ArrayList<>();
         for (OffsetCommitRequestTopic topic : request.topics()) {
@@ -61,11 +61,12 @@ OffsetCommitResponseData response = new OffsetCommitResponseData();
                 Errors error = note.length() > MAX_NOTE_CHARS
                         ? Errors.OFFSET_METADATA_TOO_LARGE
                         : topics.check(caller.principal(), Right.READ, topic.name(), partition.partitionIndex());
-                if (error == Errors.NONE && partition.committedOffset() > known.sharedEnd(partition.committedLeaderEpoch())) {
- // It was reached in another history, and would make the group skip records of this one.
- error = Errors.OFFSET_OUT_OF_RANGE;
-}
-OffsetCommitResponsePartition answer = new OffsetCommitResponsePartition()
+                if (error == Errors.NONE
+                        && partition.committedOffset() > known.sharedEnd(partition.committedLeaderEpoch())) {
+                    // It was reached in another history, and would make the group skip records of this one.
+                    error = Errors.OFFSET_OUT_OF_RANGE;
+                }
+                OffsetCommitResponsePartition answer = new OffsetCommitResponsePartition()
                         .setPartitionIndex(partition.partitionIndex())
                         .setErrorCode(error.code());
                 ofTopic.partitions().add(answer);

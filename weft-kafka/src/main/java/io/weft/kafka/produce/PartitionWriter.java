@@ -52,7 +52,7 @@ final class PartitionWriter extends AppendQueue {
         if (publisher == null) {
             if (inFlight == 0) {
                 open(append);
-}
+            }
             return false;
         } else if (append.origin.logEnd < foreignEnd) {
             append.origin.retire.run();
@@ -74,11 +74,11 @@ final class PartitionWriter extends AppendQueue {
     }
 
     private boolean leads(Append append) {
-return listeners.leads(append.topic, append.partition, append.partitions);
-}
+        return listeners.leads(append.topic, append.partition, append.partitions);
+    }
 
     private void open(Append append) {
-if (!leads(append)) {
+        if (!leads(append)) {
             failQueue(Errors.NOT_LEADER_OR_FOLLOWER, "another listener leads the partition");
             return;
         }

@@ -1,11 +1,9 @@
 package io.weft.kafka.topic;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.apache.kafka.common.Uuid;
-import java.util.UUID;
-import java.util.function.Supplier;
-import io.weft.kafka.common.LeaderEpochs;
+
 import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.Operations;
 import io.weft.protocol.batch.Topics;
@@ -15,8 +13,11 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -35,12 +36,12 @@ public final class Discovery {
     public static final String NO_TRANSACTIONS = "Weft does not offer transactions: leave transactional.id unset";
 
     private final String clusterId;
-private final Supplier<LeaderEpochs> epochs;
+    private final Supplier<LeaderEpochs> epochs;
     private final Listeners listeners;
     private final TopicTable table;
 
     public Discovery(String clusterId, Supplier<LeaderEpochs> epochs, Listeners listeners, TopicTable table) {
-this.epochs = epochs;
+        this.epochs = epochs;
         this.clusterId = clusterId;
         this.listeners = listeners;
         this.table = table;
@@ -67,7 +68,8 @@ this.epochs = epochs;
     }
 
     public DescribeClusterResponseData cluster() {
-        DescribeClusterResponseData response = new DescribeClusterResponseData().setClusterId(clusterId(epochs.get().current()))
+        DescribeClusterResponseData response = new DescribeClusterResponseData()
+                .setClusterId(clusterId(epochs.get().current()))
                 .setControllerId(listeners.selfId())
                 .setClusterAuthorizedOperations(Operations.ON_CLUSTER);
         for (Node node : listeners.all()) {
@@ -97,25 +99,25 @@ this.epochs = epochs;
     }
 
     /** It changes with the history, of which even clients that have no epochs then warn. */
-private String clusterId(int epoch) {
-    return epoch > 0 ? clusterId + "." + epoch : clusterId;
-}
+    private String clusterId(int epoch) {
+        return epoch > 0 ? clusterId + "." + epoch : clusterId;
+    }
 
-/** Only with a new id does Java's client take a lower epoch, and librdkafka fewer partitions. */
-private static Uuid topicId(int epoch, String topic, int partitions) {
-    UUID id = UUID.nameUUIDFromBytes((epoch + "/" + topic + "/" + partitions).getBytes(UTF_8));
-    return new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
-}
+    /** Only with a new id does Java's client take a lower epoch, and librdkafka fewer partitions. */
+    private static Uuid topicId(int epoch, String topic, int partitions) {
+        UUID id = UUID.nameUUIDFromBytes((epoch + "/" + topic + "/" + partitions).getBytes(UTF_8));
+        return new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
+    }
 
-private MetadataResponseData describe(
+    private MetadataResponseData describe(
             Principal principal,
             MetadataRequestData request,
             Collection<String> topics,
             Map<String, TopicTable.Shape> found,
             Errors ifUnknown) {
         List<Node> nodes = listeners.all();
-int epoch = epochs.get().current();
-MetadataResponseData response = new MetadataResponseData().setClusterId(clusterId(epoch));
+        int epoch = epochs.get().current();
+        MetadataResponseData response = new MetadataResponseData().setClusterId(clusterId(epoch));
         if (request.includeClusterAuthorizedOperations()) {
             response.setClusterAuthorizedOperations(Operations.ON_CLUSTER);
         }
@@ -146,19 +148,20 @@ MetadataResponseData response = new MetadataResponseData().setClusterId(clusterI
                     .setErrorCode(error.code())
                     .setIsInternal(topic.equals(TopicTable.WHOLE_LOG));
             if (error == Errors.NONE && epoch >= 0) {
-described.setTopicId(topicId(epoch, topic, partitions));
-}
-if (request.includeTopicAuthorizedOperations()) {
+                described.setTopicId(topicId(epoch, topic, partitions));
+            }
+            if (request.includeTopicAuthorizedOperations()) {
                 described.setTopicAuthorizedOperations(Operations.onTopic(principal, topic));
             }
             for (int partition = 0; error == Errors.NONE && partition < partitions; partition++) {
-                List<Integer> leader =
-                        List.of(listeners.leader(nodes, topic, partition, partitions).id());
+                List<Integer> leader = List.of(
+                        listeners.leader(nodes, topic, partition, partitions).id());
                 described
                         .partitions()
                         .add(new MetadataResponsePartition()
                                 .setPartitionIndex(partition)
-                                .setLeaderId(leader.get(0)).setLeaderEpoch(epoch)
+                                .setLeaderId(leader.get(0))
+                                .setLeaderEpoch(epoch)
                                 .setReplicaNodes(leader)
                                 .setIsrNodes(leader));
             }

@@ -1,16 +1,13 @@
 package io.weft.kafka.topic;
 
-import java.util.Objects;
-import java.util.HashMap;
-import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Log;
-import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Has the cluster summarize the partitions of every topic that this listener learns of. It keeps trying, on one loop. */

@@ -69,10 +69,13 @@ public final class TopicAdmin {
                     result.setErrorCode(Errors.TOPIC_ALREADY_EXISTS.code())
                             .setErrorMessage("Topic '" + topic + "' already exists.");
                 } else if (table.isBeingDeleted(topic)) {
-result.setErrorCode(Errors.TOPIC_ALREADY_EXISTS.code()).setErrorMessage("Topic '" + topic + "' is being deleted: wait for `weft topics delete`, or run it again.");
-} else {
-result.setErrorCode(Errors.POLICY_VIOLATION.code())
-                            .setErrorMessage("the cluster is at its limit of Kafka topics or partitions: see `weft topics delete`");
+                    result.setErrorCode(Errors.TOPIC_ALREADY_EXISTS.code())
+                            .setErrorMessage("Topic '" + topic
+                                    + "' is being deleted: wait for `weft topics delete`, or run it again.");
+                } else {
+                    result.setErrorCode(Errors.POLICY_VIOLATION.code())
+                            .setErrorMessage(
+                                    "the cluster is at its limit of Kafka topics or partitions: see `weft topics delete`");
                 }
             });
             return response;

@@ -1,6 +1,5 @@
 package io.weft.kafka.topic;
 
-import io.weft.protocol.admin.DeleteTopics;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -11,6 +10,7 @@ import io.weft.client.Weft;
 import io.weft.kafka.common.FencedOffsets;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.SharedSettings;
+import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
@@ -20,11 +20,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -51,9 +49,9 @@ public final class TopicTable {
     private static final int MAX_TOPICS = 10_000;
     private static final int MAX_PARTITIONS_IN_ALL = 200_000;
     private static final Shape ONE_PARTITION = new Shape(1, 0);
-private static final int ATTEMPTS = 10;
+    private static final int ATTEMPTS = 10;
     private static final long BACK_OFF_NS = 20_000_000;
-private static final long RENEW_NS = DeleteTopics.LEASE_NS / 5;
+    private static final long RENEW_NS = DeleteTopics.LEASE_NS / 5;
 
     private final Loop loop;
     private final Weft weft;
@@ -63,12 +61,12 @@ private static final long RENEW_NS = DeleteTopics.LEASE_NS / 5;
     private final Supplier<CompletableFuture<Void>> stored = Futures.shared(this::read);
     private final Supplier<CompletableFuture<List<String>>> published;
     private CompletableFuture<?> lastCreation = completedFuture(null);
-private volatile Map<String, Shape> shapes = Map.of(WHOLE_LOG, ONE_PARTITION);
-/** The entries as they were last read, also those that are being deleted, and their fence. */
-private Map<String, Offset> entries = Map.of();
+    private volatile Map<String, Shape> shapes = Map.of(WHOLE_LOG, ONE_PARTITION);
+    /** The entries as they were last read, also those that are being deleted, and their fence. */
+    private Map<String, Offset> entries = Map.of();
 
-private long fence;
-private volatile long leaseEndNs = Long.MIN_VALUE;
+    private long fence;
+    private volatile long leaseEndNs = Long.MIN_VALUE;
 
     /** {@code maxBatchBytes} is 0 if the topic has no limit of its own. */
     record Shape(int partitions, int maxBatchBytes) {
@@ -93,12 +91,12 @@ private volatile long leaseEndNs = Long.MIN_VALUE;
         this.shared = shared;
         this.published = Futures.shared(weft::topicsAsync);
         loop.execute(this::renew);
-}
+    }
 
-/** Whether {@link #resolve} has nothing to do for a topic. */
-public boolean isResolved(String topic) {
-    return topic.equals(WHOLE_LOG) || (isLeased() && shapes.containsKey(topic));
-}
+    /** Whether {@link #resolve} has nothing to do for a topic. */
+    public boolean isResolved(String topic) {
+        return topic.equals(WHOLE_LOG) || (isLeased() && shapes.containsKey(topic));
+    }
 
     /** 0 for a topic that has not been resolved, or does not exist. */
     public int partitions(String topic) {
@@ -139,7 +137,9 @@ public boolean isResolved(String topic) {
 
     /** Makes {@link #partitions} know those of the topics that exist, for a request that uses their partitions. */
     public CompletableFuture<?> resolve(Collection<String> topics) {
-        return isLeased() ? unfixed(topics).thenCompose(this::createDefault) : stored.get().thenCompose(read -> resolve(topics));
+        return isLeased()
+                ? unfixed(topics).thenCompose(this::createDefault)
+                : stored.get().thenCompose(read -> resolve(topics));
     }
 
     /** The shapes of those of the topics that exist. It fixes none, except by creating one where that is allowed. */
@@ -168,7 +168,9 @@ public boolean isResolved(String topic) {
         Map<String, Shape> found = new TreeMap<>();
         topics.stream()
                 .filter(topic -> shapes.containsKey(topic) || inLog.contains(topic))
-                .forEach(topic -> found.put(topic, isBeingDeleted(topic) ? Shape.of(entries.get(topic)) : shapes.getOrDefault(topic, byDefault)));
+                .forEach(topic -> found.put(
+                        topic,
+                        isBeingDeleted(topic) ? Shape.of(entries.get(topic)) : shapes.getOrDefault(topic, byDefault)));
         return found;
     }
 
@@ -185,19 +187,20 @@ public boolean isResolved(String topic) {
     }
 
     boolean isBeingDeleted(String topic) {
-    return entries.containsKey(topic) && KafkaGroups.hasDeletionMark(entries.get(topic).note());
-}
+        return entries.containsKey(topic)
+                && KafkaGroups.hasDeletionMark(entries.get(topic).note());
+    }
 
-CompletableFuture<?> refresh() {
+    CompletableFuture<?> refresh() {
         return stored.get();
     }
 
     /** Returns the topics that this call created. Each of the others existed already, is being deleted, or is beyond the limits. */
-CompletableFuture<Set<String>> create(Map<String, Shape> wanted) {
-    return create(wanted, false);
-}
+    CompletableFuture<Set<String>> create(Map<String, Shape> wanted) {
+        return create(wanted, false);
+    }
 
-private CompletableFuture<Set<String>> create(Map<String, Shape> wanted, boolean revives) {
+    private CompletableFuture<Set<String>> create(Map<String, Shape> wanted, boolean revives) {
         if (wanted.isEmpty()) {
             return completedFuture(Set.of());
         }
@@ -209,14 +212,16 @@ private CompletableFuture<Set<String>> create(Map<String, Shape> wanted, boolean
 
     private CompletableFuture<Set<String>> createDefault(Collection<String> topics) {
         return create(
-                topics.stream().collect(Collectors.toMap(topic -> topic, topic -> new Shape(defaultPartitions(), 0))), true);
+                topics.stream().collect(Collectors.toMap(topic -> topic, topic -> new Shape(defaultPartitions(), 0))),
+                true);
     }
 
     private CompletableFuture<Set<String>> attempt(Map<String, Shape> wanted, boolean revives, int attempt) {
         return stored.get()
                 .thenCompose(seen -> admissible(wanted, revives, entries).isEmpty()
                         ? completedFuture(Set.<String>of())
-                        : FencedOffsets.take(weft.groups(), GROUP, nodeId).thenCompose(taken -> store(admissible(wanted, revives, taken.offsets()), taken)))
+                        : FencedOffsets.take(weft.groups(), GROUP, nodeId)
+                                .thenCompose(taken -> store(admissible(wanted, revives, taken.offsets()), taken)))
                 .exceptionallyCompose(thrown -> {
                     if (!Futures.is(thrown, Failure.Code.FENCED) || attempt == ATTEMPTS) {
                         return failedFuture(thrown);
@@ -232,7 +237,8 @@ private CompletableFuture<Set<String>> create(Map<String, Shape> wanted, boolean
     }
 
     /** A topic that is being deleted may have got a message, so it comes back only as it was. */
-    private static Map<String, Offset> admissible(Map<String, Shape> wanted, boolean revives, Map<String, Offset> present) {
+    private static Map<String, Offset> admissible(
+            Map<String, Shape> wanted, boolean revives, Map<String, Offset> present) {
         Map<String, Offset> added = new HashMap<>();
         int topics = present.size();
         long inAll = present.values().stream().mapToLong(Offset::offset).sum();
@@ -241,7 +247,10 @@ private CompletableFuture<Set<String>> create(Map<String, Shape> wanted, boolean
             int partitions = topic.getValue().partitions;
             if (old != null && revives && KafkaGroups.hasDeletionMark(old.note())) {
                 added.put(topic.getKey(), new Offset(old.offset(), KafkaGroups.withoutDeletionMark(old.note())));
-            } else if (old == null && !topic.getKey().equals(WHOLE_LOG) && topics < MAX_TOPICS && inAll + partitions <= MAX_PARTITIONS_IN_ALL) {
+            } else if (old == null
+                    && !topic.getKey().equals(WHOLE_LOG)
+                    && topics < MAX_TOPICS
+                    && inAll + partitions <= MAX_PARTITIONS_IN_ALL) {
                 topics++;
                 inAll += partitions;
                 added.put(topic.getKey(), topic.getValue().toOffset());
@@ -281,7 +290,10 @@ private CompletableFuture<Set<String>> create(Map<String, Shape> wanted, boolean
             fence = info.map(GroupInfo::fence).orElse(0L);
             Map<String, Shape> live = new HashMap<>();
             entries.forEach((topic, entry) -> {
-                if (Topics.isValid(topic) && entry.offset() >= 1 && entry.offset() <= MAX_PARTITIONS && !isBeingDeleted(topic)) {
+                if (Topics.isValid(topic)
+                        && entry.offset() >= 1
+                        && entry.offset() <= MAX_PARTITIONS
+                        && !isBeingDeleted(topic)) {
                     live.put(topic, Shape.of(entry));
                 }
             });

@@ -1,7 +1,8 @@
 package io.weft.protocol.summary;
 
-import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import io.weft.protocol.summary.SummaryMessages.Edge;
+import io.weft.protocol.summary.SummaryMessages.TopicSummary;
+
 /**
  * What a log with these bounds holds of one topic or partition, and has held. Where that is not known exactly, every answer
  * errs so that a reader who follows it skips nothing.

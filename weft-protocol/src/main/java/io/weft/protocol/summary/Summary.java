@@ -14,8 +14,6 @@ public record Summary(long start, long end, @Nullable TopicSummary topic) {
     }
 
     public Contents contents(int partition) {
-        return topic == null
-                ? Contents.unknown(start, end)
-                : Contents.of(start, end, topic, partition);
+        return topic == null ? Contents.unknown(start, end) : Contents.of(start, end, topic, partition);
     }
 }

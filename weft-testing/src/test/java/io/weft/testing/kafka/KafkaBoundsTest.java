@@ -1,7 +1,5 @@
 package io.weft.testing.kafka;
 
-import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -24,6 +23,7 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -104,13 +104,18 @@ class KafkaBoundsTest extends OnThreeListeners {
         weft.run("topics delete returns").expect(1);
         trim(publishOthers());
         assertThat(weft.run("topics delete returns unused").expect(0).lines()).containsExactly("returns", "unused");
-        assertThat(cluster.weft.groups().describe("__weft_partitions").offsets()).doesNotContainKeys("returns", "unused");
+        assertThat(cluster.weft.groups().describe("__weft_partitions").offsets())
+                .doesNotContainKeys("returns", "unused");
         assertThat(cluster.weft.log().topicTotalsAsync().join()).doesNotContainKeys("returns", "unused");
 
         cluster.create("returns", 2);
         publish(new TopicPartition("returns", 3), "new");
         for (int node = 1; node <= 3; node++) {
-            assertThat(metadata(node, 3, List.of(new MetadataRequestTopic().setName("returns"))).topics().find("returns").partitions()).hasSize(2);
+            assertThat(metadata(node, 3, List.of(new MetadataRequestTopic().setName("returns")))
+                            .topics()
+                            .find("returns")
+                            .partitions())
+                    .hasSize(2);
         }
         try (KafkaConsumer<String, String> strict = cluster.consumer("auto.offset.reset=none");
                 KafkaConsumer<String, String> lenient = cluster.consumer("auto.offset.reset=latest")) {
@@ -127,12 +132,21 @@ class KafkaBoundsTest extends OnThreeListeners {
     void aTopicThatIsUsedWhileItIsDeletedKeepsItsPartitions() throws Exception {
         TopicPartition partition = cluster.create("spared", 5).get(4);
         CompletableFuture<List<String>> deleted = cluster.weft.admin().deleteEmptyTopics(List.of("spared"));
-        while (!deleted.isDone() && cluster.weft.groups().describe("__weft_partitions").offsets().get("spared").note().isEmpty()) {
+        while (!deleted.isDone()
+                && cluster.weft
+                        .groups()
+                        .describe("__weft_partitions")
+                        .offsets()
+                        .get("spared")
+                        .note()
+                        .isEmpty()) {
             Thread.sleep(10);
         }
         publish(partition, "just in time");
         assertThat(deleted.join()).isEmpty();
-        assertThat(cluster.fetchAll(List.of(partition))).extracting(record -> record.value()).containsExactly("just in time");
+        assertThat(cluster.fetchAll(List.of(partition)))
+                .extracting(record -> record.value())
+                .containsExactly("just in time");
     }
 
     @Test

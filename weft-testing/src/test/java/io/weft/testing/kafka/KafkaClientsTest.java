@@ -1,6 +1,5 @@
 package io.weft.testing.kafka;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
@@ -171,9 +171,10 @@ class KafkaClientsTest extends OnThreeListeners {
                     time -> consumer.offsetsForTimes(Map.of(partition, time)).get(partition);
             assertThat(consumer.beginningOffsets(List.of(partition))).containsValue(0L);
             assertThat(consumer.endOffsets(List.of(partition))).containsValue(offsets.get(3) + 1);
-            Optional<Integer> epoch = cluster.fetchAll(List.of(partition)).get(0).leaderEpoch();
-assertThat(epoch).isPresent();
-assertThat(at.apply(1000L)).isEqualTo(new OffsetAndTimestamp(offsets.get(0), 1000, epoch));
+            Optional<Integer> epoch =
+                    cluster.fetchAll(List.of(partition)).get(0).leaderEpoch();
+            assertThat(epoch).isPresent();
+            assertThat(at.apply(1000L)).isEqualTo(new OffsetAndTimestamp(offsets.get(0), 1000, epoch));
             assertThat(at.apply(1001L)).isEqualTo(new OffsetAndTimestamp(offsets.get(1), 3000, epoch));
             assertThat(at.apply(soon)).isEqualTo(new OffsetAndTimestamp(offsets.get(3), soon, epoch));
             assertThat(at.apply(soon + 1)).isNull();

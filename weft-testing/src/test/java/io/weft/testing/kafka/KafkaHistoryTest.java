@@ -1,20 +1,5 @@
 package io.weft.testing.kafka;
 
-import org.junit.jupiter.api.Timeout;
-import java.util.stream.Stream;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.Map;
-import java.util.ArrayList;
-import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
-import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
-import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.consumer.LogTruncationException;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,11 +8,26 @@ import io.weft.cli.local.LocalNode;
 import io.weft.testing.process.Cli;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 
@@ -85,15 +85,20 @@ class KafkaHistoryTest {
 
             node.kill();
             node.wipe();
-            weft.run("restore --config", node.settingsFile(), folder.resolve("backup")).expect(0);
+            weft.run("restore --config", node.settingsFile(), folder.resolve("backup"))
+                    .expect(0);
             cluster.nodes.up();
             produce(cluster, "a", "b", "c");
             assertThat(read(lenient, 1)).extracting(ConsumerRecord::value).containsExactly("a", "b", "c");
             assertDivergesAt(strict, 1);
-            assertThat(read(at(strict, after(before.get(0))), 3)).extracting(ConsumerRecord::value).containsExactly("a", "b", "c");
-            try (KafkaConsumer<String, String> restarted = cluster.consumer("auto.offset.reset=none", "group.id=g", "enable.auto.commit=false")) {
+            assertThat(read(at(strict, after(before.get(0))), 3))
+                    .extracting(ConsumerRecord::value)
+                    .containsExactly("a", "b", "c");
+            try (KafkaConsumer<String, String> restarted =
+                    cluster.consumer("auto.offset.reset=none", "group.id=g", "enable.auto.commit=false")) {
                 assertDivergesAt(at(restarted, after(before.get(1))), 1);
-                assertThatThrownBy(() -> restarted.commitSync(Map.of(PARTITION, after(before.get(1))))).hasMessageContaining("range");
+                assertThatThrownBy(() -> restarted.commitSync(Map.of(PARTITION, after(before.get(1)))))
+                        .hasMessageContaining("range");
                 restarted.commitSync(Map.of(PARTITION, after(before.get(0))));
             }
 
@@ -119,7 +124,12 @@ class KafkaHistoryTest {
                             .setPartitions(List.of(new FetchPartition().setCurrentLeaderEpoch(Integer.MAX_VALUE)))));
             Set<Errors> answers = new LinkedHashSet<>();
             do {
-                answers.add(Errors.forCode(line.call(fetch, 12, FetchResponseData.class).responses().get(0).partitions().get(0).errorCode()));
+                answers.add(Errors.forCode(line.call(fetch, 12, FetchResponseData.class)
+                        .responses()
+                        .get(0)
+                        .partitions()
+                        .get(0)
+                        .errorCode()));
                 Thread.sleep(200);
             } while (answers.equals(Set.of(Errors.UNKNOWN_LEADER_EPOCH)));
             assertThat(answers).containsExactly(Errors.UNKNOWN_LEADER_EPOCH, Errors.INCONSISTENT_CLUSTER_ID);
@@ -154,6 +164,8 @@ class KafkaHistoryTest {
         assertThatThrownBy(() -> read(consumer, 1))
                 .isInstanceOfSatisfying(
                         LogTruncationException.class,
-                        told -> assertThat(told.divergentOffsets().get(PARTITION).offset()).isEqualTo(offset));
+                        told -> assertThat(
+                                        told.divergentOffsets().get(PARTITION).offset())
+                                .isEqualTo(offset));
     }
 }

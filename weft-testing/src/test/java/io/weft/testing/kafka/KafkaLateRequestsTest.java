@@ -1,7 +1,5 @@
 package io.weft.testing.kafka;
 
-import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +7,7 @@ import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -18,6 +17,7 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -73,7 +73,8 @@ class KafkaLateRequestsTest extends OnThreeListeners {
         cluster.nodes.node(2).kill();
         try {
             List<Integer> after = leaders(2);
-            assertThat(IntStream.range(0, 12)).allMatch(i -> before.get(i).equals(after.get(i)) == (before.get(i) != 2));
+            assertThat(IntStream.range(0, 12))
+                    .allMatch(i -> before.get(i).equals(after.get(i)) == (before.get(i) != 2));
         } finally {
             cluster.nodes.up();
         }
@@ -81,7 +82,11 @@ class KafkaLateRequestsTest extends OnThreeListeners {
     }
 
     private static List<Integer> leaders(int listed) throws Exception {
-        return metadata(1, listed, List.of(new MetadataRequestTopic().setName("spread"))).topics().find("spread").partitions().stream()
+        return metadata(1, listed, List.of(new MetadataRequestTopic().setName("spread")))
+                .topics()
+                .find("spread")
+                .partitions()
+                .stream()
                 .map(partition -> partition.leaderId())
                 .toList();
     }

@@ -1,6 +1,5 @@
 package io.weft.testing.summary;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
@@ -12,6 +11,7 @@ import io.weft.testing.cluster.SimCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -119,7 +119,8 @@ class SummaryTest {
     void anAdminsTrimLeavesNoDoubtAboutWhatEachPartitionLost() {
         start(4);
         setPartitions();
-        cluster.world().after(Duration.ofMillis(1400), cluster.machine(cluster.status().rootLeader())::kill);
+        cluster.world()
+                .after(Duration.ofMillis(1400), cluster.machine(cluster.status().rootLeader())::kill);
         publish(1500);
         for (long position : List.of(log.lastKey() / 3, log.lastKey() / 3 + 2, log.lastKey() - 9)) {
             cluster.await(weft.admin().trim(position));
@@ -128,7 +129,8 @@ class SummaryTest {
                 for (int partition = 0; partition < TOPICS.get(topic).partitions(); partition++) {
                     Contents contents = summaries.get(topic).contents(partition);
                     assertThat(List.of(contents.earliest(), contents.endOfLoss()))
-                            .containsOnly(positions(TOPICS.get(topic), partition).lower(position) + 1);
+                            .containsOnly(
+                                    positions(TOPICS.get(topic), partition).lower(position) + 1);
                 }
             }
         }
@@ -195,8 +197,9 @@ class SummaryTest {
         NavigableSet<Long> kept = own.tailSet(contents.start(), true);
         assertThat(contents.earliest())
                 .isLessThanOrEqualTo(Objects.requireNonNullElse(own.lower(contents.start()), -1L) + 1);
-        assertThat(contents.endOfLoss()).isBetween(Objects.requireNonNullElse(own.lower(contents.start()), -1L) + 1, contents.start());
-long previous = contents.start() - 1;
+        assertThat(contents.endOfLoss())
+                .isBetween(Objects.requireNonNullElse(own.lower(contents.start()), -1L) + 1, contents.start());
+        long previous = contents.start() - 1;
         for (long position : kept) {
             assertThat(contents.next(previous + 1, log.get(position).timeMs) <= position)
                     .as("%d is not skipped", position)
