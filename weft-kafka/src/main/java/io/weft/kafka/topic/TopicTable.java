@@ -170,7 +170,9 @@ public final class TopicTable {
                 .filter(topic -> shapes.containsKey(topic) || inLog.contains(topic))
                 .forEach(topic -> found.put(
                         topic,
-                        isBeingDeleted(topic) ? Shape.of(entries.get(topic)) : shapes.getOrDefault(topic, byDefault)));
+                        entries.containsKey(topic) && isBeingDeleted(topic)
+                                ? Shape.of(entries.get(topic))
+                                : shapes.getOrDefault(topic, byDefault)));
         return found;
     }
 
