@@ -5,6 +5,7 @@ import io.weft.client.publish.PublishLoop;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.publish.OpenPublisher;
+import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.publish.Stamps;
 import io.weft.protocol.wire.Failure;
 import java.time.Duration;
@@ -68,7 +69,7 @@ public final class PublisherBuilder {
      * they have been delivered. It is for a program that passes outcomes on, and may fail before it has.
      */
     public PublisherBuilder keepOutcomes(int batches) {
-        this.keptOutcomes = (int) within("keepOutcomes", batches, 0, 16);
+        this.keptOutcomes = (int) within("keepOutcomes", batches, 0, Outcomes.MOST_KEPT);
         return this;
     }
 

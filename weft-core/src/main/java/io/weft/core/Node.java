@@ -156,7 +156,8 @@ public final class Node {
 
     /** It must start nothing, since it is also used for a root that only previews a log. */
     private void addParts(Root root, SummaryService summaries) {
-        Catalog catalog = root.add(new Catalog(root.state(), host.settings()));
+        Catalog catalog = root.add(
+                new Catalog(root.state(), host.settings(), host.memory().share(MemoryUse.CATALOG)));
         Checkpoints checkpoints = root.add(new Checkpoints(catalog));
         EpochLog log = root.add(new EpochLog(host, agent, root, catalog, checkpoints::lowestReplayEpoch));
         TopicRegistry topics = root.add(new TopicRegistry(root.state()));

@@ -38,10 +38,6 @@ final class DataFolder implements AutoCloseable {
         }
     }
 
-    Disk disk() {
-        return disk;
-    }
-
     @Override
     public void close() throws IOException {
         lock.close();

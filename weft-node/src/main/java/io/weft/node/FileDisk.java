@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Disk;
+import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.netty.FileSource;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -25,9 +27,15 @@ import java.util.stream.Stream;
 public final class FileDisk implements Disk {
     private final Path path;
     private final FileStore store;
+    private final ThreadLocal<ByteBuffer> stages;
 
     /** Creates the folder, and any that are missing above it, durably. */
     public FileDisk(Path path) throws IOException {
+        this(path, DirectAppender.stages(MemoryBudget.unlimited().share(MemoryUse.DISK_WRITES)));
+    }
+
+    FileDisk(Path path, ThreadLocal<ByteBuffer> stages) throws IOException {
+        this.stages = stages;
         this.path = path.toAbsolutePath();
         create(this.path);
         store = Files.getFileStore(this.path);
@@ -35,7 +43,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public Disk folder(String name) throws IOException {
-        return new FileDisk(path.resolve(name));
+        return new FileDisk(path.resolve(name), stages);
     }
 
     @Override
@@ -50,7 +58,7 @@ public final class FileDisk implements Disk {
             return new CachedAppender(new OpenFile(FileChannel.open(file, WRITE)));
         }
         try {
-            return new DirectAppender(file);
+            return new DirectAppender(file, stages);
         } catch (FileSystemException | UnsupportedOperationException e) {
             // Only an open shows that a file system has no direct I/O.
             return new CachedAppender(new OpenFile(FileChannel.open(file, WRITE)));

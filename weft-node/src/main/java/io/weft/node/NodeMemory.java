@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.weft.core.broker.BrokerSettings;
 import io.weft.core.cluster.ClusterSettings;
+import io.weft.core.consensus.RaftConsensus;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Setting;
@@ -78,6 +79,7 @@ final class NodeMemory {
         return List.of(
                 new Size(MemoryUse.RINGS, BrokerSettings.RING_BYTES, lanes),
                 new Size(MemoryUse.PARKED, BrokerSettings.PARKED_SLOTS, lanes * SLOT_BYTES),
+                new Size(MemoryUse.ROOT_LOG, RaftConsensus.SNAPSHOT_ENTRIES, RaftConsensus.MEMORY_BYTES_AN_ENTRY),
                 new Size(MemoryUse.INDEX_CACHE, IndexSettings.CACHE_BYTES, 3),
                 new Size(MemoryUse.FEED_CACHE, RelaySettings.CACHE_BYTES, 1),
                 new Size(MemoryUse.KAFKA_CACHE, KafkaRole.CACHE_BYTES, 1));
@@ -87,9 +89,10 @@ final class NodeMemory {
         Set<Role> roles = settings.get(NodeSettings.ROLES);
         return switch (use) {
             case UNFINISHED_FRAMES, UNSENT_FRAMES, INDEX_CACHE, CONNECTIONS, REQUESTS, USERS -> true;
-            case RINGS, APPENDS, DISK_READS, PARKED -> roles.contains(Role.BROKER);
+            case RINGS, APPENDS, DISK_WRITES, DISK_READS, PARKED -> roles.contains(Role.BROKER);
             case FEED_CACHE, FEED_READS, FILTERS -> roles.contains(Role.BROKER) || roles.contains(Role.RELAY);
-            case HOLDS, PUBLISHERS, GROUPS -> roles.contains(Role.SEQUENCER);
+            case ROOT_LOG, EPOCHS, CATALOG -> roles.contains(Role.ROOT);
+            case HOLDS, PUBLISHERS, NAME_HISTORY, GROUPS -> roles.contains(Role.SEQUENCER);
             case KAFKA_CACHE, KAFKA_READS, KAFKA_RESPONSES, KAFKA_REQUESTS, KAFKA_SCANS, KAFKA_GROUPS ->
                 settings.get(ClusterSettings.KAFKA_PORT) != 0;
         };

@@ -171,7 +171,7 @@ public final class ProcessHost implements Host, AutoCloseable {
                 path, settings().get(NodeSettings.CLUSTER_ID), settings().get(NodeSettings.NODE_ID));
         Metrics.watchDisk(metrics, folders.isEmpty() ? "data" : "root", path);
         folders.add(folder);
-        return folder.disk();
+        return new FileDisk(path, DirectAppender.stages(memory.share(MemoryUse.DISK_WRITES)));
     }
 
     private void onEscape(Throwable thrown) {

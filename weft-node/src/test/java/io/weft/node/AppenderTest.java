@@ -7,6 +7,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
+import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -17,7 +20,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AppenderTest {
     private static final int[] LENGTHS = {32, 1, 4063, 4096, 0, 4097, (2 << 20) - 1, 2 << 20, 5_000_001, 7};
@@ -26,12 +29,15 @@ class AppenderTest {
     Path folder;
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aReaderSeesEachAppendOverTheOldBytesThatItHasCached(boolean cached) throws IOException {
+    @CsvSource({"true, 64", "false, 64", "false, 1"})
+    void aReaderSeesEachAppendOverTheOldBytesThatItHasCached(boolean cached, long shareMiB) throws IOException {
         byte[] bytes = new byte[12 << 20];
         Files.write(folder.resolve("used"), bytes);
         new Random(1).nextBytes(bytes);
-        Disk disk = new FileDisk(folder);
+        MemoryShare share = MemoryBudget.unlimited()
+                .with(MemoryUse.DISK_WRITES, shareMiB << 20)
+                .share(MemoryUse.DISK_WRITES);
+        Disk disk = new FileDisk(folder, DirectAppender.stages(share));
         int end = 0;
         try (Disk.Appender appender = cached ? new CachedAppender(disk.open("used")) : disk.overwrite("used");
                 Disk.File reader = disk.open("used")) {
@@ -47,6 +53,7 @@ class AppenderTest {
                 assertThat(second.readableBytes()).isEqualTo(length - length / 3);
             }
         }
+        assertThat(share.usedBytes()).isLessThan(share.limitBytes());
     }
 
     @Test

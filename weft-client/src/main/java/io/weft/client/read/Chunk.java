@@ -109,7 +109,7 @@ public final class Chunk {
     }
 
     /** Adds a task that runs, on any thread, when the chunk is released. */
-    void afterRelease(Runnable task) {
+    public void afterRelease(Runnable task) {
         Runnable earlier = onRelease;
         onRelease = () -> {
             earlier.run();

@@ -24,11 +24,13 @@ import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.protocol.index.Entries;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.segment.Locate;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
+import io.weft.protocol.wire.Request;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -49,16 +51,20 @@ public final class Catalog implements RootPart {
     private static final int VERSION = 1;
     private static final int MAX_GUESSED_HOLDERS = 64;
 
+    private static final String MEMORY_ADVICE = "trim the log, set retention, or give the voters a larger heap";
+
     private final RootState root;
     private final Settings settings;
+    private final MemoryShare memory;
     private final ClosedSegments closed = new ClosedSegments();
     private final UnclosedSegments unclosed;
     private final Retention retention;
     private final Copies copies;
     private final Losses losses;
 
-    /** Only the leader's work reads the settings. */
-    public Catalog(RootState root, Settings settings) {
+    /** Only the leader's work reads the settings and the memory. */
+    public Catalog(RootState root, Settings settings, MemoryShare memory) {
+        this.memory = memory;
         this.root = root;
         this.settings = settings;
         this.unclosed = new UnclosedSegments(root, this::onClosed);
@@ -126,6 +132,16 @@ public final class Catalog implements RootPart {
         requests.query(AskFates.class, this::fates);
         copies.register(requests);
         retention.register(requests);
+    }
+
+    /** Other kinds of segment are few, and a trim needs them. */
+    @Override
+    public @Nullable Failure admit(Request<?> command) {
+        return command instanceof RegisterSegment register
+                        && register.kind() == Kind.BATCHES
+                        && !memory.count(closed.memoryBytes())
+                ? memory.refusal(Failure.Code.FULL, MEMORY_ADVICE)
+                : null;
     }
 
     @Override
@@ -198,14 +214,18 @@ public final class Catalog implements RootPart {
 
     @Override
     public String waitingFor() {
-        return closed.orphans() > 0
-                ? loss()
-                        + ": bring back a disk that had them, or run `weft admin recover`, which first says what it would give up"
-                : Shortage.in(root.view()).waitingFor();
+        if (closed.orphans() > 0) {
+            return loss()
+                    + ": bring back a disk that had them, or run `weft admin recover`, which first says what it would give up";
+        }
+        return memory.count(closed.memoryBytes())
+                ? Shortage.in(root.view()).waitingFor()
+                : "memory for more segments on the root's leader: " + MEMORY_ADVICE;
     }
 
     @Override
     public void lead(Leadership leadership) {
+        leadership.onEnd(() -> memory.count(0));
         new Trimmer(leadership, root, retention).start();
         Repairs.lead(leadership, settings, root, closed, this::lossMessage);
     }

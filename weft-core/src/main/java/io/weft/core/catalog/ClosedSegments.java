@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClosedSegments {
     private static final int PAGE_BITS = 8;
+    private static final long PAGE_BYTES = 19 << PAGE_BITS;
+
+    /** Its places in a heap and in its holders, with room to grow, and its encoding. */
+    private static final long ROW_BYTES = 48;
+
     private static final Kind[] KINDS = Kind.values();
 
     private final Long2ObjectOpenHashMap<Page> pages = new Long2ObjectOpenHashMap<>();
@@ -55,6 +61,12 @@ final class ClosedSegments {
                 return order != 0 ? order : Long.compare(a, b);
             });
         }
+    }
+
+    /** About what it takes on the heap, with the last snapshot. */
+    long memoryBytes() {
+        long rows = Arrays.stream(byMark).mapToLong(LongHeapPriorityQueue::size).sum();
+        return pages.size() * PAGE_BYTES + rows * ROW_BYTES;
     }
 
     void add(Closed segment, IntList nodes) {

@@ -44,6 +44,9 @@ public final class RaftConsensus implements Consensus {
             "root.snapshot.entries", 8192, 8, 1 << 20, "About how many entries of the root's log a snapshot replaces");
     public static final List<Setting<?>> ALL = List.of(ELECTION_TIMEOUT, SNAPSHOT_ENTRIES);
 
+    /** The most that the log takes in memory for each of {@link #SNAPSHOT_ENTRIES}. A quarter stays after a snapshot. */
+    public static final long MEMORY_BYTES_AN_ENTRY = Snapshots.BYTES_AN_ENTRY * 5 / 4;
+
     private static final Logger LOG = LoggerFactory.getLogger(RaftConsensus.class);
     private static final int PREALLOCATED_BYTES_AN_ENTRY = 512;
     private static final int LINK_PATIENCE_TICKS = 4 * TIMEOUT_TICKS;

@@ -14,7 +14,7 @@ import io.weft.core.consensus.Change.Base;
  */
 final class Snapshots {
     /** A snapshot comes early once the entries since the last take this much for each entry of a period. */
-    private static final long BYTES_AN_ENTRY = 8192;
+    static final long BYTES_AN_ENTRY = 8192;
 
     private final Applier applier;
     private final LogStore store;

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.ShardInfo;
+import io.weft.core.cluster.Shortage;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Proposal;
 import io.weft.core.host.Host;
@@ -21,6 +22,8 @@ import io.weft.core.root.Root;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.wire.Done;
@@ -40,12 +43,16 @@ import org.jspecify.annotations.Nullable;
  * is kept for as long as its epoch.
  */
 public final class EpochLog implements RootPart {
-    /** Beyond this much that waits for the archive, the root grants nothing. */
+    /** Beyond this much that waits for the archive, the root grants nothing. Logs are replayed by it, so it cannot change. */
     private static final long MOST_UNARCHIVED_BYTES = 128L << 20;
 
     private static final long HEARTBEAT_NS = 50_000_000;
 
+    private static final Failure UNWRITTEN =
+            new Failure(Failure.Code.UNAVAILABLE, "the epoch log cannot be written: check the brokers' disks");
+
     private final Host host;
+    private final MemoryShare memory;
     private final Agent agent;
     private final RootState state;
     private final Catalog catalog;
@@ -64,6 +71,7 @@ public final class EpochLog implements RootPart {
     /** {@code lowestReplayEpoch} is replicated state too: the lowest epoch that a shard's new owner could need. */
     public EpochLog(Host host, Agent agent, Root root, Catalog catalog, LongSupplier lowestReplayEpoch) {
         this.host = host;
+        this.memory = host.memory().share(MemoryUse.EPOCHS);
         this.agent = agent;
         this.state = root.state();
         this.unarchived = new EpochWindow(root.loop().allocator());
@@ -92,15 +100,26 @@ public final class EpochLog implements RootPart {
 
     @Override
     public @Nullable Failure checkSlice(ShardInfo shard, Proposal slice) {
-        String obstacle = waitingFor();
-        return obstacle.isEmpty() ? null : new Failure(Failure.Code.UNAVAILABLE, obstacle);
+        return unarchived.bytes() > MOST_UNARCHIVED_BYTES ? UNWRITTEN : null;
+    }
+
+    @Override
+    public @Nullable Failure admitSlice() {
+        if (hasMemory()) {
+            return null;
+        }
+        memory.noteShortage();
+        return UNWRITTEN;
+    }
+
+    /** In a shortage the shards hold back by themselves, and a trim needs the slices that they still send. */
+    private boolean hasMemory() {
+        return memory.count(unarchived.bytes()) || Shortage.in(state.view()).level() != Shortage.Level.NONE;
     }
 
     @Override
     public String waitingFor() {
-        return unarchived.bytes() > MOST_UNARCHIVED_BYTES
-                ? "the epoch log cannot be written: check the brokers' disks"
-                : "";
+        return unarchived.bytes() > MOST_UNARCHIVED_BYTES || !hasMemory() ? UNWRITTEN.message() : "";
     }
 
     @Override
@@ -127,7 +146,10 @@ public final class EpochLog implements RootPart {
         EpochFeed followers = Objects.requireNonNull(feed);
         push = new OncePerTurn(leadership.loop(), followers::push);
         push.request();
-        leadership.onEnd(() -> push = null);
+        leadership.onEnd(() -> {
+            push = null;
+            memory.count(0);
+        });
         leadership.every(HEARTBEAT_NS, followers::heartbeat);
         agent.onJoined(leadership.loop(), cluster -> {
             if (leadership.isActive()) {

@@ -3,6 +3,7 @@ package io.weft.core.relay;
 import io.micrometer.core.instrument.Counter;
 import io.weft.client.read.Chunk;
 import io.weft.client.read.ChunkSource;
+import io.weft.client.read.Pull;
 import io.weft.protocol.feed.FeedMessages;
 import io.weft.protocol.feed.Stripes;
 import io.weft.protocol.memory.MemoryShare;
@@ -202,12 +203,24 @@ final class ChunkCache {
         @Override
         public void onChunk(Chunk chunk) {
             pulledBytes.increment(chunk.bytes());
+            boolean fits = !(source instanceof Pull) || count(chunk);
             fetched.add(chunk);
             fetchedPosition = chunk.endPosition();
             if (fetchedPosition >= limit) {
                 source.close();
             }
             serve();
+            if (!fits && !fetched.isEmpty()) {
+                reads.noteShortage();
+                putOff.addAll(close());
+            }
+        }
+
+        /** A pull cannot know a batch's size beforehand. So it is counted once it is here, and kept unasked only if it fits. */
+        private boolean count(Chunk chunk) {
+            int bytes = chunk.bytes();
+            chunk.afterRelease(() -> reads.giveBack(bytes));
+            return reads.take(bytes);
         }
 
         @Override

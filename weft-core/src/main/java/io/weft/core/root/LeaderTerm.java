@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaderTerm implements Leadership {
     static final Failure NOT_LEADER = new Failure(Failure.Code.UNAVAILABLE, "this node does not lead the root");
 
+    private static final Failure BUSY = new Failure(Failure.Code.UNAVAILABLE, "the root is busy: try again");
     private static final int MAX_ENTRY_BYTES = 2 << 20;
     private static final int MAX_COMMANDS_IN_ENTRY = 32;
 
@@ -42,7 +43,7 @@ final class LeaderTerm implements Leadership {
 
     private final Loop loop;
     private final Consensus consensus;
-    private final RootState state;
+    private final RootMachine state;
     private final Timer commits;
     private final OncePerTurn flush;
     private final Pacer pacer;
@@ -66,7 +67,7 @@ final class LeaderTerm implements Leadership {
     /** A command, or with none, a slice. */
     private record Queued(Entry.@Nullable Command command, int bytes, Consumer<Object> onOutcome) {}
 
-    LeaderTerm(Loop loop, Consensus consensus, RootState state, Timer commits) {
+    LeaderTerm(Loop loop, Consensus consensus, RootMachine state, Timer commits) {
         this.state = state;
         this.commits = commits;
         this.loop = loop;
@@ -104,8 +105,11 @@ final class LeaderTerm implements Leadership {
 
     @Override
     public <R> void submit(Request<R> command, Consumer<R> onApplied, Consumer<Failure> onFailure) {
-        if (command instanceof Upgrade.Required && !state.view().upgraded()) {
-            loop.execute(() -> onFailure.accept(Upgrade.UNFINISHED));
+        Failure refusal = command instanceof Upgrade.Required && !state.view().upgraded()
+                ? Upgrade.UNFINISHED
+                : state.refusal(part -> part.admit(command));
+        if (refusal != null) {
+            loop.execute(() -> onFailure.accept(refusal));
             return;
         }
         Entry.Command encoded = Entry.Command.of(command);
@@ -125,11 +129,15 @@ final class LeaderTerm implements Leadership {
     }
 
     private boolean enqueue(ArrayDeque<Queued> queue, Queued queued) {
-        if (active && queue.size() < MAX_QUEUED) {
+        Failure failure = !active
+                ? NOT_LEADER
+                : queue.size() >= MAX_QUEUED
+                        ? BUSY
+                        : queued.command == null ? state.refusal(RootPart::admitSlice) : null;
+        if (failure == null) {
             onWork();
             return queue.add(queued);
         }
-        Failure failure = active ? new Failure(Failure.Code.UNAVAILABLE, "the root is busy: try again") : NOT_LEADER;
         loop.execute(() -> queued.onOutcome.accept(failure));
         return false;
     }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The root's replicated state. It owns the view, the next epoch and the next position, and drives the {@link RootPart}s.
@@ -72,6 +73,16 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
 
     void add(RootPart part) {
         parts.add(part);
+    }
+
+    /** The first refusal that a part gives, or null. */
+    @Nullable
+    Failure refusal(Function<RootPart, @Nullable Failure> check) {
+        Failure failure = null;
+        for (int i = 0; i < parts.size() && failure == null; i++) {
+            failure = check.apply(parts.get(i));
+        }
+        return failure;
     }
 
     List<RootPart> parts() {

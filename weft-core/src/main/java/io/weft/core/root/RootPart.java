@@ -7,6 +7,7 @@ import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,16 @@ public interface RootPart {
 
     /** Returns why a slice that is next in turn must not be granted, or null. It must change nothing. */
     default @Nullable Failure checkSlice(ShardInfo shard, Proposal slice) {
+        return null;
+    }
+
+    /** On the leader alone, so it may use this node's memory: returns why no slice may enter the log now, or null. */
+    default @Nullable Failure admitSlice() {
+        return null;
+    }
+
+    /** The same for a command. */
+    default @Nullable Failure admit(Request<?> command) {
         return null;
     }
 

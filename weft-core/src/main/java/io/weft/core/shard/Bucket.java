@@ -124,6 +124,10 @@ final class Bucket {
         return tenantState;
     }
 
+    int earlierOutcomes() {
+        return history.size();
+    }
+
     /** Makes the publisher's next batch lost. */
     void skip(int row, int messages) {
         if (publishers.has(row, Publishers.STOP_AT_LOSS)) {
@@ -151,6 +155,8 @@ final class Bucket {
             notes.drop(name.firstId);
             namesBySlot.remove(Buckets.slot(name.firstId));
             publishers.remove(row(name));
+        } else if (change instanceof Change.OutcomesForgotten forgotten) {
+            history.keepAtMost(forgotten.kept());
         } else {
             tenantState().apply(((Change.TenantChanged) change).record());
         }

@@ -34,6 +34,10 @@ sealed interface Change {
         }
     }
 
+    /** The bucket keeps only so many outcomes of its temporary names' earlier identities. Only once upgraded. */
+    @Tag(0x7B41D0E6)
+    record OutcomesForgotten(int bucket, int kept) implements Change {}
+
     @Tag(0x2CE10E8A)
     record TenantChanged(int bucket, byte[] record) implements Change {}
 }

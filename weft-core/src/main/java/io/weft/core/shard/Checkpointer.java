@@ -90,6 +90,7 @@ final class Checkpointer {
         while (step.end < limit && step.record.size() < STEP_BYTES) {
             Bucket bucket = buckets.get(step.end++);
             identities.expireIdle(bucket);
+            identities.forgetOutcomes(bucket);
             bucket.tidy(slices.grants());
             step.record.add(bucket);
         }

@@ -155,6 +155,14 @@ final class Identities {
         });
     }
 
+    /** The counts stay, so a retry whose outcome is forgotten is still not stored again. */
+    void forgetOutcomes(Bucket bucket) {
+        int most = memory.maxEarlierOutcomesInBucket();
+        if (bucket.earlierOutcomes() > most) {
+            change(new Change.OutcomesForgotten(bucket.number, most));
+        }
+    }
+
     /**
      * Forgetting a stamp refuses later opens with older ones. So it waits until room is wanted and the stamp is well in
      * the past. The grace shrinks as room is taken, to none at half, so the oldest stamps go first. A wrong clock can cause

@@ -50,7 +50,15 @@ final class NameHistory {
         List<Outcome> all = new ArrayList<>(outcomes(name));
         all.addAll(newest(unconfirmed, OF_IDENTITY));
         put(name, newest(all, OF_NAME));
-        while (size > OF_BUCKET) {
+        keepAtMost(OF_BUCKET);
+    }
+
+    int size() {
+        return size;
+    }
+
+    void keepAtMost(int most) {
+        while (size > most) {
             String longest = Collections.max(
                     outcomes.keySet(),
                     Comparator.comparing(each -> outcomes(each).size()));

@@ -225,10 +225,14 @@ final class Orderer {
             return true;
         }
         // A name also keeps up to a window of its earlier identities' outcomes.
-        int window = Outcomes.WINDOW_BATCHES * (table.has(row, Publishers.NAMED) ? 2 : 1);
-        return kept < window
-                && table.outcomes(Buckets.ofPublisher(descriptor.publisher))
-                        < memory.maxOutcomesInBucket(MAX_OUTCOMES_IN_BUCKET);
+        boolean named = table.has(row, Publishers.NAMED);
+        if (kept >= Outcomes.WINDOW_BATCHES * (named ? 2 : 1)) {
+            return false;
+        }
+        // One that has its outcomes kept frees no room until it has had so many, and would wait for good.
+        return table.outcomes(Buckets.ofPublisher(descriptor.publisher))
+                        < memory.maxOutcomesInBucket(MAX_OUTCOMES_IN_BUCKET)
+                || (named && kept - Math.max(0, table.indexOf(row, 0)) <= Outcomes.MOST_KEPT);
     }
 
     private void scheduleSweep() {

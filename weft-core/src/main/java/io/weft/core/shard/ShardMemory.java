@@ -29,11 +29,13 @@ final class ShardMemory {
     private final SequencerContext context;
     private final BucketRange buckets;
     private final MemoryShare publishers;
+    private final MemoryShare history;
     private final MemoryShare holds;
     private final MemoryShare groups;
     private @Nullable Map<?, ?> members;
     private double part;
     private long countedPublisherBytes;
+    private long countedHistoryBytes;
     private long countedHoldBytes;
     private long countedGroupBytes;
     private boolean outcomesSpent;
@@ -42,6 +44,7 @@ final class ShardMemory {
         this.context = context;
         this.buckets = buckets;
         this.publishers = context.host().memory().share(MemoryUse.PUBLISHERS);
+        this.history = context.host().memory().share(MemoryUse.NAME_HISTORY);
         this.holds = context.host().memory().share(MemoryUse.HOLDS);
         this.groups = context.host().memory().share(MemoryUse.GROUPS);
     }
@@ -62,6 +65,13 @@ final class ShardMemory {
     /** A bucket may have the usual number, unless the shard's outcomes took all their memory at the last count. */
     int maxOutcomesInBucket(int usual) {
         return outcomesSpent ? fitting(usual, maxOutcomes() / buckets.size()) : usual;
+    }
+
+    /** There is no limit, unless the outcomes of names' earlier identities took all their memory at the last count. */
+    int maxEarlierOutcomesInBucket() {
+        return countedHistoryBytes > quota(history) && context.cluster().view().upgraded()
+                ? fitting(Integer.MAX_VALUE, quota(history) / OUTCOME_BYTES / buckets.size())
+                : Integer.MAX_VALUE;
     }
 
     boolean hasRoomForGroups(int bytes, int percent) {
@@ -86,27 +96,32 @@ final class ShardMemory {
         long rows = 0;
         long names = 0;
         long outcomes = 0;
+        long earlier = 0;
         for (int bucket = buckets.first(); bucket < buckets.end(); bucket++) {
             rows += buckets.publishers.size(bucket);
+            earlier += buckets.get(bucket).earlierOutcomes();
             names += buckets.get(bucket).names();
             outcomes += Math.max(0, buckets.publishers.outcomes(bucket) - buckets.publishers.size(bucket));
         }
         outcomesSpent = outcomes >= maxOutcomes();
         report(
                 rows * PUBLISHER_BYTES + names * NAME_BYTES + outcomes * OUTCOME_BYTES,
+                earlier * OUTCOME_BYTES,
                 (long) held * HOLD_BYTES,
                 groupBytes());
     }
 
     void release() {
-        report(0, 0, 0);
+        report(0, 0, 0, 0);
     }
 
-    private void report(long publisherBytes, long holdBytes, long groupBytes) {
+    private void report(long publisherBytes, long historyBytes, long holdBytes, long groupBytes) {
         publishers.take(publisherBytes - countedPublisherBytes);
+        history.take(historyBytes - countedHistoryBytes);
         holds.take(holdBytes - countedHoldBytes);
         groups.take(groupBytes - countedGroupBytes);
         countedPublisherBytes = publisherBytes;
+        countedHistoryBytes = historyBytes;
         countedHoldBytes = holdBytes;
         countedGroupBytes = groupBytes;
     }

@@ -12,9 +12,6 @@ import java.util.Set;
  * can starve another, and none waits for memory that only it could free. Any thread may use it.
  */
 public final class MemoryBudget {
-    /** The rest is for the allocator's slack, the collector, the root's log, and what one loop copies at a time. */
-    private static final int SHARED_PERCENT = 60;
-
     /** Far above any machine, and far from overflowing. */
     private static final long UNLIMITED_BYTES = 1L << 50;
 
@@ -23,7 +20,7 @@ public final class MemoryBudget {
     /** The memory is divided among {@code uses}. Any other has an empty share. */
     public MemoryBudget(long heapBytes, long bufferBytes, Set<MemoryUse> uses) {
         for (MemoryUse use : MemoryUse.values()) {
-            long shared = (use.pool == Pool.HEAP ? heapBytes : bufferBytes) / 100 * SHARED_PERCENT;
+            long shared = (use.pool == Pool.HEAP ? heapBytes : bufferBytes) / 100 * use.pool.sharedPercent;
             int weights = uses.stream()
                     .filter(other -> other.pool == use.pool)
                     .mapToInt(other -> other.weight)

@@ -89,6 +89,12 @@ public final class MemoryShare {
         return used <= limitBytes || used == bytes;
     }
 
+    /** For a use with one owner, which knows its size: counts just so many bytes, and returns whether they fit. */
+    public boolean count(long bytes) {
+        usedBytes.set(bytes);
+        return bytes <= limitBytes;
+    }
+
     public void giveBack(long bytes) {
         usedBytes.addAndGet(-bytes);
         if (awaited) {

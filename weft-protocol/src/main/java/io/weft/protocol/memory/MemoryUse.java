@@ -11,10 +11,12 @@ public enum MemoryUse {
     UNSENT_FRAMES(Pool.BUFFERS, 12, "answers that clients have not read"),
     RINGS(Pool.BUFFERS, 6, "batches that wait for their copies"),
     APPENDS(Pool.BUFFERS, 6, "copies that wait for the disk"),
+    DISK_WRITES(Pool.BUFFERS, 3, "buffers of the threads that write to the disk"),
     DISK_READS(Pool.BUFFERS, 4, "reads from the disk"),
     INDEX_CACHE(Pool.BUFFERS, 4, "cached epochs"),
     FEED_CACHE(Pool.BUFFERS, 6, "cached chunks"),
     FEED_READS(Pool.BUFFERS, 6, "reads for filtered readers"),
+    EPOCHS(Pool.BUFFERS, 3, "epochs that wait for the epoch log"),
     KAFKA_CACHE(Pool.BUFFERS, 5, "blocks for Kafka's consumers"),
     KAFKA_READS(Pool.BUFFERS, 5, "reads for Kafka's consumers"),
     KAFKA_RESPONSES(Pool.BUFFERS, 4, "responses to Kafka's clients"),
@@ -24,8 +26,11 @@ public enum MemoryUse {
     FILTERS(Pool.HEAP, 2, "readers' filters"),
     PARKED(Pool.HEAP, 2, "parked batches"),
     HOLDS(Pool.HEAP, 2, "held batches"),
-    PUBLISHERS(Pool.HEAP, 12, "publishers and their names"),
-    GROUPS(Pool.HEAP, 17, "groups"),
+    PUBLISHERS(Pool.HEAP, 14, "publishers and their names"),
+    NAME_HISTORY(Pool.HEAP, 2, "outcomes of temporary names' earlier publishers"),
+    GROUPS(Pool.HEAP, 21, "groups"),
+    ROOT_LOG(Pool.HEAP, 4, "entries of the root's log"),
+    CATALOG(Pool.HEAP, 4, "segments in the catalog"),
     KAFKA_REQUESTS(Pool.HEAP, 6, "requests of Kafka's clients"),
     KAFKA_SCANS(Pool.HEAP, 10, "batches that are expanded for Kafka's consumers"),
     KAFKA_GROUPS(Pool.HEAP, 4, "members of Kafka's groups");
@@ -34,14 +39,16 @@ public enum MemoryUse {
     final int weight;
     final String description;
 
-    /** The two kinds of memory, each with the option that sets its size. */
+    /** The two kinds of memory, each with the option that sets its size. What is not shared is for the allocator's slack, the collector, the root's snapshot, and what one loop copies at a time. */
     enum Pool {
-        HEAP("-Xmx"),
-        BUFFERS("-XX:MaxDirectMemorySize");
+        HEAP("-Xmx", 70),
+        BUFFERS("-XX:MaxDirectMemorySize", 60);
 
         final String option;
+        final int sharedPercent;
 
-        Pool(String option) {
+        Pool(String option, int sharedPercent) {
+            this.sharedPercent = sharedPercent;
             this.option = option;
         }
     }

@@ -12,6 +12,9 @@ public final class Outcomes {
     /** How many batches a publisher may have at or above its confirmed mark. More get {@link #RETRY}. */
     public static final int WINDOW_BATCHES = 4096;
 
+    /** How many outcomes that it has had a publisher may leave unconfirmed, for its name's next one. */
+    public static final int MOST_KEPT = 16;
+
     /** Final. The value is the position of the batch's first message. */
     public static final byte ORDERED = 0;
 

@@ -13,14 +13,14 @@ class MemoryBudgetTest {
             MemoryBudget.unlimited().with(MemoryUse.APPENDS, 100).share(MemoryUse.APPENDS);
 
     @Test
-    void theUsesOfANodeShareThreeFifthsOfItsMemory() {
+    void theUsesOfANodeShareAFixedPartOfItsMemory() {
         for (Set<MemoryUse> uses :
                 List.of(EnumSet.allOf(MemoryUse.class), Set.of(MemoryUse.FEED_CACHE, MemoryUse.USERS))) {
             MemoryBudget budget = new MemoryBudget(1_000_000, 2_000_000, uses);
             assertThat(EnumSet.allOf(MemoryUse.class).stream()
                             .mapToLong(use -> budget.share(use).limitBytes())
                             .sum())
-                    .isBetween(1_799_000L, 1_800_000L);
+                    .isBetween(1_899_000L, 1_900_000L);
         }
     }
 

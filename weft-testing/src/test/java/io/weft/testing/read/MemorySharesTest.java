@@ -1,10 +1,12 @@
 package io.weft.testing.read;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.GroupInfo;
 import io.weft.client.Publisher;
+import io.weft.client.PublisherBuilder;
 import io.weft.client.Weft;
 import io.weft.protocol.admin.AccessMessages.AddUser;
 import io.weft.protocol.admin.AccessMessages.RevokeUser;
@@ -15,6 +17,7 @@ import io.weft.protocol.group.GroupMessages.ListGroups;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
@@ -23,6 +26,7 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -140,6 +144,105 @@ class MemorySharesTest {
                 () -> uses.stream().flatMap(this::shares).allMatch(share -> share.usedBytes() == 0));
     }
 
+    /** With two relays, one pulls each stripe from the other. Every batch is larger than a pull's credit. */
+    @Test
+    void aRelayDropsWhatItPulledAheadBeyondItsShare() {
+        cluster.addNode("relay");
+        cluster.addNode("relay");
+        limit(MemoryUse.FEED_READS, 64 << 10);
+        scene.valueBytes(4_000).start().publish(2_000);
+        List<App> apps = IntStream.range(0, 20)
+                .mapToObj(i -> scene.app(
+                                "app" + i, reader -> reader.from(100L * i).bufferBytes(1024))
+                        .polling(false))
+                .toList();
+
+        assertThat(peakBytes(MemoryUse.FEED_READS, 500)).isBetween(1L, 128L << 10);
+        scene.assertRead(apps.get(18).polling(true), 1_800, sent -> true);
+        apps.forEach(app -> cluster.await(app.close()));
+        scene.runUntil(
+                "all is given back", () -> shares(MemoryUse.FEED_READS).allMatch(share -> share.usedBytes() == 0));
+    }
+
+    @Test
+    void theLogWaitsWhileEpochsThatCannotBeArchivedFillTheirShare() {
+        limit(MemoryUse.EPOCHS, 1 << 20);
+        scene.start().startLoad(Duration.ofMillis(1));
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.type() == FrameType.APPEND
+                                && !frame.body().toString(ISO_8859_1).contains("topic-")
+                        ? Verdict.DROP
+                        : Verdict.DELIVER);
+
+        assertThat(peakBytes(MemoryUse.EPOCHS, 8_000)).isBetween(1L << 20, (1L << 20) + (16 << 10));
+        assertThat(cluster.status().waitingFor()).contains("epoch log cannot be written");
+
+        cluster.world().network().intercept(frame -> Verdict.DELIVER);
+        scene.stopLoad();
+        scene.assertRead(scene.app("app", reader -> reader), 0, sent -> true);
+    }
+
+    @Test
+    void aFullCatalogTakesNoMoreBatchesUntilATrim() {
+        limit(MemoryUse.CATALOG, 16 << 10);
+        cluster.set("segment.bytes", "16KiB");
+        scene.valueBytes(1_000).start().startLoad(Duration.ofMillis(1));
+        cluster.awaitStatus("it is full", report -> report.waitingFor().contains("memory for more segments"));
+        scene.run(1_000);
+        long end = cluster.status().end();
+        scene.run(1_000);
+        assertThat(cluster.status().end()).isEqualTo(end);
+
+        cluster.await(cluster.client("admin").admin().changeSettings(Map.of("retention.bytes", "256KiB")));
+        scene.stopLoad();
+        cluster.awaitHealthy();
+    }
+
+    @Test
+    void theOutcomesOfEarlierIdentitiesAreForgottenAtTheirShare() {
+        PublisherBuilder named = temporaryNames(MemoryUse.NAME_HISTORY, 4 << 10).keepOutcomes(8);
+        IntStream.range(0, 4).forEach(opens -> openEachAndPublish(named, 10));
+        scene.run(1_000);
+
+        assertThat(peakBytes(MemoryUse.NAME_HISTORY, 1)).isLessThanOrEqualTo(4 << 10);
+        cluster.machines().forEach(machine -> machine.kill());
+        cluster.ids().forEach(cluster::start);
+        assertThat(openEachAndPublish(named, 0))
+                .allMatch(publisher -> publisher.orderedBefore() == 40)
+                .allMatch(publisher -> publisher.unconfirmedBefore().size() >= 8)
+                .anyMatch(publisher -> publisher.unconfirmedBefore().size() < 32);
+    }
+
+    @Test
+    void aPublisherThatHasItsOutcomesKeptGoesOnWhenTheirShareIsSpent() {
+        PublisherBuilder named = temporaryNames(MemoryUse.PUBLISHERS, 64 << 10).keepOutcomes(16);
+        openEachAndPublish(named, 12);
+        openEachAndPublish(named, 12);
+        scene.run(1_000);
+
+        assertThat(openEachAndPublish(named, 20)).allMatch(publisher -> publisher.orderedBefore() == 24);
+    }
+
+    private PublisherBuilder temporaryNames(MemoryUse use, long bytes) {
+        limit(use, bytes);
+        cluster.set("shard.checkpoint.time", "500ms").set("shards", "1").start();
+        return cluster.client("app").publisher().term(1);
+    }
+
+    private List<Publisher> openEachAndPublish(PublisherBuilder named, int batches) {
+        List<Publisher> all = IntStream.range(0, 25)
+                .mapToObj(i -> cluster.await(named.name("n" + i).openAsync()))
+                .toList();
+        for (int i = 0; i < batches; i++) {
+            all.stream()
+                    .map(publisher -> publisher.publish("t", new byte[1]))
+                    .toList()
+                    .forEach(cluster::await);
+        }
+        return all;
+    }
+
     @Test
     void largeRequestsWaitForEachOther() {
         limit(MemoryUse.REQUESTS, 64 << 10);
@@ -176,6 +279,16 @@ class MemorySharesTest {
     private Stream<MemoryShare> shares(MemoryUse use) {
         return cluster.machines().stream()
                 .map(machine -> Objects.requireNonNull(machine.host()).memory().share(use));
+    }
+
+    private long peakBytes(MemoryUse use, int ms) {
+        long peak = 0;
+        for (int i = 0; i < ms; i++) {
+            scene.run(1);
+            peak = Math.max(
+                    peak, shares(use).mapToLong(MemoryShare::usedBytes).max().orElseThrow());
+        }
+        return peak;
     }
 
     private long shortages(MemoryUse use) {

@@ -16,6 +16,8 @@ import io.weft.core.root.Requests;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.protocol.admin.SettingsMessages.SettingText;
+import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Request;
@@ -35,7 +37,7 @@ final class LoneCatalog implements RootState, Requests {
 
     LoneCatalog(int faults, Settings settings) {
         this.faults = faults;
-        this.catalog = new Catalog(this, settings);
+        this.catalog = new Catalog(this, settings, MemoryBudget.unlimited().share(MemoryUse.CATALOG));
         catalog.register(this);
         change(ViewChange.FactSet.of(new Upgrade.Finished(2)));
         putInForce(settings.values());
