@@ -1,5 +1,6 @@
 package io.weft.kafka;
 
+import org.apache.kafka.common.message.MetadataResponseData;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.net.netty.Transport;
 import java.util.EnumMap;
@@ -53,7 +54,9 @@ final class Apis {
             Map.entry(ApiKeys.CONSUMER_GROUP_HEARTBEAT, 1),
             Map.entry(ApiKeys.DESCRIBE_CLUSTER, 0)));
 
-    private Apis() {}
+    private static final int MANY_PARTITIONS = 2048;
+
+private Apis() {}
 
     static boolean takes(RequestHeader header) {
         return header.apiVersion() >= header.apiKey().oldestVersion()
@@ -87,7 +90,13 @@ final class Apis {
         return Stream.of();
     }
 
-    /** A response as it goes on the wire, with its size in front. */
+    /** Whether a response lists so many partitions that it should wait for memory. */
+static boolean isLarge(ApiMessage response) {
+    return response instanceof MetadataResponseData metadata
+            && metadata.topics().stream().mapToInt(topic -> topic.partitions().size()).sum() > MANY_PARTITIONS;
+}
+
+/** A response as it goes on the wire, with its size in front. */
     static ByteBuf encode(RequestHeader request, short version, ApiMessage body) {
         ResponseHeader header = request.toResponseHeader();
         ObjectSerializationCache cache = new ObjectSerializationCache();

@@ -310,8 +310,8 @@ final class Client extends ChannelInboundHandlerAdapter {
         }
         CompletableFuture<ApiMessage> answer = lane.control().handle(caller(exchange, principal), request);
         inControl = answer;
-        return onLane(answer).thenApply(exchange::encode);
-    }
+        return onLane(answer).thenCompose(body -> (Apis.isLarge(body) ? lane.fetching().unsent().room() : completedFuture(null)).thenApply(room -> exchange.encode(body)));
+}
 
     private Caller caller(Exchange exchange, Principal principal) {
         String host = "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString();

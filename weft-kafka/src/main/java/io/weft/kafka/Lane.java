@@ -1,5 +1,6 @@
 package io.weft.kafka;
 
+import io.weft.kafka.produce.OpenQueues;
 import io.weft.client.Log;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
@@ -24,7 +25,8 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
         Weft weft = Weft.inNode(List.of(loop), options.nodeAddress());
         Log log = weft.log();
         MemoryShare requests = options.memory().share(MemoryUse.KAFKA_REQUESTS);
-        return new Lane(
+        MemoryShare fetches = options.memory().share(MemoryUse.KAFKA_FETCHES);
+return new Lane(
                 loop,
                 control,
                 new Budget(loop, requests, 2 * options.threads()),
@@ -35,16 +37,18 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
                         control.listeners,
                         control.topics,
                         new Unpacker(),
-                        new Budget(loop, requests, 2 * options.threads())),
+new Budget(loop, requests, 2 * options.threads()),
+new OpenQueues(options.memory().share(MemoryUse.KAFKA_PRODUCERS), 2 * options.threads())),
                 new Fetcher.Context(
                         loop,
                         log,
                         Futures.shared(log::boundsAsync),
-                        new PartitionSummaries(loop, log, control.topics),
+                        new PartitionSummaries(loop, log, control.topics, options.memory().share(MemoryUse.KAFKA_NOTES), 2 * options.threads()),
                         control.topics,
                         cache,
                         new Budget(loop, options.memory().share(MemoryUse.KAFKA_RESPONSES), options.threads()),
-                        options.shared(),
-                        options.epochs()));
+                        new Budget(loop, fetches, 2 * options.threads()),
+new Budget(loop, fetches, 2 * options.threads()),
+options.shared(), options.epochs()));
     }
 }

@@ -88,12 +88,12 @@ final class NodeMemory {
     private boolean has(MemoryUse use) {
         Set<Role> roles = settings.get(NodeSettings.ROLES);
         return switch (use) {
-            case UNFINISHED_FRAMES, UNSENT_FRAMES, INDEX_CACHE, CONNECTIONS, REQUESTS, USERS -> true;
-            case RINGS, APPENDS, DISK_WRITES, DISK_READS, PARKED -> roles.contains(Role.BROKER);
+            case UNFINISHED_FRAMES, UNSENT_FRAMES, INDEX_CACHE, CONNECTIONS, REQUESTS, USERS, SUMMARY_QUESTIONS -> true;
+            case RINGS, APPENDS, DISK_WRITES, DISK_READS, PARKED, BATCH_NOTES -> roles.contains(Role.BROKER);
             case FEED_CACHE, FEED_READS, FILTERS -> roles.contains(Role.BROKER) || roles.contains(Role.RELAY);
-            case ROOT_LOG, EPOCHS, CATALOG -> roles.contains(Role.ROOT);
+            case ROOT_LOG, EPOCHS, CATALOG, SUMMARIES -> roles.contains(Role.ROOT);
             case HOLDS, PUBLISHERS, NAME_HISTORY, GROUPS -> roles.contains(Role.SEQUENCER);
-            case KAFKA_CACHE, KAFKA_READS, KAFKA_RESPONSES, KAFKA_REQUESTS, KAFKA_SCANS, KAFKA_GROUPS ->
+            case KAFKA_CACHE, KAFKA_READS, KAFKA_RESPONSES, KAFKA_REQUESTS, KAFKA_SCANS, KAFKA_GROUPS, KAFKA_PRODUCERS, KAFKA_FETCHES, KAFKA_NOTES ->
                 settings.get(ClusterSettings.KAFKA_PORT) != 0;
         };
     }

@@ -1,5 +1,6 @@
 package io.weft.core.group;
 
+import io.weft.client.KafkaGroups;
 import io.weft.core.cluster.Shortage;
 import io.weft.core.root.Refusal;
 import io.weft.core.shard.Tenant;
@@ -54,7 +55,10 @@ public final class Coordinator implements Tenant<GroupTable> {
     /** A list of groups ends with the bucket that takes its names past this. */
     private static final int LIST_CHARS = 128 << 10;
 
-    private final BooleanSupplier upgraded;
+    /** Once a bucket keeps this many deleted groups' fences, Kafka's groups share that of the forgotten ones. */
+private static final int OWN_FENCES = 8;
+
+private final BooleanSupplier upgraded;
 
     /** {@code upgraded} says, on any loop, whether checkpoints may be in the newest format. */
     public Coordinator(BooleanSupplier upgraded) {
@@ -83,7 +87,7 @@ public final class Coordinator implements Tenant<GroupTable> {
         route(routes, lane, ReleaseSlots.class, Coordinator::release);
         route(routes, lane, LeaveGroup.class, Coordinator::leave);
         route(routes, lane, ResetGroup.class, Coordinator::reset);
-        route(routes, lane, DeleteGroup.class, Coordinator::delete);
+        route(routes, lane, DeleteGroup.class, this::delete);
         route(routes, lane, CommitOffsets.class, Coordinator::commitOffsets);
         route(routes, lane, DescribeGroup.class, Coordinator::describe);
         route(
@@ -192,17 +196,24 @@ public final class Coordinator implements Tenant<GroupTable> {
         return recordIf(existingOrNew(bucket, reset.group()).changedAt() <= reset.revision(), bucket, reset);
     }
 
-    private static Attempt delete(Owned<GroupTable> bucket, DeleteGroup delete) {
+    private Attempt delete(Owned<GroupTable> bucket, DeleteGroup delete) {
         checkIdle(bucket, delete.group());
         Group group = bucket.state().get(delete.group());
-        return group == null
-                ? new Attempt(true, bucket.state().revision())
-                : recordIf(group.changedAt() <= delete.revision(), bucket, delete);
+        if (group == null) {
+return new Attempt(true, bucket.state().revision());
+}
+// Kafka's tools make and delete groups without end, and a fence for each would fill the bucket.
+CommitOffsets forget = new CommitOffsets(delete.group(), group.fence(), List.of(new Offset(GroupMessages.FORGET, 0, "")), delete.revision());
+boolean forgets = group.has(KafkaGroups.IDLE) && bucket.state().deletedGroups() >= OWN_FENCES && upgraded.getAsBoolean() && GroupTable.forgets(forget, group);
+return recordIf(group.changedAt() <= delete.revision(), bucket, forgets ? forget : delete);
     }
 
     private static Attempt commitOffsets(Owned<GroupTable> bucket, CommitOffsets commit) {
         Group group = existingOrNew(bucket, commit.group());
-        if (commit.fence() < group.fence()) {
+        boolean staleListener = bucket.state().get(commit.group()) == null
+ && commit.fence() < bucket.state().freeFence(commit.group())
+ && commit.offsets().stream().anyMatch(offset -> offset.name().equals(KafkaGroups.IDLE));
+if (commit.fence() < group.fence() || staleListener) {
             throw new Refusal(
                     Failure.Code.FENCED,
                     "group " + commit.group() + " has a later fence, or was deleted under this one");
@@ -214,7 +225,7 @@ public final class Coordinator implements Tenant<GroupTable> {
         }
         // A mark of deletion takes a few bytes, and is how a full table is emptied.
         if (!GroupMessages.isReserved(commit.group())
-                || !commit.offsets().stream().allMatch(group::has)
+                || !commit.offsets().stream().map(Offset::name).allMatch(group::has)
                 || commit.offsets().isEmpty()) {
             checkQuota(bucket, commit.group(), false, List.of(), commit.offsets());
         }

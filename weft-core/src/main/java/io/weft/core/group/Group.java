@@ -195,8 +195,8 @@ final class Group {
         changedAt = revision;
     }
 
-    boolean has(Offset offset) {
-        return offsets.containsKey(offset.name());
+    boolean has(String offset) {
+return offsets.containsKey(offset);
     }
 
     /** Whether storing an offset would replace or remove one, other than by the steps that delete a Kafka topic. */

@@ -94,7 +94,11 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         return Math.max(fence(name), fence(FORGOTTEN));
     }
 
-    long revision() {
+    int deletedGroups() {
+return deleted.size();
+}
+
+long revision() {
         return revision;
     }
 
@@ -217,7 +221,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     }
 
     /** A fence near the top would leave none for the bucket's other groups. */
-    private static boolean forgets(CommitOffsets commit, Group group) {
+    static boolean forgets(CommitOffsets commit, Group group) {
         return commit.offsets().stream().anyMatch(offset -> offset.name().equals(GroupMessages.FORGET))
                 && commit.fence() < Long.MAX_VALUE / 2
                 && group.lowestPosition() == GroupMessages.NO_POSITION

@@ -1,5 +1,12 @@
 package io.weft.core.summary;
 
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.OptionalLong;
+import java.util.ArrayList;
+import io.weft.protocol.summary.Contents;
+import io.weft.protocol.summary.SummaryMessages.TopicSummary;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.summary.TallyMessages.AskDoubts;
 import io.weft.core.summary.TallyMessages.Doubts;
@@ -39,7 +46,32 @@ final class EdgeScan {
         doubts.topics().forEach(topic -> ends.put(topic.topic(), new long[topic.partitions()]));
     }
 
-    /** It fails only if the root cannot be asked. */
+    /** On the root: what must be read before the log's start moves to a position. */
+static Doubts doubts(Map<String, TopicTracks> topics, long start, long to, ToLongFunction<TopicTracks> blindEnd) {
+    long from = to;
+    int room = Collector.MAX_TRACKS;
+    List<Partitioned> doubted = new ArrayList<>();
+    for (Map.Entry<String, TopicTracks> entry : topics.entrySet()) {
+        TopicTracks topic = entry.getValue();
+        int count = topic.partitionCount();
+        if (topic.partitioning > 0 && count <= room) {
+            TopicSummary summary = topic.summary(count, to, blindEnd.applyAsLong(topic), new TrackBuilder());
+            OptionalLong lowest = IntStream.range(0, count)
+                    .mapToObj(partition -> Contents.of(to, to, summary, partition))
+                    .filter(after -> Math.max(start, after.earliest()) < after.endOfLoss())
+                    .mapToLong(after -> after.earliest() - 1)
+                    .min();
+            if (lowest.isPresent()) {
+                doubted.add(new Partitioned(entry.getKey(), count));
+                from = Math.max(start, Math.min(from, lowest.getAsLong()));
+                room -= count;
+            }
+        }
+    }
+    return new Doubts(from, doubted);
+}
+
+/** It fails only if the root cannot be asked. */
     static void start(
             Cluster cluster, SummaryReader reader, long position, Runnable onDone, Consumer<Failure> onFailure) {
         cluster.askRoot(

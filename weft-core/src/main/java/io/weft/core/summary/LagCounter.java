@@ -1,5 +1,6 @@
 package io.weft.core.summary;
 
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.KafkaGroups;
 import io.weft.core.cluster.Cluster;
@@ -31,14 +32,17 @@ final class LagCounter {
     /** A description waits for a commit, and can take a MiB. */
     private static final int GROUPS_AT_ONCE = 32;
 
-    private static final int MAX_BACKLOGS = 1 << 18;
+    /** With its part of the summaries. */
+private static final int BACKLOG_BYTES = 512;
 
     private final SummaryReader reader;
     private final ShardRouter shards;
     private final LagRefiner refiner;
+private final MemoryShare memory;
     private final ArrayDeque<Question> questions = new ArrayDeque<>();
 
-    LagCounter(Cluster cluster, SummaryReader reader) {
+    LagCounter(Cluster cluster, SummaryReader reader, MemoryShare memory) {
+this.memory = memory;
         this.reader = reader;
         this.shards = new ShardRouter(cluster);
         this.refiner = new LagRefiner(cluster.loop(), reader);
@@ -60,7 +64,8 @@ final class LagCounter {
         private final List<GroupBacklog> groups = new ArrayList<>();
         private final Map<Partitioned, Summary> summaries = new HashMap<>();
         private Map<String, Offset> partitionCounts = Map.of();
-        private int describing;
+        private long takenBytes;
+private int describing;
         private boolean failed;
 
         Question(List<String> names, boolean withShares, long below, Reply<Lags> reply) {
@@ -94,9 +99,14 @@ final class LagCounter {
 
         private void onDescribed() {
             describing--;
-            if (backlogs.size() > MAX_BACKLOGS) {
-                fail(new Failure(Failure.Code.FULL, "these groups have too many topics and members: ask for fewer"));
-            }
+            if (!failed) {
+long bytes = (long) backlogs.size() * BACKLOG_BYTES;
+memory.take(bytes - takenBytes);
+takenBytes = bytes;
+if (bytes > memory.limitBytes()) {
+fail(memory.refusal(Failure.Code.FULL, "ask for fewer groups, since these have many topics, partitions or members"));
+}
+}
             while (!failed && describing < GROUPS_AT_ONCE && !undescribed.isEmpty()) {
                 String name = undescribed.remove();
                 describe(
@@ -156,7 +166,8 @@ final class LagCounter {
         }
 
         private void startNext() {
-            questions.remove();
+            memory.giveBack(takenBytes);
+questions.remove();
             if (!questions.isEmpty()) {
                 questions.element().start();
             }

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 final class LagRefiner {
     private static final long STOPPED_POSITIONS = 1 << 17;
     private static final long RUNNING_POSITIONS = 1 << 11;
-    private static final int MAX_REMEMBERED = 1 << 12;
+    private static final int MAX_REMEMBERED_BYTES = 2 << 20;
 
     /** A range is read for at most this many backlogs of one topic, since each of them looks at every message. */
     private static final int MAX_SHARING = 64;
@@ -36,6 +36,7 @@ final class LagRefiner {
     private final Map<Backlog.Key, Backlog.Passed> remembered = new LinkedHashMap<>(16, 0.75f, true);
     private long creditNs = MOST_CREDIT_NS;
     private long earnedUntilNs;
+private int rememberedBytes;
 
     LagRefiner(Loop loop, SummaryReader reader) {
         this.loop = loop;
@@ -123,9 +124,15 @@ final class LagRefiner {
 
     /** An estimate is remembered too if all the credit was not enough, so that it is not tried again. */
     private void remember(Backlog backlog) {
-        remembered.put(backlog.key, backlog.passed());
-        if (remembered.size() > MAX_REMEMBERED) {
-            remembered.remove(remembered.keySet().iterator().next());
-        }
-    }
+        rememberedBytes += remembered.put(backlog.key, backlog.passed()) == null ? bytes(backlog.key) : 0;
+while (rememberedBytes > MAX_REMEMBERED_BYTES) {
+Backlog.Key oldest = remembered.keySet().iterator().next();
+remembered.remove(oldest);
+rememberedBytes -= bytes(oldest);
+}
+}
+
+private static int bytes(Backlog.Key key) {
+return 256 + key.topic().topic().length() + Long.BYTES * key.marks().positions().length;
+}
 }

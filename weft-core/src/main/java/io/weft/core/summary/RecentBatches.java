@@ -1,5 +1,6 @@
 package io.weft.core.summary;
 
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.batch.BatchReader;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,8 +20,10 @@ public final class RecentBatches {
 
     private static final int MAX_WORDS = 1 << 20;
 
-    /** Topics come and go. With this many names it notes nothing until the ring is empty, and then numbers them afresh. */
-    private static final int MAX_TOPICS = 1 << 17;
+    /** Topics come and go. When their names take this much it notes nothing until the ring is empty, and then numbers them afresh. */
+    private static final long MAX_NAME_BYTES = 16 << 20;
+
+private static final int ENTRY_BYTES = 128;
 
     private static final long UNANSWERED = -1;
     private static final long NOT_ORDERED = -2;
@@ -30,19 +33,33 @@ public final class RecentBatches {
 
     private final Map<String, Integer> topicNumbers = new HashMap<>();
     private final AtomicLong written = new AtomicLong();
-    private long[] batchTopics = new long[1];
+    private final MemoryShare memory;
+private final int maxWords;
+private final long maxNameBytes;
+private long nameBytes;
+private long[] batchTopics = new long[1];
     private volatile String[] topics = new String[16];
     private volatile long[] ring = new long[256];
     private volatile long released;
 
-    /** On the lane's loop. Returns the note, which {@link #onAnswered} must be given once. */
+    /** It takes at most {@code limitBytes} of the share: up to two thirds for the ring, and the rest for names. */
+RecentBatches(MemoryShare memory, long limitBytes) {
+    this.memory = memory;
+    this.maxWords = (int) Math.min(MAX_WORDS, Long.highestOneBit(Math.max(ring.length, limitBytes / 3 * 2 / Long.BYTES)));
+    this.maxNameBytes = Math.min(MAX_NAME_BYTES, Math.max(ENTRY_BYTES, limitBytes - (long) Long.BYTES * maxWords));
+}
+
+/** On the lane's loop. Returns the note, which {@link #onAnswered} must be given once. */
     public long note(BatchReader batch) {
         long note = written.getPlain();
         int messages = batch.messages();
-        if (topicNumbers.size() >= MAX_TOPICS && released == note) {
-            topicNumbers.clear();
-        }
-        if (topicNumbers.size() >= MAX_TOPICS || !makeRoom(note + HEADER_WORDS + messages)) {
+        if (nameBytes >= maxNameBytes && released == note) {
+topicNumbers.clear();
+memory.giveBack(nameBytes);
+nameBytes = 0;
+}
+if (nameBytes >= maxNameBytes || !makeRoom(note + HEADER_WORDS + messages)) {
+memory.noteShortage();
             return NONE;
         }
         numberTopics(batch);
@@ -112,7 +129,7 @@ public final class RecentBatches {
         long note = released;
         for (; note < end; note += HEADER_WORDS + words[(int) note + 2 & mask]) {
             long noted = words[(int) note & mask];
-            if (noted >= position || (noted == UNANSWERED && end - note < MAX_WORDS / 2)) {
+            if (noted >= position || (noted == UNANSWERED && end - note < maxWords / 2)) {
                 break;
             }
         }
@@ -126,14 +143,15 @@ public final class RecentBatches {
     private boolean makeRoom(long end) {
         long from = released;
         long[] words = ring;
-        if (end - from > words.length && end - from <= MAX_WORDS) {
+        if (end - from > words.length && end - from <= maxWords) {
             long[] grown = new long[Integer.highestOneBit((int) (end - from) - 1) << 1];
             for (long at = from; at < written.getPlain(); at++) {
                 grown[(int) at & grown.length - 1] = words[(int) at & words.length - 1];
             }
             ring = grown;
+memory.take((long) Long.BYTES * (grown.length - words.length));
         }
-        return end - from <= MAX_WORDS;
+        return end - from <= maxWords;
     }
 
     private void numberTopics(BatchReader batch) {
@@ -152,6 +170,8 @@ public final class RecentBatches {
         names[number] = name;
         topics = names;
         topicNumbers.put(name, number);
+nameBytes += ENTRY_BYTES + name.length();
+memory.take(ENTRY_BYTES + name.length());
         return number;
     }
 }

@@ -99,7 +99,7 @@ final class SummaryReader {
                     partitions.set(at, join(partitions.get(at), recent));
                 }
             }
-            summaries.add(new TopicSummary(partitions, unknown, blindEnd, old.edge()));
+            summaries.add(new TopicSummary(partitions, unknown, blindEnd, old.edge(), old.partitionsSet()));
         }
         return new Summaries(stored.start(), stored.end(), summaries);
     }

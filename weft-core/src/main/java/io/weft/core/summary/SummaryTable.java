@@ -1,5 +1,8 @@
 package io.weft.core.summary;
 
+import java.util.stream.Stream;
+import io.weft.core.summary.TallyMessages.RoomForPartitions;
+import io.weft.core.summary.TallyMessages.AskRoomForPartitions;
 import static io.weft.core.summary.TallyMessages.WHOLE_TOPIC;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 
@@ -54,6 +57,9 @@ public final class SummaryTable implements RootPart {
     private static final int LEAST_TRACK_RUNS = 4;
     private static final int MOST_TRACK_RUNS = 256;
     private static final int MAX_TRACKS = 1 << 18;
+private static final int RUN_BYTES = Track.FIELDS * Long.BYTES;
+private static final int TRACK_BYTES = 64 + (LEAST_TRACK_RUNS + 1) * RUN_BYTES;
+private static final int TOPIC_BYTES = 320;
 
     private final RootState root;
     private final SummaryService service;
@@ -67,6 +73,10 @@ public final class SummaryTable implements RootPart {
     private long covered;
     private long partitioning;
     private int tracks;
+
+/** The most runs that any track has. It follows the number of tracks, in powers of two. */
+private int trackRuns = MOST_TRACK_RUNS;
+
 
     /** Whether this node has been asked for a summary. Only the leader's work reads it. */
     private boolean asked;
@@ -102,7 +112,8 @@ public final class SummaryTable implements RootPart {
         requests.command(FillSummary.class, this::fill);
         requests.command(PartitionTopics.class, this::partition);
         requests.command(SetEdges.class, this::setEdges);
-        requests.query(AskDoubts.class, this::doubts);
+        requests.query(AskRoomForPartitions.class, this::room);
+requests.query(AskDoubts.class, this::doubts);
         requests.query(AskStoredSummary.class, this::summarize);
         requests.query(AskStoredTotals.class, query -> totals());
     }
@@ -133,8 +144,9 @@ public final class SummaryTable implements RootPart {
         topics.clear();
         saved.topics.forEach(topic -> topics.put(topic.topic(), TopicTracks.of(topic)));
         tracks = saved.topics.stream()
-                .mapToInt(topic -> 1 + topic.partitions().size())
-                .sum();
+                .mapToInt(topic -> 1 + topic.partitions().size()).sum();
+trackRuns = runsForEach(tracks);
+report();
     }
 
     /** From a command: a topic is about to be listed. */
@@ -154,7 +166,7 @@ public final class SummaryTable implements RootPart {
         }
         int hash = Buckets.ofName(name);
         forgottenEnds[hash] = Math.max(forgottenEnds[hash], Math.max(end, topic.blindEnd(start, holes)));
-        tracks -= topics.remove(name) == null ? 0 : 1 + topic.partitions.size();
+        countTracks(topics.remove(name) == null ? 0 : -1 - topic.partitions.size());
         return true;
     }
 
@@ -258,20 +270,56 @@ public final class SummaryTable implements RootPart {
     }
 
     private void add(TrackBuilder track, Track added) {
-        int runs = Math.max(LEAST_TRACK_RUNS, Math.min(MOST_TRACK_RUNS, MAX_RUNS / tracks));
-        track.add(added).thin(runs, root.view().start());
+        track.add(added).thin(trackRuns, root.view().start());
+track.shrink(trackRuns);
+}
+
+private static int runsForEach(long tracks) {
+    return (int) Math.max(LEAST_TRACK_RUNS, Math.min(MOST_TRACK_RUNS, Long.highestOneBit(MAX_RUNS / Math.max(1, tracks))));
+}
+
+/** Tracks that get no more messages must make room for new ones too. */
+private void countTracks(int more) {
+    tracks += more;
+    int before = trackRuns;
+    trackRuns = runsForEach(tracks);
+    if (trackRuns < before) {
+        topics.values().stream()
+                .flatMap(topic -> Stream.concat(Stream.of(topic.whole), topic.partitions.stream()))
+                .forEach(track -> add(track, Track.EMPTY));
     }
+    report();
+}
+
+private void report() {
+    service.memory().take(mostBytes(topics.size(), tracks) - service.memory().usedBytes());
+}
+
+private static long mostBytes(long topics, long tracks) {
+    return topics * TOPIC_BYTES + tracks * (TRACK_BYTES + (long) (runsForEach(tracks) - LEAST_TRACK_RUNS) * RUN_BYTES);
+}
+
+/** A command cannot depend on a node's memory, so the leader is asked first. */
+private RoomForPartitions room(AskRoomForPartitions query) {
+    List<Partitioned> wanted = query.topics().stream().filter(topic -> !isSet(topic)).toList();
+    List<Partitioned> fitting = new ArrayList<>();
+    long then = tracks;
+    for (Partitioned topic : wanted) {
+        long more = then + 1 + topic.partitions();
+        if (more <= MAX_TRACKS && mostBytes(topics.size() + fitting.size() + 1L, more) <= service.memory().limitBytes()) {
+            fitting.add(topic);
+            then = more;
+        } else {
+            service.memory().noteShortage();
+        }
+    }
+    return new RoomForPartitions(fitting, fitting.size() == wanted.size());
+}
 
     private Done partition(PartitionTopics command) {
         List<Partitioned> changed =
                 command.topics().stream().filter(wanted -> !isSet(wanted)).toList();
-        if (tracks
-                        + changed.stream()
-                                .mapToLong(wanted -> 1L + wanted.partitions())
-                                .sum()
-                > MAX_TRACKS) {
-            throw new Refusal(Failure.Code.FULL, "no more than " + MAX_TRACKS + " partitions can be summarized");
-        }
+        
         for (Partitioned wanted : changed) {
             TopicTracks topic = topic(wanted.topic());
             topic.partitioning = ++partitioning;
@@ -286,9 +334,9 @@ public final class SummaryTable implements RootPart {
     }
 
     private void setPartitions(TopicTracks topic, int count) {
-        tracks -= topic.partitions.size();
-        topic.resetPartitions(count, covered);
-        tracks += topic.partitions.size();
+        int before = topic.partitions.size();
+topic.resetPartitions(count, covered);
+countTracks(topic.partitions.size() - before);
         lowerUnsortedEnd(topic, topic.unsortedEnd);
     }
 
@@ -299,7 +347,9 @@ public final class SummaryTable implements RootPart {
 
     private TopicTracks topic(String name) {
         TopicTracks topic = find(name);
-        tracks += topics.put(name, topic) == null ? 1 : 0;
+        if (topics.put(name, topic) == null) {
+countTracks(1);
+}
         return topic;
     }
 
@@ -317,28 +367,11 @@ public final class SummaryTable implements RootPart {
     private Doubts doubts(AskDoubts query) {
         long start = root.view().start();
         long to = query.position();
-        long from = to;
-        int room = Collector.MAX_TRACKS;
-        List<Partitioned> doubted = new ArrayList<>();
-        for (Map.Entry<String, TopicTracks> entry : topics.entrySet()) {
-            TopicTracks topic = entry.getValue();
-            int count = topic.partitionCount();
-            if (topic.partitioning > 0 && count <= room && start < to && to <= root.end()) {
-                long blindEnd = to > covered ? to : topic.blindEnd(to, holes);
-                TopicSummary summary = topic.summary(count, to, blindEnd, new TrackBuilder());
-                OptionalLong lowest = IntStream.range(0, count)
-                        .mapToObj(partition -> Contents.of(to, to, summary, partition))
-                        .filter(after -> Math.max(start, after.earliest()) < after.endOfLoss())
-                        .mapToLong(after -> after.earliest() - 1)
-                        .min();
-                if (lowest.isPresent()) {
-                    doubted.add(new Partitioned(entry.getKey(), count));
-                    from = Math.max(start, Math.min(from, lowest.getAsLong()));
-                    room -= count;
-                }
-            }
-        }
-        return new Doubts(from, doubted);
+        return EdgeScan.doubts(
+                start < to && to <= root.end() ? topics : Map.of(),
+                start,
+                to,
+                topic -> to > covered ? to : topic.blindEnd(to, holes));
     }
 
     private Done setEdges(SetEdges command) {

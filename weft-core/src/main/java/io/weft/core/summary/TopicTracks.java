@@ -95,8 +95,9 @@ final class TopicTracks {
 
     /** Where its messages have not been sorted into that many partitions, they may be in any. */
     TopicSummary summary(int count, long start, long blindEnd, TrackBuilder unknown) {
-        if (count == 1) {
-            return new TopicSummary(List.of(whole.build()), unknown.build(), blindEnd, edge);
+        int set = partitioning == 0 ? 0 : partitionCount();
+if (count == 1) {
+            return new TopicSummary(List.of(whole.build()), unknown.build(), blindEnd, edge, set);
         }
         boolean sorted = count == partitions.size();
         long end = sorted ? unsortedEnd : Long.MAX_VALUE;
@@ -109,8 +110,7 @@ final class TopicTracks {
         return new TopicSummary(
                 sorted ? partitionTracks() : Collections.nCopies(count, Track.EMPTY),
                 unknown.build(),
-                Math.max(blindEnd, whole.endBelow(Math.min(start, end))),
-                edge);
+                Math.max(blindEnd, whole.endBelow(Math.min(start, end))), edge, set);
     }
 
     private List<Track> partitionTracks() {

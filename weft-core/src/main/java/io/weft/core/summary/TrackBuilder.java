@@ -14,7 +14,7 @@ final class TrackBuilder {
     private static final int WIDEST_GAP = 3;
     private static final int LATEST_MS = 4;
 
-    private long[] fields = new long[FIELDS];
+    private long[] fields = Track.EMPTY.fields();
     private int runs;
 
     /** Runs that span fewer positions than this together are joined as they are added. */
@@ -97,7 +97,14 @@ final class TrackBuilder {
         }
     }
 
-    Track build() {
+    /** Gives back the room for more runs than one above a limit that it is within. */
+void shrink(int limit) {
+    if (fields.length > (limit + 1) * FIELDS) {
+        fields = Arrays.copyOf(fields, (limit + 1) * FIELDS);
+    }
+}
+
+Track build() {
         return runs == 0 ? Track.EMPTY : new Track(Arrays.copyOf(fields, runs * FIELDS));
     }
 
@@ -111,7 +118,7 @@ final class TrackBuilder {
 
     private void insert(int run, long... values) {
         if (runs * FIELDS == fields.length) {
-            fields = Arrays.copyOf(fields, 2 * fields.length);
+            fields = Arrays.copyOf(fields, Math.max(FIELDS, 2 * fields.length));
         }
         System.arraycopy(fields, run * FIELDS, fields, (run + 1) * FIELDS, (runs++ - run) * FIELDS);
         System.arraycopy(values, 0, fields, run * FIELDS, FIELDS);

@@ -1,5 +1,6 @@
 package io.weft.kafka.common;
 
+import java.util.concurrent.CompletableFuture;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
@@ -50,7 +51,16 @@ public final class Budget {
         return freeBytes > 0;
     }
 
-    public void take(long bytes) {
+    /** Completes as soon as there is room. */
+public CompletableFuture<Void> room() {
+    CompletableFuture<Void> room = new CompletableFuture<>();
+    if (hasRoomOrElse(() -> room.complete(null))) {
+        room.complete(null);
+    }
+    return room;
+}
+
+public void take(long bytes) {
         freeBytes -= bytes;
         report();
     }

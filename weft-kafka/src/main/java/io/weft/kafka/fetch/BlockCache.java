@@ -38,12 +38,11 @@ public final class BlockCache {
 
     private static final long IDLE_NS = 5_000_000_000L;
 
-    final Interests interests = new Interests();
-    final Searched searched = new Searched();
+    final Interests interests;
+final Searched searched;
     final DoubtedResets doubtedResets = new DoubtedResets();
 
-    /** For each partition, the highest latest offset that was given out here without knowing that a record lies just below it. */
-    final Map<TopicPartition, Long> guessedEnds = new ConcurrentHashMap<>();
+    
 
     private final Weft weft;
     private final long maxBytes;
@@ -71,7 +70,9 @@ public final class BlockCache {
     private volatile long droppedBelow;
 
     public BlockCache(List<? extends Loop> loops, String nodeAddress, MemoryBudget memory, long maxBytes) {
-        this.reads = memory.share(MemoryUse.KAFKA_READS);
+        this.interests = new Interests(memory.share(MemoryUse.KAFKA_NOTES), 8);
+this.searched = new Searched(memory.share(MemoryUse.KAFKA_NOTES), 8);
+this.reads = memory.share(MemoryUse.KAFKA_READS);
         this.weft = Weft.inNode(loops, nodeAddress, reads);
         long fitting = memory.share(MemoryUse.KAFKA_SCANS).limitBytes() / Batches.MAX_BYTES;
         this.maxScans = (int) Math.max(LEAST_SCANS, Math.min(MOST_SCANS, fitting));

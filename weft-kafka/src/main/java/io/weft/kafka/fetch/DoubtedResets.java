@@ -1,6 +1,9 @@
 package io.weft.kafka.fetch;
 
+import java.util.Iterator;
 import io.weft.kafka.common.Caller;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -14,11 +17,13 @@ import org.apache.kafka.common.TopicPartition;
  * <p>Some clients ask on another connection than the one that fetched, so they are known by their user, host and client id.
  */
 final class DoubtedResets {
-    private static final int MAX_ENTRIES = 4096;
+    private static final int MAX_CONSUMERS = 4096;
     private static final long KEEP_NS = 30_000_000_000L;
 
     /** The oldest comes first. */
     private final Map<Key, Entry> entries = new LinkedHashMap<>();
+
+    private int consumers;
 
     private record Key(int client, TopicPartition partition) {
         static Key of(Caller caller, TopicPartition partition) {
@@ -26,17 +31,21 @@ final class DoubtedResets {
         }
     }
 
-    private record Entry(int consumers, long toldNs) {}
+    /** Consumers with one client id are told apart by when they connected. */
+    private record Entry(Set<Long> connections, long toldNs) {}
 
     /** Returns false if there is no room, and then the consumer must not be told yet. */
-    synchronized boolean expect(Caller caller, TopicPartition partition, boolean another) {
+    synchronized boolean expect(Caller caller, TopicPartition partition) {
         expire();
+        if (consumers == MAX_CONSUMERS) {
+            return false;
+        }
         Key key = Key.of(caller, partition);
         Entry old = entries.remove(key);
-        if (entries.size() < MAX_ENTRIES) {
-            entries.put(key, new Entry(old == null ? 1 : old.consumers + (another ? 1 : 0), System.nanoTime()));
-        }
-        return entries.containsKey(key);
+        Entry entry = new Entry(old == null ? new HashSet<>(2) : old.connections, System.nanoTime());
+        entries.put(key, entry);
+        consumers += entry.connections.add(caller.connectedNs()) ? 1 : 0;
+        return true;
     }
 
     synchronized boolean isExpected(Caller caller, TopicPartition partition) {
@@ -45,15 +54,23 @@ final class DoubtedResets {
     }
 
     synchronized void onResumed(Caller caller, TopicPartition partition) {
-        entries.computeIfPresent(
-                Key.of(caller, partition),
-                (key, old) -> old.consumers == 1 ? null : new Entry(old.consumers - 1, old.toldNs));
+        if (consumers > 0) {
+            entries.computeIfPresent(Key.of(caller, partition), (key, entry) -> {
+                consumers -= entry.connections.remove(caller.connectedNs()) ? 1 : 0;
+                return entry.connections.isEmpty() ? null : entry;
+            });
+        }
     }
 
     private void expire() {
-        while (!entries.isEmpty()
-                && System.nanoTime() - entries.values().iterator().next().toldNs > KEEP_NS) {
-            entries.remove(entries.keySet().iterator().next());
+        Iterator<Entry> oldest = entries.values().iterator();
+        while (oldest.hasNext()) {
+            Entry entry = oldest.next();
+            if (System.nanoTime() - entry.toldNs < KEEP_NS) {
+                return;
+            }
+            consumers -= entry.connections.size();
+            oldest.remove();
         }
     }
 }

@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 public final class Fetcher {
     private static final int MAX_FETCH_BYTES = 16 << 20;
     private static final int MAX_WAIT_MS = 30_000;
+private static final int ASKED_BYTES = 512;
+private static final int REMEMBERED_BYTES = 128;
+private static final int FEW_PARTITIONS = 16;
     /** How long a fetch that has enough goes on filling itself while it is behind the log's end. */
     private static final long FILL_NS = 25_000_000;
 
@@ -55,8 +58,7 @@ public final class Fetcher {
 
     private final Context context;
 
-    /** The partitions that this connection has in {@link DoubtedResets}. */
-    private final Set<TopicPartition> doubted = new HashSet<>();
+    
 
     /** What the last fetch found of each of its partitions. So a quiet one is never read twice, nor passed by a trim. */
     private Map<TopicPartition, Vacant> vacant = Map.of();
@@ -77,6 +79,8 @@ public final class Fetcher {
      * What the connections of one loop share.
      *
      * @param unsent the records that have been gathered and not yet written to a socket
+     * @param asked the partitions of the requests that are being answered
+     * @param remembered those of which connections remember the last answer
      */
     public record Context(
             Loop loop,
@@ -85,9 +89,16 @@ public final class Fetcher {
             PartitionSummaries summaries,
             TopicTable topics,
             BlockCache cache,
-            Budget unsent,
-            Supplier<SharedSettings> shared,
-            Supplier<LeaderEpochs> epochs) {}
+            Budget unsent, Budget asked, Budget remembered, Supplier<SharedSettings> shared, Supplier<LeaderEpochs> epochs) {
+/** Answers a request about so many partitions once there is memory for them. One about a few does not wait. */
+<T> CompletableFuture<T> withMemory(int partitions, Supplier<CompletableFuture<T>> answer) {
+    long bytes = (long) partitions * ASKED_BYTES;
+    return (partitions <= FEW_PARTITIONS ? completedFuture(null) : asked.room()).thenCompose(room -> {
+        asked.take(bytes);
+        return completedFuture(null).thenCompose(now -> answer.get()).whenComplete((done, thrown) -> asked.giveBack(bytes));
+    });
+}
+}
 
     /** A range of positions in which a partition has no record. */
     private record Vacant(long from, long to) {}
@@ -104,7 +115,12 @@ public final class Fetcher {
             return completedFuture(
                     encode.apply(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code())));
         }
-        Known recent = known;
+        int partitions = request.topics().stream().mapToInt(topic -> topic.partitions().size()).sum();
+return context.withMemory(partitions, () -> fetchNow(caller, request, encode));
+}
+
+private <T> CompletableFuture<T> fetchNow(Caller caller, FetchRequestData request, Function<ApiMessage, T> encode) {
+Known recent = known;
         if (recent == null
                 || context.loop().nowNs() - recent.askedNs > REUSE_NS
                 || !goesOnReplaying(request, recent.bounds)) {
@@ -135,12 +151,21 @@ public final class Fetcher {
 
     public void close() {
         closed = true;
+remember(Map.of());
         if (walk != null) {
             walk.step(true);
         }
     }
 
-    private CompletableFuture<Bounds> askBounds() {
+    /** Without memory for it, the next fetch only has more to look up. */
+private void remember(Map<TopicPartition, Vacant> found) {
+    context.remembered().giveBack((long) vacant.size() * REMEMBERED_BYTES);
+    boolean fits = found.size() <= FEW_PARTITIONS || context.remembered().freeBytes() > 0;
+    vacant = fits && !closed ? found : Map.of();
+    context.remembered().take((long) vacant.size() * REMEMBERED_BYTES);
+}
+
+private CompletableFuture<Bounds> askBounds() {
         long askedNs = context.loop().nowNs();
         return context.bounds().get().thenApply(bounds -> {
             if (known == null || askedNs - known.askedNs >= 0) {
@@ -251,17 +276,15 @@ public final class Fetcher {
                     .setHighWatermark(own.latest())
                     .setLastStableOffset(own.latest());
             DoubtedResets resets = context.cache().doubtedResets;
-            if (wanted.fetchOffset() > end || from < own.surelyLostEnd()) {
+            if (from < bounds.start() && contents.start() < bounds.start()) {
+// Its summary has been dropped since it was asked for.
+return Errors.NOT_LEADER_OR_FOLLOWER;
+} else if (wanted.fetchOffset() > end || from < own.surelyLostEnd()) {
                 return Errors.OFFSET_OUT_OF_RANGE;
             } else if (from < own.earliest()) {
-                if (!resets.expect(caller, name, !doubted.contains(name))) {
-                    return Errors.NOT_LEADER_OR_FOLLOWER;
-                }
-                doubted.add(name);
-                return Errors.OFFSET_OUT_OF_RANGE;
-            } else if (doubted.remove(name)) {
-                resets.onResumed(caller, name);
-            }
+                return resets.expect(caller, name) ? Errors.OFFSET_OUT_OF_RANGE : Errors.NOT_LEADER_OR_FOLLOWER;
+}
+resets.onResumed(caller, name);
             Gathering partition = new Gathering(principal, topic, count, wanted, answer, room);
             partition.cursor = Math.max(from, Math.max(bounds.start(), contents.start()));
             partitions.add(partition);
@@ -318,8 +341,9 @@ public final class Fetcher {
 
         <T> T answer(Function<ApiMessage, T> encode) {
             replaying = isReplay();
-            vacant = new HashMap<>();
-            partitions.forEach(this::finish);
+            Map<TopicPartition, Vacant> found = new HashMap<>();
+partitions.forEach(partition -> finish(partition, found));
+remember(found);
             return encode.apply(response);
         }
 
@@ -330,14 +354,16 @@ public final class Fetcher {
         }
 
         /** A client knows that it is at a partition's end when its offset is the high watermark. */
-        private void finish(Gathering partition) {
+        private void finish(Gathering partition, Map<TopicPartition, Vacant> found) {
             if (!context.topics().isResolved(partition.topic)
                     || context.topics().partitions(partition.topic) != partition.partitions) {
                 // The topic may have been deleted during the wait, and have come back with other partitions.
                 partition.response.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
                 return;
             }
-            long guessedEnd = context.cache().guessedEnds.getOrDefault(partition.name, 0L);
+            Contents contents = context.summaries().of(partition.name, partition.partitions);
+// No record need lie just below a latest offset: it may be a guess, or a recovery may have given that record up.
+long guessedEnd = Math.max(context.cache().searched.guessedEnd(partition.name), contents.known().end());
             if (!partition.isDone()
                     && partition.isEmpty()
                     && partition.nextOffset() < guessedEnd
@@ -348,12 +374,10 @@ public final class Fetcher {
             if (partition.isDone() || partition.cursor < end) {
                 watermark = Math.max(
                         partition.cursor + 1,
-                        context.summaries()
-                                .of(partition.name, partition.partitions)
-                                .latest());
+                        contents.latest());
                 context.summaries().refreshSoon(partition.topic);
             }
-            vacant.put(partition.name, new Vacant(partition.nextOffset(), partition.cursor));
+            found.put(partition.name, new Vacant(partition.nextOffset(), partition.cursor));
             partition
                     .response
                     .setRecords(partition.records())

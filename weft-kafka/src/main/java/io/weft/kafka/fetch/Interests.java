@@ -1,5 +1,6 @@
 package io.weft.kafka.fetch;
 
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.kafka.topic.TopicTable;
 import java.util.HashMap;
 import java.util.List;
@@ -13,13 +14,17 @@ import org.jspecify.annotations.Nullable;
  * much further back than if it held the whole log. Any thread may use it.
  *
  * <p>A partition is in every selection from the version at which it was added, for as long as any walk holds it. Only
- * one that nobody holds can be forgotten. There are no more entries than the cluster has partitions.
+ * one that nobody holds can be forgotten. That is done early when they outgrow their memory.
  */
 final class Interests {
     private static final long FORGET_NS = 60_000_000_000L;
+private static final int ENTRY_BYTES = 160;
 
     private final Map<Key, Entry> entries = new HashMap<>();
-    private long version;
+    private final MemoryShare share;
+private final long maxEntries;
+private int keptEntries;
+private long version;
     private @Nullable Selection selection;
     private long sweptNs = System.nanoTime();
 
@@ -48,17 +53,27 @@ final class Interests {
         }
     }
 
-    /** Returns the version from which selections have all of these. */
+    Interests(MemoryShare share, int parts) {
+this.share = share;
+this.maxEntries = share.limitBytes() / parts / ENTRY_BYTES;
+}
+
+/** Returns the version from which selections have all of these. */
     synchronized long hold(List<? extends Partition> partitions) {
         long since = 0;
+int before = entries.size();
         for (Partition partition : partitions) {
             Entry entry = entries.computeIfAbsent(Key.of(partition), absent -> new Entry(++version));
             entry.holders++;
             entry.usedSinceSweep = true;
             since = Math.max(since, entry.since);
         }
-        return since;
-    }
+        share.take((long) ENTRY_BYTES * (entries.size() - before));
+if (entries.size() > keptEntries + maxEntries) {
+sweep(true);
+}
+return since;
+}
 
     synchronized void release(List<? extends Partition> partitions) {
         partitions.forEach(partition -> Objects.requireNonNull(entries.get(Key.of(partition))).holders--);
@@ -66,10 +81,7 @@ final class Interests {
 
     synchronized Selection selection() {
         if (System.nanoTime() - sweptNs > FORGET_NS) {
-            sweptNs = System.nanoTime();
-            entries.values().removeIf(entry -> entry.holders == 0 && !entry.usedSinceSweep);
-            entries.values().forEach(entry -> entry.usedSinceSweep = false);
-            selection = null;
+            sweep(false);
         }
         if (selection == null || selection.version() != version) {
             Map<String, boolean[]> wanted = new HashMap<>();
@@ -84,5 +96,15 @@ final class Interests {
             selection = new Selection(version, wanted.containsKey(TopicTable.WHOLE_LOG), wanted);
         }
         return selection;
-    }
+}
+
+private void sweep(boolean early) {
+int before = entries.size();
+sweptNs = System.nanoTime();
+entries.values().removeIf(entry -> entry.holders == 0 && (early || !entry.usedSinceSweep));
+entries.values().forEach(entry -> entry.usedSinceSweep = false);
+keptEntries = (int) entries.values().stream().filter(entry -> entry.holders > 0).count();
+share.giveBack((long) ENTRY_BYTES * (before - entries.size()));
+selection = null;
+}
 }

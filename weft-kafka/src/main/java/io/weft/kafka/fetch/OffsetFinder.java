@@ -56,9 +56,8 @@ public final class OffsetFinder {
                 .map(ListOffsetsTopic::name)
                 .filter(topic -> context.topics().check(principal, Right.READ, topic, 0) == Errors.NONE)
                 .toList();
-        return context.bounds()
-                .get()
-                .thenCompose(bounds -> context.summaries().refresh(topics).thenCompose(done -> find(request, bounds)));
+        int partitions = request.topics().stream().mapToInt(topic -> topic.partitions().size()).sum();
+return context.withMemory(partitions, () -> context.bounds().get().thenCompose(bounds -> context.summaries().refresh(topics).thenCompose(done -> find(request, bounds))));
     }
 
     private CompletableFuture<ListOffsetsResponseData> find(ListOffsetsRequestData request, Bounds bounds) {
@@ -125,7 +124,7 @@ public final class OffsetFinder {
                 .toList();
         if (topics.isEmpty() || context.loop().nowNs() >= deadlineNs) {
             guessed.forEach((name, answers) ->
-                    context.cache().guessedEnds.merge(name, answers.get(0).offset(), Math::max));
+                    context.cache().searched.guessed(name, answers.get(0).offset()));
             return completedFuture(null);
         }
         CompletableFuture<Void> paused = new CompletableFuture<>();

@@ -1,5 +1,7 @@
 package io.weft.kafka.fetch;
 
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.kafka.common.LruMap;
 import io.weft.client.Log;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.topic.TopicTable;
@@ -22,22 +24,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one loop has last heard of its partitions' contents. A summary stays true of the positions that it covers, so an old
- * one is only less useful. There is one question at a time, for all topics that are wanted by then.
+ * one is only less useful. There is one question at a time, for all topics that are wanted by then. Its answer is
+ * kept whatever its size, and older ones while there is memory.
  */
 public final class PartitionSummaries {
     private static final long PAUSE_NS = 500_000_000;
+private static final int TOPIC_BYTES = 512;
+private static final int TRACK_BYTES = 48;
 
     private final Loop loop;
     private final Log log;
     private final TopicTable topics;
     private final Supplier<CompletableFuture<Void>> question = Futures.shared(this::ask);
     private final Set<String> wanted = new HashSet<>();
-    private final Map<String, Summary> summaries = new HashMap<>();
+    private final LruMap<String, Summary> summaries;
     private @Nullable CompletableFuture<Void> soon;
     private long nextSoonNs = Long.MIN_VALUE;
 
-    public PartitionSummaries(Loop loop, Log log, TopicTable topics) {
-        this.loop = loop;
+    public PartitionSummaries(Loop loop, Log log, TopicTable topics, MemoryShare share, int parts) {
+this.summaries = new LruMap<>(share, parts, (topic, summary) -> true);
+this.loop = loop;
         this.log = log;
         this.topics = topics;
     }
@@ -83,16 +89,23 @@ public final class PartitionSummaries {
     private CompletableFuture<Void> ask() {
         List<String> names = List.copyOf(wanted);
         wanted.clear();
-        summaries.keySet().removeIf(name -> topics.partitions(name) == 0);
+        
         List<Partitioned> asked = names.stream()
                 .map(name -> new Partitioned(
                         name.equals(TopicTable.WHOLE_LOG) ? SummaryMessages.WHOLE_LOG : name,
                         Math.max(1, topics.partitions(name))))
                 .toList();
         return log.summarizeAsync(asked).thenAccept(answers -> {
-            for (int i = 0; i < names.size(); i++) {
-                summaries.put(names.get(i), answers.get(i));
-            }
-        });
-    }
+            names.forEach(summaries::remove);
+summaries.makeRoom(answers.stream().mapToLong(PartitionSummaries::bytes).sum());
+for (int i = 0; i < names.size(); i++) {
+summaries.put(names.get(i), answers.get(i), bytes(answers.get(i)));
+}
+});
+}
+
+private static long bytes(Summary summary) {
+TopicSummary topic = summary.topic();
+return TOPIC_BYTES + (topic == null ? 0 : topic.partitions().stream().mapToLong(track -> TRACK_BYTES + (long) Long.BYTES * track.fields().length).sum());
+}
 }

@@ -1,5 +1,7 @@
 package io.weft.kafka.produce;
 
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.kafka.common.LruMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,45 +12,53 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Hands each batch without a producer id to its partition's one writer, on whichever loop that lives. A writer is a few
- * numbers while it has no publisher. At a loop's limit of publishers, the idle ones are closed.
+ * numbers while it has no publisher. One that is dropped for lack of memory begins again as if its partition had moved.
  */
 public final class PartitionWriters {
-    private static final int MAX_OPEN = 8192;
+    private static final int WRITER_BYTES = 320;
 
     private final List<Home> homes;
 
     /** One loop's writers. */
     private static final class Home {
         final Producer.Context context;
-        final Map<TopicPartition, PartitionWriter> writers = new HashMap<>();
-        final Set<PartitionWriter> open = new HashSet<>();
+        final LruMap<TopicPartition, PartitionWriter> writers;
 
-        Home(Producer.Context context) {
+        Home(Producer.Context context, MemoryShare share, int parts) {
             this.context = context;
+            this.writers = new LruMap<>(share, parts, (partition, writer) -> {
+                if (writer.isIdle()) {
+                    writer.dropPublisher();
+                    context.open().remove(writer);
+                }
+                return writer.isIdle();
+            });
         }
 
         void add(TopicPartition partition, Append append) {
-            PartitionWriter writer = writers.computeIfAbsent(partition, key -> new PartitionWriter(context, key));
-            if (open.size() >= MAX_OPEN && !open.contains(writer)) {
-                open.stream().filter(PartitionWriter::isIdle).forEach(PartitionWriter::dropPublisher);
-                if (!open.removeIf(PartitionWriter::isIdle)) {
-                    append.fail(Errors.REQUEST_TIMED_OUT, "this listener has too many partitions in flight");
-                    return;
-                }
+            PartitionWriter writer = writers.get(partition);
+            long bytes = WRITER_BYTES + partition.topic().length();
+            if (writer == null && writers.makeRoom(bytes)) {
+                writer = new PartitionWriter(context, partition);
+                writers.put(partition, writer, bytes);
             }
-            open.add(writer);
-            writer.add(append);
+            if (writer != null && (context.open().touch(writer) || context.open().add(writer, writer::dropPublisher))) {
+                writer.add(append);
+            } else {
+                append.fail(Errors.REQUEST_TIMED_OUT, OpenQueues.NO_ROOM);
+            }
         }
     }
 
-    public PartitionWriters(List<Producer.Context> loops) {
-        homes = loops.stream().map(Home::new).toList();
+    /** The writers may take {@code 1 / parts} of the share on each loop. */
+    public PartitionWriters(List<Producer.Context> loops, MemoryShare share, int parts) {
+        homes = loops.stream().map(context -> new Home(context, share, parts)).toList();
     }
 
     /** From any thread. One thread's batches keep their order. */
     void add(Append append) {
         TopicPartition partition = new TopicPartition(append.topic, append.partition);
-        // A listener leads every n-th partition, so plain hashes could all fall to one loop.
+        // During an upgrade a listener leads every n-th partition, so plain hashes could all fall to one loop.
         Home home = homes.get((partition.hashCode() * 0x9E3779B9 >>> 16) % homes.size());
         home.context.loop().execute(() -> home.add(partition, append));
     }

@@ -28,10 +28,10 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Answers one connection's produce requests, on its loop. Each partition is answered with Weft's full acknowledgement,
- * whatever {@code acks} says. At its limit of sequences it closes the idle ones, whose state is in the cluster.
+ * whatever {@code acks} says. 
  */
 public final class Producer {
-    private static final int MAX_SEQUENCES = 8192;
+    
 
     private final Context context;
     private final PartitionWriters writers;
@@ -51,7 +51,8 @@ public final class Producer {
             Listeners listeners,
             TopicTable topics,
             Unpacker unpacker,
-            Budget unanswered) {}
+            Budget unanswered,
+OpenQueues open) {}
 
     private record Key(long producerId, String topic, int partition) {}
 
@@ -122,7 +123,8 @@ public final class Producer {
 
     public void close() {
         origin.closed = true;
-        List.copyOf(sequences.values()).forEach(Sequence::close);
+        sequences.values().forEach(context.open()::remove);
+List.copyOf(sequences.values()).forEach(Sequence::close);
         sequences.clear();
     }
 
@@ -143,13 +145,20 @@ public final class Producer {
                             + "when this producer began: open a new producer");
         }
         Key key = new Key(append.batch.producerId(), append.topic, append.partition);
-        if (sequences.size() >= MAX_SEQUENCES && !sequences.containsKey(key)) {
-            sequences.values().stream().filter(Sequence::isIdle).forEach(Sequence::close);
-            if (!sequences.values().removeIf(Sequence::isIdle)) {
-                throw Errors.REQUEST_TIMED_OUT.exception("this connection has too many partitions in flight");
-            }
+        Sequence known = sequences.get(key);
+        if (known != null) {
+            context.open().touch(known);
+            return known;
         }
-        return sequences.computeIfAbsent(key, absent -> new Sequence(context, name(principal, key), ifForgotten));
+        Sequence sequence = new Sequence(context, name(principal, key), ifForgotten);
+        if (!context.open().add(sequence, () -> {
+            sequences.remove(key);
+            sequence.close();
+        })) {
+            throw Errors.REQUEST_TIMED_OUT.exception(OpenQueues.NO_ROOM);
+        }
+        sequences.put(key, sequence);
+        return sequence;
     }
 
     /** The principal is part of the name, so nobody can disturb another's producer. */

@@ -1,5 +1,6 @@
 package io.weft.kafka.topic;
 
+import java.util.AbstractList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.weft.kafka.common.Caller;
@@ -98,7 +99,23 @@ public final class Discovery {
                 .setPort(node.port());
     }
 
-    /** It changes with the history, of which even clients that have no epochs then warn. */
+    /** Each is made as it is written, since a listing can have 200,000 and wait for its turn. */
+private List<MetadataResponsePartition> partitions(List<Node> nodes, int epoch, String topic, int count) {
+    return new AbstractList<>() {
+        @Override
+        public MetadataResponsePartition get(int partition) {
+            List<Integer> leader = List.of(listeners.leader(nodes, topic, partition, count).id());
+            return new MetadataResponsePartition().setPartitionIndex(partition).setLeaderId(leader.get(0)).setLeaderEpoch(epoch).setReplicaNodes(leader).setIsrNodes(leader);
+        }
+
+        @Override
+        public int size() {
+            return count;
+        }
+    };
+}
+
+/** It changes with the history, of which even clients that have no epochs then warn. */
     private String clusterId(int epoch) {
         return epoch > 0 ? clusterId + "." + epoch : clusterId;
     }
@@ -153,17 +170,8 @@ public final class Discovery {
             if (request.includeTopicAuthorizedOperations()) {
                 described.setTopicAuthorizedOperations(Operations.onTopic(principal, topic));
             }
-            for (int partition = 0; error == Errors.NONE && partition < partitions; partition++) {
-                List<Integer> leader = List.of(
-                        listeners.leader(nodes, topic, partition, partitions).id());
-                described
-                        .partitions()
-                        .add(new MetadataResponsePartition()
-                                .setPartitionIndex(partition)
-                                .setLeaderId(leader.get(0))
-                                .setLeaderEpoch(epoch)
-                                .setReplicaNodes(leader)
-                                .setIsrNodes(leader));
+            if (error == Errors.NONE) {
+                described.setPartitions(partitions(nodes, epoch, topic, partitions));
             }
             response.topics().add(described);
         }

@@ -1,5 +1,7 @@
 package io.weft.kafka.topic;
 
+import io.weft.protocol.summary.SummaryMessages.TopicSummary;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -212,10 +214,21 @@ public final class TopicTable {
         return created.copy();
     }
 
+    /** If a recovery has cost a topic its entry, the summaries still have its number of partitions. */
     private CompletableFuture<Set<String>> createDefault(Collection<String> topics) {
-        return create(
-                topics.stream().collect(Collectors.toMap(topic -> topic, topic -> new Shape(defaultPartitions(), 0))),
-                true);
+        if (topics.isEmpty()) {
+            return completedFuture(Set.of());
+        }
+        List<Partitioned> asked = topics.stream().map(topic -> new Partitioned(topic, 1)).toList();
+        return weft.log().summarizeAsync(asked).thenCompose(summaries -> {
+            Map<String, Shape> wanted = new HashMap<>();
+            for (int i = 0; i < asked.size(); i++) {
+                TopicSummary summary = summaries.get(i).topic();
+                int set = summary == null ? 0 : summary.partitionsSet();
+                wanted.put(asked.get(i).topic(), new Shape(set > 0 ? set : defaultPartitions(), 0));
+            }
+            return create(wanted, true);
+        });
     }
 
     private CompletableFuture<Set<String>> attempt(Map<String, Shape> wanted, boolean revives, int attempt) {

@@ -31,6 +31,12 @@ public enum MemoryUse {
     GROUPS(Pool.HEAP, 21, "groups"),
     ROOT_LOG(Pool.HEAP, 4, "entries of the root's log"),
     CATALOG(Pool.HEAP, 4, "segments in the catalog"),
+    SUMMARIES(Pool.HEAP, 6, "summaries of Kafka's partitions"),
+    SUMMARY_QUESTIONS(Pool.HEAP, 3, "questions about summaries and lag"),
+    BATCH_NOTES(Pool.HEAP, 2, "notes of batches for the summaries"),
+    KAFKA_PRODUCERS(Pool.HEAP, 4, "partitions that Kafka's producers write"),
+    KAFKA_FETCHES(Pool.HEAP, 3, "partitions that Kafka's consumers fetch"),
+    KAFKA_NOTES(Pool.HEAP, 3, "what the listener has learned of partitions"),
     KAFKA_REQUESTS(Pool.HEAP, 6, "requests of Kafka's clients"),
     KAFKA_SCANS(Pool.HEAP, 10, "batches that are expanded for Kafka's consumers"),
     KAFKA_GROUPS(Pool.HEAP, 4, "members of Kafka's groups");

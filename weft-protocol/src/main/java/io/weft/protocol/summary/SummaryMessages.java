@@ -68,8 +68,10 @@ public final class SummaryMessages {
     /**
      * Any of the partitions may have further messages in {@code unknown}, and may have lost some below {@code blindEnd}
      * that its track does not show.
+     *
+     * @param partitionsSet the number that {@link SetPartitions} has given the topic, or 0
      */
-    public record TopicSummary(List<Track> partitions, Track unknown, long blindEnd, Edge edge) {}
+    public record TopicSummary(List<Track> partitions, Track unknown, long blindEnd, Edge edge, int partitionsSet) {}
 
     /**
      * What was read of a topic just before a trim at {@code to}.
