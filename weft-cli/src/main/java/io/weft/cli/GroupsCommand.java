@@ -237,11 +237,7 @@ final class GroupsCommand {
                             shares.get(Long.toHexString(one.id()))))
                     .toList();
             shares.keySet().retainAll(group.partitionOffsets().keySet());
-            String mode = group.position().isEmpty() ? "offsets" : group.sharedByKey() ? "shared" : "exclusive";
-            return new Summary(
-                    group.name(),
-                    mode,
-                    group.topics(),
+            return new Summary(group.name(), group.mode(), group.topicsRead(),
                     orNull(group.position()),
                     group.end(),
                     lag == null ? null : lag.messages(),

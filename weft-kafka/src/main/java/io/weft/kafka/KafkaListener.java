@@ -1,5 +1,6 @@
 package io.weft.kafka;
 
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -89,7 +90,8 @@ public final class KafkaListener {
         for (int i = 0; i < options.threads(); i++) {
             lanes.add(Lane.of(newLoop.apply("kafka-" + i), options, control, cache));
         }
-        writers = new PartitionWriters(lanes.stream().map(Lane::producing).toList(), options.memory().share(MemoryUse.KAFKA_PRODUCERS), 2 * options.threads());
+        MemoryShare producers = options.memory().share(MemoryUse.KAFKA_PRODUCERS);
+writers = new PartitionWriters(lanes.stream().map(Lane::producing).toList(), producers, producers.limitBytes() / 4 / options.threads());
         socket.pipeline().addLast(new Acceptor());
         // A connection's age is told by the log's end, so the first ones wait in the backlog until that is known.
         socket.config().setAutoRead(false);

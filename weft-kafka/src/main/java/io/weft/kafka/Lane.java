@@ -25,7 +25,8 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
         Weft weft = Weft.inNode(List.of(loop), options.nodeAddress());
         Log log = weft.log();
         MemoryShare requests = options.memory().share(MemoryUse.KAFKA_REQUESTS);
-        MemoryShare fetches = options.memory().share(MemoryUse.KAFKA_FETCHES);
+        MemoryShare producers = options.memory().share(MemoryUse.KAFKA_PRODUCERS);
+MemoryShare fetches = options.memory().share(MemoryUse.KAFKA_FETCHES);
 return new Lane(
                 loop,
                 control,
@@ -38,7 +39,7 @@ return new Lane(
                         control.topics,
                         new Unpacker(),
 new Budget(loop, requests, 2 * options.threads()),
-new OpenQueues(options.memory().share(MemoryUse.KAFKA_PRODUCERS), 2 * options.threads())),
+new OpenQueues(producers, producers.limitBytes() / 4 * 3 / options.threads())),
                 new Fetcher.Context(
                         loop,
                         log,

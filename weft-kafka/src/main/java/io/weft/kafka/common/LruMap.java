@@ -18,9 +18,9 @@ public final class LruMap<K, V> {
     private record Sized<V>(V value, long bytes) {}
 
     /** {@code release} lets an entry go, or returns false if it is in use. */
-    public LruMap(MemoryShare share, int parts, BiPredicate<K, V> release) {
+    public LruMap(MemoryShare share, long limitBytes, BiPredicate<K, V> release) {
         this.share = share;
-        this.limitBytes = share.limitBytes() / parts;
+        this.limitBytes = limitBytes;
         this.release = release;
     }
 

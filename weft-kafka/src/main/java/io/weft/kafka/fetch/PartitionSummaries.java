@@ -42,7 +42,7 @@ private static final int TRACK_BYTES = 48;
     private long nextSoonNs = Long.MIN_VALUE;
 
     public PartitionSummaries(Loop loop, Log log, TopicTable topics, MemoryShare share, int parts) {
-this.summaries = new LruMap<>(share, parts, (topic, summary) -> true);
+this.summaries = new LruMap<>(share, share.limitBytes() / parts, (topic, summary) -> true);
 this.loop = loop;
         this.log = log;
         this.topics = topics;

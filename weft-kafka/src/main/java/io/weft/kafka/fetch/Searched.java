@@ -28,8 +28,8 @@ private final LruMap<TopicPartition, Long> guessedEnds;
 
     /** The marks may take two such parts of the share, and the ends one. */
 Searched(MemoryShare share, int parts) {
-    marks = new LruMap<>(share, parts / 2, (key, known) -> true);
-    guessedEnds = new LruMap<>(share, parts, (partition, end) -> true);
+    marks = new LruMap<>(share, share.limitBytes() / parts * 2, (key, known) -> true);
+    guessedEnds = new LruMap<>(share, share.limitBytes() / parts, (partition, end) -> true);
 }
 
 synchronized long guessedEnd(TopicPartition partition) {

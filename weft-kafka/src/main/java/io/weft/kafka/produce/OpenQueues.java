@@ -8,12 +8,12 @@ public final class OpenQueues {
     static final String NO_ROOM = "this listener has too many partitions in flight";
 
 /** With its publisher and name. */
-    private static final int QUEUE_BYTES = 3 << 10;
+    private static final int QUEUE_BYTES = 2 << 10;
 
     private final LruMap<AppendQueue, Runnable> queues;
 
-    public OpenQueues(MemoryShare share, int parts) {
-        queues = new LruMap<>(share, parts, (queue, close) -> {
+    public OpenQueues(MemoryShare share, long limitBytes) {
+        queues = new LruMap<>(share, limitBytes, (queue, close) -> {
             boolean idle = queue.isIdle();
             if (idle) {
                 close.run();

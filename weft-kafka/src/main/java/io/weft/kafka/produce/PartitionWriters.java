@@ -24,9 +24,9 @@ public final class PartitionWriters {
         final Producer.Context context;
         final LruMap<TopicPartition, PartitionWriter> writers;
 
-        Home(Producer.Context context, MemoryShare share, int parts) {
+        Home(Producer.Context context, MemoryShare share, long limitBytes) {
             this.context = context;
-            this.writers = new LruMap<>(share, parts, (partition, writer) -> {
+            this.writers = new LruMap<>(share, limitBytes, (partition, writer) -> {
                 if (writer.isIdle()) {
                     writer.dropPublisher();
                     context.open().remove(writer);
@@ -50,9 +50,9 @@ public final class PartitionWriters {
         }
     }
 
-    /** The writers may take {@code 1 / parts} of the share on each loop. */
-    public PartitionWriters(List<Producer.Context> loops, MemoryShare share, int parts) {
-        homes = loops.stream().map(context -> new Home(context, share, parts)).toList();
+    /** The writers may take {@code limitBytes} of the share on each loop. */
+    public PartitionWriters(List<Producer.Context> loops, MemoryShare share, long limitBytes) {
+        homes = loops.stream().map(context -> new Home(context, share, limitBytes)).toList();
     }
 
     /** From any thread. One thread's batches keep their order. */

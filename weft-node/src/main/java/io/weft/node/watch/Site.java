@@ -56,15 +56,14 @@ public final class Site {
 
     private record GroupRow(
             String name,
-            boolean shared,
+            String mode,
             List<String> topics,
             int members,
             @Nullable Long lag) {
         static GroupRow of(GroupInfo group, @Nullable Long lag) {
             return new GroupRow(
                     group.name(),
-                    group.sharedByKey(),
-                    group.topics(),
+                    group.mode(), group.topicsRead(),
                     group.members().size(),
                     lag);
         }

@@ -153,7 +153,7 @@ function draw(overview, points) {
   fillTable('shards', status.shards.map((shard) =>
     [shard.id, `${shard.firstBucket}–${shard.endBucket - 1}`, shard.node || NONE, shard.standby || NONE]));
   fillTable('groups', groups.map((group) => [
-    group.name, group.topics.join(', ') || 'all', group.shared ? 'shared by key' : 'exclusive', group.members,
+    group.name, group.topics.join(', ') || (group.mode === 'offsets' ? '–' : 'all'), group.mode, group.members,
     group.lag?.toLocaleString('en') ?? NONE,
   ]));
 }
