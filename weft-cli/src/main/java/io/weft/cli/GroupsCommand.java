@@ -237,7 +237,10 @@ final class GroupsCommand {
                             shares.get(Long.toHexString(one.id()))))
                     .toList();
             shares.keySet().retainAll(group.partitionOffsets().keySet());
-            return new Summary(group.name(), group.mode(), group.topicsRead(),
+            return new Summary(
+                    group.name(),
+                    group.mode(),
+                    group.topicsRead(),
                     orNull(group.position()),
                     group.end(),
                     lag == null ? null : lag.messages(),

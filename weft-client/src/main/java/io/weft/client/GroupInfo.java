@@ -38,16 +38,21 @@ public record GroupInfo(
     }
 
     /** {@code shared} by key, {@code exclusive}, or {@code offsets} for one that has only named offsets, as Kafka's do. */
-public String mode() {
-    return position.isEmpty() ? "offsets" : sharedByKey ? "shared" : "exclusive";
-}
+    public String mode() {
+        return position.isEmpty() ? "offsets" : sharedByKey ? "shared" : "exclusive";
+    }
 
-/** Its topics, or for a Kafka group those in which it has offsets. */
-public List<String> topicsRead() {
-    return position.isPresent() ? topics : partitionOffsets().keySet().stream().map(name -> name.substring(0, name.indexOf('/'))).distinct().toList();
-}
+    /** Its topics, or for a Kafka group those in which it has offsets. */
+    public List<String> topicsRead() {
+        return position.isPresent()
+                ? topics
+                : partitionOffsets().keySet().stream()
+                        .map(name -> name.substring(0, name.indexOf('/')))
+                        .distinct()
+                        .toList();
+    }
 
-/** What Kafka's consumers have committed, by {@code TOPIC/PARTITION}. */
+    /** What Kafka's consumers have committed, by {@code TOPIC/PARTITION}. */
     public Map<String, Long> partitionOffsets() {
         return KafkaGroups.partitionOffsets(offsets);
     }

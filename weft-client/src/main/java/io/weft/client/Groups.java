@@ -88,8 +88,11 @@ public final class Groups {
         AskLags question = new AskLags(first.stream().map(GroupInfo::name).toList(), withShares, below);
         return log.askIfUpgraded(question)
                 .thenApply(answer -> answer.map(Lag::counted).orElseGet(() -> Lag.bounded(first)))
-.exceptionallyCompose(thrown -> first.size() > 1 && thrown.getCause() instanceof WeftException refusal && refusal.code() == Failure.Code.FULL
- ? lagsInHalves(first, withShares, below) : CompletableFuture.failedFuture(thrown))
+                .exceptionallyCompose(thrown -> first.size() > 1
+                                && thrown.getCause() instanceof WeftException refusal
+                                && refusal.code() == Failure.Code.FULL
+                        ? lagsInHalves(first, withShares, below)
+                        : CompletableFuture.failedFuture(thrown))
                 .thenCompose(lags -> lagsAsync(groups.subList(first.size(), groups.size()), withShares, below)
                         .thenApply(rest -> {
                             rest.putAll(lags);
@@ -98,16 +101,17 @@ public final class Groups {
     }
 
     /** For more than a node has the memory to count at once. */
-private CompletableFuture<Map<String, Lag>> lagsInHalves(List<GroupInfo> groups, boolean withShares, long below) {
-    int half = groups.size() / 2;
-    return lagsAsync(groups.subList(0, half), withShares, below)
-            .thenCompose(lags -> lagsAsync(groups.subList(half, groups.size()), withShares, below).thenApply(rest -> {
-                rest.putAll(lags);
-                return rest;
-            }));
-}
+    private CompletableFuture<Map<String, Lag>> lagsInHalves(List<GroupInfo> groups, boolean withShares, long below) {
+        int half = groups.size() / 2;
+        return lagsAsync(groups.subList(0, half), withShares, below)
+                .thenCompose(lags -> lagsAsync(groups.subList(half, groups.size()), withShares, below)
+                        .thenApply(rest -> {
+                            rest.putAll(lags);
+                            return rest;
+                        }));
+    }
 
-/** Makes a group resume at a position, and creates it if need be. It must have no members. */
+    /** Makes a group resume at a position, and creates it if need be. It must have no members. */
     public void reset(String group, long position) {
         weft.await(resetAsync(group, position));
     }

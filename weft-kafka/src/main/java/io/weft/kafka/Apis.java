@@ -1,6 +1,5 @@
 package io.weft.kafka;
 
-import org.apache.kafka.common.message.MetadataResponseData;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.net.netty.Transport;
 import java.util.EnumMap;
@@ -12,6 +11,7 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
@@ -56,7 +56,7 @@ final class Apis {
 
     private static final int MANY_PARTITIONS = 2048;
 
-private Apis() {}
+    private Apis() {}
 
     static boolean takes(RequestHeader header) {
         return header.apiVersion() >= header.apiKey().oldestVersion()
@@ -91,12 +91,15 @@ private Apis() {}
     }
 
     /** Whether a response lists so many partitions that it should wait for memory. */
-static boolean isLarge(ApiMessage response) {
-    return response instanceof MetadataResponseData metadata
-            && metadata.topics().stream().mapToInt(topic -> topic.partitions().size()).sum() > MANY_PARTITIONS;
-}
+    static boolean isLarge(ApiMessage response) {
+        return response instanceof MetadataResponseData metadata
+                && metadata.topics().stream()
+                                .mapToInt(topic -> topic.partitions().size())
+                                .sum()
+                        > MANY_PARTITIONS;
+    }
 
-/** A response as it goes on the wire, with its size in front. */
+    /** A response as it goes on the wire, with its size in front. */
     static ByteBuf encode(RequestHeader request, short version, ApiMessage body) {
         ResponseHeader header = request.toResponseHeader();
         ObjectSerializationCache cache = new ObjectSerializationCache();

@@ -310,8 +310,11 @@ final class Client extends ChannelInboundHandlerAdapter {
         }
         CompletableFuture<ApiMessage> answer = lane.control().handle(caller(exchange, principal), request);
         inControl = answer;
-        return onLane(answer).thenCompose(body -> (Apis.isLarge(body) ? lane.fetching().unsent().room() : completedFuture(null)).thenApply(room -> exchange.encode(body)));
-}
+        return onLane(answer)
+                .thenCompose(
+                        body -> (Apis.isLarge(body) ? lane.fetching().unsent().room() : completedFuture(null))
+                                .thenApply(room -> exchange.encode(body)));
+    }
 
     private Caller caller(Exchange exchange, Principal principal) {
         String host = "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString();

@@ -1,7 +1,5 @@
 package io.weft.kafka;
 
-import io.weft.protocol.memory.MemoryShare;
-import io.weft.protocol.memory.MemoryUse;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -16,6 +14,8 @@ import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.produce.PartitionWriters;
 import io.weft.kafka.produce.Unpacker;
 import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.netty.ConnectionLimit;
 import io.weft.protocol.net.netty.Gate;
@@ -91,7 +91,10 @@ public final class KafkaListener {
             lanes.add(Lane.of(newLoop.apply("kafka-" + i), options, control, cache));
         }
         MemoryShare producers = options.memory().share(MemoryUse.KAFKA_PRODUCERS);
-writers = new PartitionWriters(lanes.stream().map(Lane::producing).toList(), producers, producers.limitBytes() / 4 / options.threads());
+        writers = new PartitionWriters(
+                lanes.stream().map(Lane::producing).toList(),
+                producers,
+                producers.limitBytes() / 4 / options.threads());
         socket.pipeline().addLast(new Acceptor());
         // A connection's age is told by the log's end, so the first ones wait in the backlog until that is known.
         socket.config().setAutoRead(false);

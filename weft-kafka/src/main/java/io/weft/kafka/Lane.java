@@ -1,6 +1,5 @@
 package io.weft.kafka;
 
-import io.weft.kafka.produce.OpenQueues;
 import io.weft.client.Log;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
@@ -8,6 +7,7 @@ import io.weft.kafka.common.Futures;
 import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.fetch.Fetcher;
 import io.weft.kafka.fetch.PartitionSummaries;
+import io.weft.kafka.produce.OpenQueues;
 import io.weft.kafka.produce.Producer;
 import io.weft.kafka.produce.Unpacker;
 import io.weft.protocol.memory.MemoryShare;
@@ -26,8 +26,8 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
         Log log = weft.log();
         MemoryShare requests = options.memory().share(MemoryUse.KAFKA_REQUESTS);
         MemoryShare producers = options.memory().share(MemoryUse.KAFKA_PRODUCERS);
-MemoryShare fetches = options.memory().share(MemoryUse.KAFKA_FETCHES);
-return new Lane(
+        MemoryShare fetches = options.memory().share(MemoryUse.KAFKA_FETCHES);
+        return new Lane(
                 loop,
                 control,
                 new Budget(loop, requests, 2 * options.threads()),
@@ -38,18 +38,24 @@ return new Lane(
                         control.listeners,
                         control.topics,
                         new Unpacker(),
-new Budget(loop, requests, 2 * options.threads()),
-new OpenQueues(producers, producers.limitBytes() / 4 * 3 / options.threads())),
+                        new Budget(loop, requests, 2 * options.threads()),
+                        new OpenQueues(producers, producers.limitBytes() / 4 * 3 / options.threads())),
                 new Fetcher.Context(
                         loop,
                         log,
                         Futures.shared(log::boundsAsync),
-                        new PartitionSummaries(loop, log, control.topics, options.memory().share(MemoryUse.KAFKA_NOTES), 2 * options.threads()),
+                        new PartitionSummaries(
+                                loop,
+                                log,
+                                control.topics,
+                                options.memory().share(MemoryUse.KAFKA_NOTES),
+                                2 * options.threads()),
                         control.topics,
                         cache,
                         new Budget(loop, options.memory().share(MemoryUse.KAFKA_RESPONSES), options.threads()),
                         new Budget(loop, fetches, 2 * options.threads()),
-new Budget(loop, fetches, 2 * options.threads()),
-options.shared(), options.epochs()));
+                        new Budget(loop, fetches, 2 * options.threads()),
+                        options.shared(),
+                        options.epochs()));
     }
 }

@@ -93,8 +93,15 @@ final class NodeMemory {
             case FEED_CACHE, FEED_READS, FILTERS -> roles.contains(Role.BROKER) || roles.contains(Role.RELAY);
             case ROOT_LOG, EPOCHS, CATALOG, SUMMARIES -> roles.contains(Role.ROOT);
             case HOLDS, PUBLISHERS, NAME_HISTORY, GROUPS -> roles.contains(Role.SEQUENCER);
-            case KAFKA_CACHE, KAFKA_READS, KAFKA_RESPONSES, KAFKA_REQUESTS, KAFKA_SCANS, KAFKA_GROUPS, KAFKA_PRODUCERS, KAFKA_FETCHES, KAFKA_NOTES ->
-                settings.get(ClusterSettings.KAFKA_PORT) != 0;
+            case KAFKA_CACHE,
+                    KAFKA_READS,
+                    KAFKA_RESPONSES,
+                    KAFKA_REQUESTS,
+                    KAFKA_SCANS,
+                    KAFKA_GROUPS,
+                    KAFKA_PRODUCERS,
+                    KAFKA_FETCHES,
+                    KAFKA_NOTES -> settings.get(ClusterSettings.KAFKA_PORT) != 0;
         };
     }
 }

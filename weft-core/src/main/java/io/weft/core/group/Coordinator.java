@@ -56,9 +56,9 @@ public final class Coordinator implements Tenant<GroupTable> {
     private static final int LIST_CHARS = 128 << 10;
 
     /** Once a bucket keeps this many deleted groups' fences, Kafka's groups share that of the forgotten ones. */
-private static final int OWN_FENCES = 8;
+    private static final int OWN_FENCES = 8;
 
-private final BooleanSupplier upgraded;
+    private final BooleanSupplier upgraded;
 
     /** {@code upgraded} says, on any loop, whether checkpoints may be in the newest format. */
     public Coordinator(BooleanSupplier upgraded) {
@@ -200,20 +200,24 @@ private final BooleanSupplier upgraded;
         checkIdle(bucket, delete.group());
         Group group = bucket.state().get(delete.group());
         if (group == null) {
-return new Attempt(true, bucket.state().revision());
-}
-// Kafka's tools make and delete groups without end, and a fence for each would fill the bucket.
-CommitOffsets forget = new CommitOffsets(delete.group(), group.fence(), List.of(new Offset(GroupMessages.FORGET, 0, "")), delete.revision());
-boolean forgets = group.has(KafkaGroups.IDLE) && bucket.state().deletedGroups() >= OWN_FENCES && upgraded.getAsBoolean() && GroupTable.forgets(forget, group);
-return recordIf(group.changedAt() <= delete.revision(), bucket, forgets ? forget : delete);
+            return new Attempt(true, bucket.state().revision());
+        }
+        // Kafka's tools make and delete groups without end, and a fence for each would fill the bucket.
+        CommitOffsets forget = new CommitOffsets(
+                delete.group(), group.fence(), List.of(new Offset(GroupMessages.FORGET, 0, "")), delete.revision());
+        boolean forgets = group.has(KafkaGroups.IDLE)
+                && bucket.state().deletedGroups() >= OWN_FENCES
+                && upgraded.getAsBoolean()
+                && GroupTable.forgets(forget, group);
+        return recordIf(group.changedAt() <= delete.revision(), bucket, forgets ? forget : delete);
     }
 
     private static Attempt commitOffsets(Owned<GroupTable> bucket, CommitOffsets commit) {
         Group group = existingOrNew(bucket, commit.group());
         boolean staleListener = bucket.state().get(commit.group()) == null
- && commit.fence() < bucket.state().freeFence(commit.group())
- && commit.offsets().stream().anyMatch(offset -> offset.name().equals(KafkaGroups.IDLE));
-if (commit.fence() < group.fence() || staleListener) {
+                && commit.fence() < bucket.state().freeFence(commit.group())
+                && commit.offsets().stream().anyMatch(offset -> offset.name().equals(KafkaGroups.IDLE));
+        if (commit.fence() < group.fence() || staleListener) {
             throw new Refusal(
                     Failure.Code.FENCED,
                     "group " + commit.group() + " has a later fence, or was deleted under this one");

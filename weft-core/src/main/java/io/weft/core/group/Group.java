@@ -196,7 +196,7 @@ final class Group {
     }
 
     boolean has(String offset) {
-return offsets.containsKey(offset);
+        return offsets.containsKey(offset);
     }
 
     /** Whether storing an offset would replace or remove one, other than by the steps that delete a Kafka topic. */

@@ -95,10 +95,10 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     }
 
     int deletedGroups() {
-return deleted.size();
-}
+        return deleted.size();
+    }
 
-long revision() {
+    long revision() {
         return revision;
     }
 

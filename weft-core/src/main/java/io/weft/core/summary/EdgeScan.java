@@ -1,24 +1,24 @@
 package io.weft.core.summary;
 
-import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
-import java.util.OptionalLong;
-import java.util.ArrayList;
-import io.weft.protocol.summary.Contents;
-import io.weft.protocol.summary.SummaryMessages.TopicSummary;
-import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.summary.TallyMessages.AskDoubts;
 import io.weft.core.summary.TallyMessages.Doubts;
 import io.weft.core.summary.TallyMessages.NamedEdge;
 import io.weft.core.summary.TallyMessages.SetEdges;
+import io.weft.protocol.summary.Contents;
 import io.weft.protocol.summary.SummaryMessages.Edge;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import io.weft.protocol.wire.Failure;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * Reads backwards from a coming trim point, to find each Kafka partition's last message below it where the tracks are too coarse.
@@ -47,31 +47,31 @@ final class EdgeScan {
     }
 
     /** On the root: what must be read before the log's start moves to a position. */
-static Doubts doubts(Map<String, TopicTracks> topics, long start, long to, ToLongFunction<TopicTracks> blindEnd) {
-    long from = to;
-    int room = Collector.MAX_TRACKS;
-    List<Partitioned> doubted = new ArrayList<>();
-    for (Map.Entry<String, TopicTracks> entry : topics.entrySet()) {
-        TopicTracks topic = entry.getValue();
-        int count = topic.partitionCount();
-        if (topic.partitioning > 0 && count <= room) {
-            TopicSummary summary = topic.summary(count, to, blindEnd.applyAsLong(topic), new TrackBuilder());
-            OptionalLong lowest = IntStream.range(0, count)
-                    .mapToObj(partition -> Contents.of(to, to, summary, partition))
-                    .filter(after -> Math.max(start, after.earliest()) < after.endOfLoss())
-                    .mapToLong(after -> after.earliest() - 1)
-                    .min();
-            if (lowest.isPresent()) {
-                doubted.add(new Partitioned(entry.getKey(), count));
-                from = Math.max(start, Math.min(from, lowest.getAsLong()));
-                room -= count;
+    static Doubts doubts(Map<String, TopicTracks> topics, long start, long to, ToLongFunction<TopicTracks> blindEnd) {
+        long from = to;
+        int room = Collector.MAX_TRACKS;
+        List<Partitioned> doubted = new ArrayList<>();
+        for (Map.Entry<String, TopicTracks> entry : topics.entrySet()) {
+            TopicTracks topic = entry.getValue();
+            int count = topic.partitionCount();
+            if (topic.partitioning > 0 && count <= room) {
+                TopicSummary summary = topic.summary(count, to, blindEnd.applyAsLong(topic), new TrackBuilder());
+                OptionalLong lowest = IntStream.range(0, count)
+                        .mapToObj(partition -> Contents.of(to, to, summary, partition))
+                        .filter(after -> Math.max(start, after.earliest()) < after.endOfLoss())
+                        .mapToLong(after -> after.earliest() - 1)
+                        .min();
+                if (lowest.isPresent()) {
+                    doubted.add(new Partitioned(entry.getKey(), count));
+                    from = Math.max(start, Math.min(from, lowest.getAsLong()));
+                    room -= count;
+                }
             }
         }
+        return new Doubts(from, doubted);
     }
-    return new Doubts(from, doubted);
-}
 
-/** It fails only if the root cannot be asked. */
+    /** It fails only if the root cannot be asked. */
     static void start(
             Cluster cluster, SummaryReader reader, long position, Runnable onDone, Consumer<Failure> onFailure) {
         cluster.askRoot(

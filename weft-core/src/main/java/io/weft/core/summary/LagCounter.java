@@ -1,6 +1,5 @@
 package io.weft.core.summary;
 
-import io.weft.protocol.memory.MemoryShare;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.KafkaGroups;
 import io.weft.core.cluster.Cluster;
@@ -8,6 +7,7 @@ import io.weft.core.cluster.ShardRouter;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.GroupState;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.summary.Summary;
 import io.weft.protocol.summary.SummaryMessages.Lags;
@@ -33,16 +33,16 @@ final class LagCounter {
     private static final int GROUPS_AT_ONCE = 32;
 
     /** With its part of the summaries. */
-private static final int BACKLOG_BYTES = 512;
+    private static final int BACKLOG_BYTES = 512;
 
     private final SummaryReader reader;
     private final ShardRouter shards;
     private final LagRefiner refiner;
-private final MemoryShare memory;
+    private final MemoryShare memory;
     private final ArrayDeque<Question> questions = new ArrayDeque<>();
 
     LagCounter(Cluster cluster, SummaryReader reader, MemoryShare memory) {
-this.memory = memory;
+        this.memory = memory;
         this.reader = reader;
         this.shards = new ShardRouter(cluster);
         this.refiner = new LagRefiner(cluster.loop(), reader);
@@ -65,7 +65,7 @@ this.memory = memory;
         private final Map<Partitioned, Summary> summaries = new HashMap<>();
         private Map<String, Offset> partitionCounts = Map.of();
         private long takenBytes;
-private int describing;
+        private int describing;
         private boolean failed;
 
         Question(List<String> names, boolean withShares, long below, Reply<Lags> reply) {
@@ -100,13 +100,15 @@ private int describing;
         private void onDescribed() {
             describing--;
             if (!failed) {
-long bytes = (long) backlogs.size() * BACKLOG_BYTES;
-memory.take(bytes - takenBytes);
-takenBytes = bytes;
-if (bytes > memory.limitBytes()) {
-fail(memory.refusal(Failure.Code.FULL, "ask for fewer groups, since these have many topics, partitions or members"));
-}
-}
+                long bytes = (long) backlogs.size() * BACKLOG_BYTES;
+                memory.take(bytes - takenBytes);
+                takenBytes = bytes;
+                if (bytes > memory.limitBytes()) {
+                    fail(memory.refusal(
+                            Failure.Code.FULL,
+                            "ask for fewer groups, since these have many topics, partitions or members"));
+                }
+            }
             while (!failed && describing < GROUPS_AT_ONCE && !undescribed.isEmpty()) {
                 String name = undescribed.remove();
                 describe(
@@ -167,7 +169,7 @@ fail(memory.refusal(Failure.Code.FULL, "ask for fewer groups, since these have m
 
         private void startNext() {
             memory.giveBack(takenBytes);
-questions.remove();
+            questions.remove();
             if (!questions.isEmpty()) {
                 questions.element().start();
             }

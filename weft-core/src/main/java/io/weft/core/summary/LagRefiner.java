@@ -36,7 +36,7 @@ final class LagRefiner {
     private final Map<Backlog.Key, Backlog.Passed> remembered = new LinkedHashMap<>(16, 0.75f, true);
     private long creditNs = MOST_CREDIT_NS;
     private long earnedUntilNs;
-private int rememberedBytes;
+    private int rememberedBytes;
 
     LagRefiner(Loop loop, SummaryReader reader) {
         this.loop = loop;
@@ -125,14 +125,14 @@ private int rememberedBytes;
     /** An estimate is remembered too if all the credit was not enough, so that it is not tried again. */
     private void remember(Backlog backlog) {
         rememberedBytes += remembered.put(backlog.key, backlog.passed()) == null ? bytes(backlog.key) : 0;
-while (rememberedBytes > MAX_REMEMBERED_BYTES) {
-Backlog.Key oldest = remembered.keySet().iterator().next();
-remembered.remove(oldest);
-rememberedBytes -= bytes(oldest);
-}
-}
+        while (rememberedBytes > MAX_REMEMBERED_BYTES) {
+            Backlog.Key oldest = remembered.keySet().iterator().next();
+            remembered.remove(oldest);
+            rememberedBytes -= bytes(oldest);
+        }
+    }
 
-private static int bytes(Backlog.Key key) {
-return 256 + key.topic().topic().length() + Long.BYTES * key.marks().positions().length;
-}
+    private static int bytes(Backlog.Key key) {
+        return 256 + key.topic().topic().length() + Long.BYTES * key.marks().positions().length;
+    }
 }

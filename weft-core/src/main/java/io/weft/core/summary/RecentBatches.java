@@ -1,7 +1,7 @@
 package io.weft.core.summary;
 
-import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.batch.BatchReader;
+import io.weft.protocol.memory.MemoryShare;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,7 +23,7 @@ public final class RecentBatches {
     /** Topics come and go. When their names take this much it notes nothing until the ring is empty, and then numbers them afresh. */
     private static final long MAX_NAME_BYTES = 16 << 20;
 
-private static final int ENTRY_BYTES = 128;
+    private static final int ENTRY_BYTES = 128;
 
     private static final long UNANSWERED = -1;
     private static final long NOT_ORDERED = -2;
@@ -34,32 +34,33 @@ private static final int ENTRY_BYTES = 128;
     private final Map<String, Integer> topicNumbers = new HashMap<>();
     private final AtomicLong written = new AtomicLong();
     private final MemoryShare memory;
-private final int maxWords;
-private final long maxNameBytes;
-private long nameBytes;
-private long[] batchTopics = new long[1];
+    private final int maxWords;
+    private final long maxNameBytes;
+    private long nameBytes;
+    private long[] batchTopics = new long[1];
     private volatile String[] topics = new String[16];
     private volatile long[] ring = new long[256];
     private volatile long released;
 
     /** It takes at most {@code limitBytes} of the share: up to two thirds for the ring, and the rest for names. */
-RecentBatches(MemoryShare memory, long limitBytes) {
-    this.memory = memory;
-    this.maxWords = (int) Math.min(MAX_WORDS, Long.highestOneBit(Math.max(ring.length, limitBytes / 3 * 2 / Long.BYTES)));
-    this.maxNameBytes = Math.min(MAX_NAME_BYTES, Math.max(ENTRY_BYTES, limitBytes - (long) Long.BYTES * maxWords));
-}
+    RecentBatches(MemoryShare memory, long limitBytes) {
+        this.memory = memory;
+        this.maxWords =
+                (int) Math.min(MAX_WORDS, Long.highestOneBit(Math.max(ring.length, limitBytes / 3 * 2 / Long.BYTES)));
+        this.maxNameBytes = Math.min(MAX_NAME_BYTES, Math.max(ENTRY_BYTES, limitBytes - (long) Long.BYTES * maxWords));
+    }
 
-/** On the lane's loop. Returns the note, which {@link #onAnswered} must be given once. */
+    /** On the lane's loop. Returns the note, which {@link #onAnswered} must be given once. */
     public long note(BatchReader batch) {
         long note = written.getPlain();
         int messages = batch.messages();
         if (nameBytes >= maxNameBytes && released == note) {
-topicNumbers.clear();
-memory.giveBack(nameBytes);
-nameBytes = 0;
-}
-if (nameBytes >= maxNameBytes || !makeRoom(note + HEADER_WORDS + messages)) {
-memory.noteShortage();
+            topicNumbers.clear();
+            memory.giveBack(nameBytes);
+            nameBytes = 0;
+        }
+        if (nameBytes >= maxNameBytes || !makeRoom(note + HEADER_WORDS + messages)) {
+            memory.noteShortage();
             return NONE;
         }
         numberTopics(batch);
@@ -149,7 +150,7 @@ memory.noteShortage();
                 grown[(int) at & grown.length - 1] = words[(int) at & words.length - 1];
             }
             ring = grown;
-memory.take((long) Long.BYTES * (grown.length - words.length));
+            memory.take((long) Long.BYTES * (grown.length - words.length));
         }
         return end - from <= maxWords;
     }
@@ -170,8 +171,8 @@ memory.take((long) Long.BYTES * (grown.length - words.length));
         names[number] = name;
         topics = names;
         topicNumbers.put(name, number);
-nameBytes += ENTRY_BYTES + name.length();
-memory.take(ENTRY_BYTES + name.length());
+        nameBytes += ENTRY_BYTES + name.length();
+        memory.take(ENTRY_BYTES + name.length());
         return number;
     }
 }

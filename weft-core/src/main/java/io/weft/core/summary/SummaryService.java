@@ -1,9 +1,5 @@
 package io.weft.core.summary;
 
-import io.weft.core.summary.TallyMessages.AskRoomForPartitions;
-import io.weft.core.host.NodeSettings;
-import io.weft.protocol.memory.MemoryBudget;
-import io.weft.protocol.memory.MemoryShare;
 import static io.weft.protocol.summary.SummaryMessages.MAX_GROUPS_ASKED;
 import static io.weft.protocol.summary.SummaryMessages.MAX_PARTITIONS_ASKED;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
@@ -13,12 +9,16 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.host.Host;
+import io.weft.core.host.NodeSettings;
+import io.weft.core.summary.TallyMessages.AskRoomForPartitions;
 import io.weft.core.summary.TallyMessages.AskTally;
 import io.weft.core.summary.TallyMessages.PartitionTopics;
 import io.weft.core.summary.TallyMessages.Tallied;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.group.GroupMessages;
+import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
@@ -53,35 +53,38 @@ public final class SummaryService {
     private static final int MAX_REQUEST_BYTES = 4 << 20;
     private static final int MAX_OPEN_QUESTIONS = 32;
 
-/** What a partition's summary takes while it is answered: at most, and at most once all have the fewest runs. */
-private static final int MOST_PARTITION_BYTES = 20 << 10;
+    /** What a partition's summary takes while it is answered: at most, and at most once all have the fewest runs. */
+    private static final int MOST_PARTITION_BYTES = 20 << 10;
 
-private static final int LEAST_PARTITION_BYTES = 512;
-private static final int FURTHER_RUNS_BYTES = 5 << 20;
+    private static final int LEAST_PARTITION_BYTES = 512;
+    private static final int FURTHER_RUNS_BYTES = 5 << 20;
 
     private final Loop loop;
     private final List<RecentBatches> lanes = new ArrayList<>();
     private final Routes routes = new Routes();
     private final CompletableFuture<Joined> joined = new CompletableFuture<>();
     private final MemoryBudget memory;
-private final MemoryShare questions;
-private final int brokerLanes;
-private int openQuestions;
+    private final MemoryShare questions;
+    private final int brokerLanes;
+    private int openQuestions;
 
     /** What exists once the node has joined, and so before any request. */
     private record Joined(Cluster cluster, SummaryReader reader, LagCounter lags) {}
 
     public SummaryService(Host host, Agent agent) {
         loop = host.newLoop("summary");
-memory = host.memory();
-questions = memory.share(MemoryUse.SUMMARY_QUESTIONS);
-brokerLanes = host.settings().get(NodeSettings.LANES);
+        memory = host.memory();
+        questions = memory.share(MemoryUse.SUMMARY_QUESTIONS);
+        brokerLanes = host.settings().get(NodeSettings.LANES);
         routes.limitRequests(MAX_REQUEST_BYTES, host.memory().share(MemoryUse.REQUESTS))
                 .onRequest(AskTally.class, this::tally);
         onQuestion(SetPartitions.class, this::setPartitions);
         onQuestion(AskSummaries.class, this::summarize);
         onQuestion(AskLags.class, this::countLags);
-        onQuestion(AskTopicTotals.class, (AskTopicTotals request, Reply<TopicTotals> reply) -> withMemory(FURTHER_RUNS_BYTES, reply, this::countTopics));
+        onQuestion(
+                AskTopicTotals.class,
+                (AskTopicTotals request, Reply<TopicTotals> reply) ->
+                        withMemory(FURTHER_RUNS_BYTES, reply, this::countTopics));
         agent.onJoined(loop, cluster -> {
             SummaryReader reader = new SummaryReader(host, cluster);
             joined.complete(new Joined(cluster, reader, new LagCounter(cluster, reader, questions)));
@@ -92,7 +95,7 @@ brokerLanes = host.settings().get(NodeSettings.LANES);
     /** The notes for one more of the broker's lanes. Call it while the node is wired. */
     public RecentBatches newLane() {
         MemoryShare notes = memory.share(MemoryUse.BATCH_NOTES);
-RecentBatches lane = new RecentBatches(notes, notes.limitBytes() / brokerLanes);
+        RecentBatches lane = new RecentBatches(notes, notes.limitBytes() / brokerLanes);
         lanes.add(lane);
         return lane;
     }
@@ -118,11 +121,11 @@ RecentBatches lane = new RecentBatches(notes, notes.limitBytes() / brokerLanes);
     }
 
     /** For the root's tracks. */
-MemoryShare memory() {
-return memory.share(MemoryUse.SUMMARIES);
-}
+    MemoryShare memory() {
+        return memory.share(MemoryUse.SUMMARIES);
+    }
 
-/** From any loop. The task runs on this one, once the node has joined. */
+    /** From any loop. The task runs on this one, once the node has joined. */
     void execute(Consumer<SummaryReader> task) {
         joined.thenAccept(parts -> loop.execute(() -> task.accept(parts.reader)));
     }
@@ -155,38 +158,46 @@ return memory.share(MemoryUse.SUMMARIES);
     private void setPartitions(SetPartitions request, Reply<Done> reply) {
         if (FrontRoutes.isAdmin(reply)) {
             Cluster cluster = joined().cluster;
-cluster.askRoot(new AskRoomForPartitions(request.topics()), room -> {
-    Consumer<Done> onSet = room.all() ? reply::send : done -> reply.fail(Failure.Code.FULL, "the root has no memory to summarize more partitions: delete topics, or give the voters more");
-    if (room.fitting().isEmpty()) {
-        onSet.accept(new Done());
-    } else {
-        cluster.askRoot(new PartitionTopics(room.fitting()), onSet, reply::fail);
-    }
-}, reply::fail);
+            cluster.askRoot(
+                    new AskRoomForPartitions(request.topics()),
+                    room -> {
+                        Consumer<Done> onSet = room.all()
+                                ? reply::send
+                                : done -> reply.fail(
+                                        Failure.Code.FULL,
+                                        "the root has no memory to summarize more partitions: delete topics, or give the voters more");
+                        if (room.fitting().isEmpty()) {
+                            onSet.accept(new Done());
+                        } else {
+                            cluster.askRoot(new PartitionTopics(room.fitting()), onSet, reply::fail);
+                        }
+                    },
+                    reply::fail);
         }
     }
 
     private void summarize(AskSummaries request, Reply<Summaries> reply) {
         List<Partitioned> topics = request.topics();
         long partitions = topics.stream().mapToLong(Partitioned::partitions).sum();
-if (partitions > MAX_PARTITIONS_ASKED
+        if (partitions > MAX_PARTITIONS_ASKED
                 || topics.stream().map(Partitioned::topic).distinct().count() < topics.size()) {
             reply.fail(
                     Failure.Code.FULL, "ask for each topic once, and " + MAX_PARTITIONS_ASKED + " partitions at most");
         } else if (!topics.stream().allMatch(topic -> mayRead(sender(reply), topic.topic()))) {
             reply.fail(Failure.Code.DENIED, "these credentials may not read those topics. Ask for some with --read");
         } else {
-            long bytes = Math.min(partitions * MOST_PARTITION_BYTES, partitions * LEAST_PARTITION_BYTES + FURTHER_RUNS_BYTES);
-withMemory(bytes, reply, paid -> joined().reader.summarize(topics, paid::send, paid::fail));
-}
-}
-
-private <R> void withMemory(long bytes, Reply<R> reply, Consumer<Reply<R>> answer) {
-    Runnable start = () -> answer.accept(reply.then(() -> questions.giveBack(bytes)));
-    if (questions.takeOrWait(bytes, loop, start)) {
-        start.run();
+            long bytes = Math.min(
+                    partitions * MOST_PARTITION_BYTES, partitions * LEAST_PARTITION_BYTES + FURTHER_RUNS_BYTES);
+            withMemory(bytes, reply, paid -> joined().reader.summarize(topics, paid::send, paid::fail));
+        }
     }
-}
+
+    private <R> void withMemory(long bytes, Reply<R> reply, Consumer<Reply<R>> answer) {
+        Runnable start = () -> answer.accept(reply.then(() -> questions.giveBack(bytes)));
+        if (questions.takeOrWait(bytes, loop, start)) {
+            start.run();
+        }
+    }
 
     private void countLags(AskLags request, Reply<Lags> reply) {
         if (request.groups().size() > MAX_GROUPS_ASKED) {

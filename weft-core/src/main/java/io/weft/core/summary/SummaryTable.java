@@ -1,45 +1,40 @@
 package io.weft.core.summary;
 
-import java.util.stream.Stream;
-import io.weft.core.summary.TallyMessages.RoomForPartitions;
-import io.weft.core.summary.TallyMessages.AskRoomForPartitions;
 import static io.weft.core.summary.TallyMessages.WHOLE_TOPIC;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.root.Leadership;
-import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.summary.TallyMessages.AddSummary;
 import io.weft.core.summary.TallyMessages.AskDoubts;
+import io.weft.core.summary.TallyMessages.AskRoomForPartitions;
 import io.weft.core.summary.TallyMessages.AskStoredSummary;
 import io.weft.core.summary.TallyMessages.AskStoredTotals;
 import io.weft.core.summary.TallyMessages.Doubts;
 import io.weft.core.summary.TallyMessages.FillSummary;
 import io.weft.core.summary.TallyMessages.NamedTrack;
 import io.weft.core.summary.TallyMessages.PartitionTopics;
+import io.weft.core.summary.TallyMessages.RoomForPartitions;
 import io.weft.core.summary.TallyMessages.SetEdges;
 import io.weft.core.summary.TallyMessages.StoredSummary;
 import io.weft.core.summary.TallyMessages.StoredTotals;
 import io.weft.protocol.front.Buckets;
-import io.weft.protocol.summary.Contents;
 import io.weft.protocol.summary.SummaryMessages.NamedCount;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import io.weft.protocol.summary.Track;
 import io.weft.protocol.wire.Done;
-import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,9 +52,9 @@ public final class SummaryTable implements RootPart {
     private static final int LEAST_TRACK_RUNS = 4;
     private static final int MOST_TRACK_RUNS = 256;
     private static final int MAX_TRACKS = 1 << 18;
-private static final int RUN_BYTES = Track.FIELDS * Long.BYTES;
-private static final int TRACK_BYTES = 64 + (LEAST_TRACK_RUNS + 1) * RUN_BYTES;
-private static final int TOPIC_BYTES = 320;
+    private static final int RUN_BYTES = Track.FIELDS * Long.BYTES;
+    private static final int TRACK_BYTES = 64 + (LEAST_TRACK_RUNS + 1) * RUN_BYTES;
+    private static final int TOPIC_BYTES = 320;
 
     private final RootState root;
     private final SummaryService service;
@@ -74,9 +69,8 @@ private static final int TOPIC_BYTES = 320;
     private long partitioning;
     private int tracks;
 
-/** The most runs that any track has. It follows the number of tracks, in powers of two. */
-private int trackRuns = MOST_TRACK_RUNS;
-
+    /** The most runs that any track has. It follows the number of tracks, in powers of two. */
+    private int trackRuns = MOST_TRACK_RUNS;
 
     /** Whether this node has been asked for a summary. Only the leader's work reads it. */
     private boolean asked;
@@ -113,7 +107,7 @@ private int trackRuns = MOST_TRACK_RUNS;
         requests.command(PartitionTopics.class, this::partition);
         requests.command(SetEdges.class, this::setEdges);
         requests.query(AskRoomForPartitions.class, this::room);
-requests.query(AskDoubts.class, this::doubts);
+        requests.query(AskDoubts.class, this::doubts);
         requests.query(AskStoredSummary.class, this::summarize);
         requests.query(AskStoredTotals.class, query -> totals());
     }
@@ -144,9 +138,10 @@ requests.query(AskDoubts.class, this::doubts);
         topics.clear();
         saved.topics.forEach(topic -> topics.put(topic.topic(), TopicTracks.of(topic)));
         tracks = saved.topics.stream()
-                .mapToInt(topic -> 1 + topic.partitions().size()).sum();
-trackRuns = runsForEach(tracks);
-report();
+                .mapToInt(topic -> 1 + topic.partitions().size())
+                .sum();
+        trackRuns = runsForEach(tracks);
+        report();
     }
 
     /** From a command: a topic is about to be listed. */
@@ -271,55 +266,61 @@ report();
 
     private void add(TrackBuilder track, Track added) {
         track.add(added).thin(trackRuns, root.view().start());
-track.shrink(trackRuns);
-}
-
-private static int runsForEach(long tracks) {
-    return (int) Math.max(LEAST_TRACK_RUNS, Math.min(MOST_TRACK_RUNS, Long.highestOneBit(MAX_RUNS / Math.max(1, tracks))));
-}
-
-/** Tracks that get no more messages must make room for new ones too. */
-private void countTracks(int more) {
-    tracks += more;
-    int before = trackRuns;
-    trackRuns = runsForEach(tracks);
-    if (trackRuns < before) {
-        topics.values().stream()
-                .flatMap(topic -> Stream.concat(Stream.of(topic.whole), topic.partitions.stream()))
-                .forEach(track -> add(track, Track.EMPTY));
+        track.shrink(trackRuns);
     }
-    report();
-}
 
-private void report() {
-    service.memory().take(mostBytes(topics.size(), tracks) - service.memory().usedBytes());
-}
+    private static int runsForEach(long tracks) {
+        return (int) Math.max(
+                LEAST_TRACK_RUNS, Math.min(MOST_TRACK_RUNS, Long.highestOneBit(MAX_RUNS / Math.max(1, tracks))));
+    }
 
-private static long mostBytes(long topics, long tracks) {
-    return topics * TOPIC_BYTES + tracks * (TRACK_BYTES + (long) (runsForEach(tracks) - LEAST_TRACK_RUNS) * RUN_BYTES);
-}
-
-/** A command cannot depend on a node's memory, so the leader is asked first. */
-private RoomForPartitions room(AskRoomForPartitions query) {
-    List<Partitioned> wanted = query.topics().stream().filter(topic -> !isSet(topic)).toList();
-    List<Partitioned> fitting = new ArrayList<>();
-    long then = tracks;
-    for (Partitioned topic : wanted) {
-        long more = then + 1 + topic.partitions();
-        if (more <= MAX_TRACKS && mostBytes(topics.size() + fitting.size() + 1L, more) <= service.memory().limitBytes()) {
-            fitting.add(topic);
-            then = more;
-        } else {
-            service.memory().noteShortage();
+    /** Tracks that get no more messages must make room for new ones too. */
+    private void countTracks(int more) {
+        tracks += more;
+        int before = trackRuns;
+        trackRuns = runsForEach(tracks);
+        if (trackRuns < before) {
+            topics.values().stream()
+                    .flatMap(topic -> Stream.concat(Stream.of(topic.whole), topic.partitions.stream()))
+                    .forEach(track -> add(track, Track.EMPTY));
         }
+        report();
     }
-    return new RoomForPartitions(fitting, fitting.size() == wanted.size());
-}
+
+    private void report() {
+        service.memory()
+                .take(mostBytes(topics.size(), tracks) - service.memory().usedBytes());
+    }
+
+    private static long mostBytes(long topics, long tracks) {
+        return topics * TOPIC_BYTES
+                + tracks * (TRACK_BYTES + (long) (runsForEach(tracks) - LEAST_TRACK_RUNS) * RUN_BYTES);
+    }
+
+    /** A command cannot depend on a node's memory, so the leader is asked first. */
+    private RoomForPartitions room(AskRoomForPartitions query) {
+        List<Partitioned> wanted =
+                query.topics().stream().filter(topic -> !isSet(topic)).toList();
+        List<Partitioned> fitting = new ArrayList<>();
+        long then = tracks;
+        for (Partitioned topic : wanted) {
+            long more = then + 1 + topic.partitions();
+            if (more <= MAX_TRACKS
+                    && mostBytes(topics.size() + fitting.size() + 1L, more)
+                            <= service.memory().limitBytes()) {
+                fitting.add(topic);
+                then = more;
+            } else {
+                service.memory().noteShortage();
+            }
+        }
+        return new RoomForPartitions(fitting, fitting.size() == wanted.size());
+    }
 
     private Done partition(PartitionTopics command) {
         List<Partitioned> changed =
                 command.topics().stream().filter(wanted -> !isSet(wanted)).toList();
-        
+
         for (Partitioned wanted : changed) {
             TopicTracks topic = topic(wanted.topic());
             topic.partitioning = ++partitioning;
@@ -335,8 +336,8 @@ private RoomForPartitions room(AskRoomForPartitions query) {
 
     private void setPartitions(TopicTracks topic, int count) {
         int before = topic.partitions.size();
-topic.resetPartitions(count, covered);
-countTracks(topic.partitions.size() - before);
+        topic.resetPartitions(count, covered);
+        countTracks(topic.partitions.size() - before);
         lowerUnsortedEnd(topic, topic.unsortedEnd);
     }
 
@@ -348,8 +349,8 @@ countTracks(topic.partitions.size() - before);
     private TopicTracks topic(String name) {
         TopicTracks topic = find(name);
         if (topics.put(name, topic) == null) {
-countTracks(1);
-}
+            countTracks(1);
+        }
         return topic;
     }
 

@@ -67,13 +67,13 @@ final class TallyMessages {
     record NamedEdge(String topic, Edge edge) {}
 
     /** Asks which of the topics are still to be given those partitions. */
-@Tag(0x2F84C71B)
-record AskRoomForPartitions(List<Partitioned> topics) implements Request<RoomForPartitions> {}
+    @Tag(0x2F84C71B)
+    record AskRoomForPartitions(List<Partitioned> topics) implements Request<RoomForPartitions> {}
 
-/** {@code fitting} are those for which the leader has memory. */
-record RoomForPartitions(List<Partitioned> fitting, boolean all) {}
+    /** {@code fitting} are those for which the leader has memory. */
+    record RoomForPartitions(List<Partitioned> fitting, boolean all) {}
 
-@Tag(0x1C15B02B)
+    @Tag(0x1C15B02B)
     record AskStoredTotals() implements Request<StoredTotals> {}
 
     record StoredTotals(long covered, long end, List<NamedCount> topics) {}

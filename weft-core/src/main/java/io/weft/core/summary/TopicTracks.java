@@ -96,7 +96,7 @@ final class TopicTracks {
     /** Where its messages have not been sorted into that many partitions, they may be in any. */
     TopicSummary summary(int count, long start, long blindEnd, TrackBuilder unknown) {
         int set = partitioning == 0 ? 0 : partitionCount();
-if (count == 1) {
+        if (count == 1) {
             return new TopicSummary(List.of(whole.build()), unknown.build(), blindEnd, edge, set);
         }
         boolean sorted = count == partitions.size();
@@ -110,7 +110,9 @@ if (count == 1) {
         return new TopicSummary(
                 sorted ? partitionTracks() : Collections.nCopies(count, Track.EMPTY),
                 unknown.build(),
-                Math.max(blindEnd, whole.endBelow(Math.min(start, end))), edge, set);
+                Math.max(blindEnd, whole.endBelow(Math.min(start, end))),
+                edge,
+                set);
     }
 
     private List<Track> partitionTracks() {

@@ -98,13 +98,13 @@ final class TrackBuilder {
     }
 
     /** Gives back the room for more runs than one above a limit that it is within. */
-void shrink(int limit) {
-    if (fields.length > (limit + 1) * FIELDS) {
-        fields = Arrays.copyOf(fields, (limit + 1) * FIELDS);
+    void shrink(int limit) {
+        if (fields.length > (limit + 1) * FIELDS) {
+            fields = Arrays.copyOf(fields, (limit + 1) * FIELDS);
+        }
     }
-}
 
-Track build() {
+    Track build() {
         return runs == 0 ? Track.EMPTY : new Track(Arrays.copyOf(fields, runs * FIELDS));
     }
 

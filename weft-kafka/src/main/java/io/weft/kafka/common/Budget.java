@@ -1,11 +1,11 @@
 package io.weft.kafka.common;
 
-import java.util.concurrent.CompletableFuture;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One loop's part of a {@link MemoryShare}, which it can count for each record. There is room while any is left, so it is exceeded by at most one
@@ -52,15 +52,15 @@ public final class Budget {
     }
 
     /** Completes as soon as there is room. */
-public CompletableFuture<Void> room() {
-    CompletableFuture<Void> room = new CompletableFuture<>();
-    if (hasRoomOrElse(() -> room.complete(null))) {
-        room.complete(null);
+    public CompletableFuture<Void> room() {
+        CompletableFuture<Void> room = new CompletableFuture<>();
+        if (hasRoomOrElse(() -> room.complete(null))) {
+            room.complete(null);
+        }
+        return room;
     }
-    return room;
-}
 
-public void take(long bytes) {
+    public void take(long bytes) {
         freeBytes -= bytes;
         report();
     }

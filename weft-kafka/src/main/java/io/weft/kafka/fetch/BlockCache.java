@@ -14,12 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,10 +37,8 @@ public final class BlockCache {
     private static final long IDLE_NS = 5_000_000_000L;
 
     final Interests interests;
-final Searched searched;
+    final Searched searched;
     final DoubtedResets doubtedResets = new DoubtedResets();
-
-    
 
     private final Weft weft;
     private final long maxBytes;
@@ -71,8 +67,8 @@ final Searched searched;
 
     public BlockCache(List<? extends Loop> loops, String nodeAddress, MemoryBudget memory, long maxBytes) {
         this.interests = new Interests(memory.share(MemoryUse.KAFKA_NOTES), 8);
-this.searched = new Searched(memory.share(MemoryUse.KAFKA_NOTES), 8);
-this.reads = memory.share(MemoryUse.KAFKA_READS);
+        this.searched = new Searched(memory.share(MemoryUse.KAFKA_NOTES), 8);
+        this.reads = memory.share(MemoryUse.KAFKA_READS);
         this.weft = Weft.inNode(loops, nodeAddress, reads);
         long fitting = memory.share(MemoryUse.KAFKA_SCANS).limitBytes() / Batches.MAX_BYTES;
         this.maxScans = (int) Math.max(LEAST_SCANS, Math.min(MOST_SCANS, fitting));

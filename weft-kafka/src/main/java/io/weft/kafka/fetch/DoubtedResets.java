@@ -1,12 +1,12 @@
 package io.weft.kafka.fetch;
 
-import java.util.Iterator;
 import io.weft.kafka.common.Caller;
 import java.util.HashSet;
-import java.util.Set;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 
 /**

@@ -15,11 +15,9 @@ import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.summary.Contents;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -42,9 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class Fetcher {
     private static final int MAX_FETCH_BYTES = 16 << 20;
     private static final int MAX_WAIT_MS = 30_000;
-private static final int ASKED_BYTES = 512;
-private static final int REMEMBERED_BYTES = 128;
-private static final int FEW_PARTITIONS = 16;
+    private static final int ASKED_BYTES = 512;
+    private static final int REMEMBERED_BYTES = 128;
+    private static final int FEW_PARTITIONS = 16;
     /** How long a fetch that has enough goes on filling itself while it is behind the log's end. */
     private static final long FILL_NS = 25_000_000;
 
@@ -57,8 +55,6 @@ private static final int FEW_PARTITIONS = 16;
     private static final long LAG_NS = 3_000_000_000L;
 
     private final Context context;
-
-    
 
     /** What the last fetch found of each of its partitions. So a quiet one is never read twice, nor passed by a trim. */
     private Map<TopicPartition, Vacant> vacant = Map.of();
@@ -89,16 +85,22 @@ private static final int FEW_PARTITIONS = 16;
             PartitionSummaries summaries,
             TopicTable topics,
             BlockCache cache,
-            Budget unsent, Budget asked, Budget remembered, Supplier<SharedSettings> shared, Supplier<LeaderEpochs> epochs) {
-/** Answers a request about so many partitions once there is memory for them. One about a few does not wait. */
-<T> CompletableFuture<T> withMemory(int partitions, Supplier<CompletableFuture<T>> answer) {
-    long bytes = (long) partitions * ASKED_BYTES;
-    return (partitions <= FEW_PARTITIONS ? completedFuture(null) : asked.room()).thenCompose(room -> {
-        asked.take(bytes);
-        return completedFuture(null).thenCompose(now -> answer.get()).whenComplete((done, thrown) -> asked.giveBack(bytes));
-    });
-}
-}
+            Budget unsent,
+            Budget asked,
+            Budget remembered,
+            Supplier<SharedSettings> shared,
+            Supplier<LeaderEpochs> epochs) {
+        /** Answers a request about so many partitions once there is memory for them. One about a few does not wait. */
+        <T> CompletableFuture<T> withMemory(int partitions, Supplier<CompletableFuture<T>> answer) {
+            long bytes = (long) partitions * ASKED_BYTES;
+            return (partitions <= FEW_PARTITIONS ? completedFuture(null) : asked.room()).thenCompose(room -> {
+                asked.take(bytes);
+                return completedFuture(null)
+                        .thenCompose(now -> answer.get())
+                        .whenComplete((done, thrown) -> asked.giveBack(bytes));
+            });
+        }
+    }
 
     /** A range of positions in which a partition has no record. */
     private record Vacant(long from, long to) {}
@@ -115,12 +117,14 @@ private static final int FEW_PARTITIONS = 16;
             return completedFuture(
                     encode.apply(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code())));
         }
-        int partitions = request.topics().stream().mapToInt(topic -> topic.partitions().size()).sum();
-return context.withMemory(partitions, () -> fetchNow(caller, request, encode));
-}
+        int partitions = request.topics().stream()
+                .mapToInt(topic -> topic.partitions().size())
+                .sum();
+        return context.withMemory(partitions, () -> fetchNow(caller, request, encode));
+    }
 
-private <T> CompletableFuture<T> fetchNow(Caller caller, FetchRequestData request, Function<ApiMessage, T> encode) {
-Known recent = known;
+    private <T> CompletableFuture<T> fetchNow(Caller caller, FetchRequestData request, Function<ApiMessage, T> encode) {
+        Known recent = known;
         if (recent == null
                 || context.loop().nowNs() - recent.askedNs > REUSE_NS
                 || !goesOnReplaying(request, recent.bounds)) {
@@ -151,21 +155,21 @@ Known recent = known;
 
     public void close() {
         closed = true;
-remember(Map.of());
+        remember(Map.of());
         if (walk != null) {
             walk.step(true);
         }
     }
 
     /** Without memory for it, the next fetch only has more to look up. */
-private void remember(Map<TopicPartition, Vacant> found) {
-    context.remembered().giveBack((long) vacant.size() * REMEMBERED_BYTES);
-    boolean fits = found.size() <= FEW_PARTITIONS || context.remembered().freeBytes() > 0;
-    vacant = fits && !closed ? found : Map.of();
-    context.remembered().take((long) vacant.size() * REMEMBERED_BYTES);
-}
+    private void remember(Map<TopicPartition, Vacant> found) {
+        context.remembered().giveBack((long) vacant.size() * REMEMBERED_BYTES);
+        boolean fits = found.size() <= FEW_PARTITIONS || context.remembered().freeBytes() > 0;
+        vacant = fits && !closed ? found : Map.of();
+        context.remembered().take((long) vacant.size() * REMEMBERED_BYTES);
+    }
 
-private CompletableFuture<Bounds> askBounds() {
+    private CompletableFuture<Bounds> askBounds() {
         long askedNs = context.loop().nowNs();
         return context.bounds().get().thenApply(bounds -> {
             if (known == null || askedNs - known.askedNs >= 0) {
@@ -277,14 +281,14 @@ private CompletableFuture<Bounds> askBounds() {
                     .setLastStableOffset(own.latest());
             DoubtedResets resets = context.cache().doubtedResets;
             if (from < bounds.start() && contents.start() < bounds.start()) {
-// Its summary has been dropped since it was asked for.
-return Errors.NOT_LEADER_OR_FOLLOWER;
-} else if (wanted.fetchOffset() > end || from < own.surelyLostEnd()) {
+                // Its summary has been dropped since it was asked for.
+                return Errors.NOT_LEADER_OR_FOLLOWER;
+            } else if (wanted.fetchOffset() > end || from < own.surelyLostEnd()) {
                 return Errors.OFFSET_OUT_OF_RANGE;
             } else if (from < own.earliest()) {
                 return resets.expect(caller, name) ? Errors.OFFSET_OUT_OF_RANGE : Errors.NOT_LEADER_OR_FOLLOWER;
-}
-resets.onResumed(caller, name);
+            }
+            resets.onResumed(caller, name);
             Gathering partition = new Gathering(principal, topic, count, wanted, answer, room);
             partition.cursor = Math.max(from, Math.max(bounds.start(), contents.start()));
             partitions.add(partition);
@@ -342,8 +346,8 @@ resets.onResumed(caller, name);
         <T> T answer(Function<ApiMessage, T> encode) {
             replaying = isReplay();
             Map<TopicPartition, Vacant> found = new HashMap<>();
-partitions.forEach(partition -> finish(partition, found));
-remember(found);
+            partitions.forEach(partition -> finish(partition, found));
+            remember(found);
             return encode.apply(response);
         }
 
@@ -362,8 +366,11 @@ remember(found);
                 return;
             }
             Contents contents = context.summaries().of(partition.name, partition.partitions);
-// No record need lie just below a latest offset: it may be a guess, or a recovery may have given that record up.
-long guessedEnd = Math.max(context.cache().searched.guessedEnd(partition.name), contents.known().end());
+            // No record need lie just below a latest offset: it may be a guess, or a recovery may have given that
+            // record up.
+            long guessedEnd = Math.max(
+                    context.cache().searched.guessedEnd(partition.name),
+                    contents.known().end());
             if (!partition.isDone()
                     && partition.isEmpty()
                     && partition.nextOffset() < guessedEnd
@@ -372,9 +379,7 @@ long guessedEnd = Math.max(context.cache().searched.guessedEnd(partition.name), 
             }
             long watermark = Math.max(partition.nextOffset(), guessedEnd);
             if (partition.isDone() || partition.cursor < end) {
-                watermark = Math.max(
-                        partition.cursor + 1,
-                        contents.latest());
+                watermark = Math.max(partition.cursor + 1, contents.latest());
                 context.summaries().refreshSoon(partition.topic);
             }
             found.put(partition.name, new Vacant(partition.nextOffset(), partition.cursor));

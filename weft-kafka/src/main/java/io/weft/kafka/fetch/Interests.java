@@ -1,7 +1,7 @@
 package io.weft.kafka.fetch;
 
-import io.weft.protocol.memory.MemoryShare;
 import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.memory.MemoryShare;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Interests {
     private static final long FORGET_NS = 60_000_000_000L;
-private static final int ENTRY_BYTES = 160;
+    private static final int ENTRY_BYTES = 160;
 
     private final Map<Key, Entry> entries = new HashMap<>();
     private final MemoryShare share;
-private final long maxEntries;
-private int keptEntries;
-private long version;
+    private final long maxEntries;
+    private int keptEntries;
+    private long version;
     private @Nullable Selection selection;
     private long sweptNs = System.nanoTime();
 
@@ -54,14 +54,14 @@ private long version;
     }
 
     Interests(MemoryShare share, int parts) {
-this.share = share;
-this.maxEntries = share.limitBytes() / parts / ENTRY_BYTES;
-}
+        this.share = share;
+        this.maxEntries = share.limitBytes() / parts / ENTRY_BYTES;
+    }
 
-/** Returns the version from which selections have all of these. */
+    /** Returns the version from which selections have all of these. */
     synchronized long hold(List<? extends Partition> partitions) {
         long since = 0;
-int before = entries.size();
+        int before = entries.size();
         for (Partition partition : partitions) {
             Entry entry = entries.computeIfAbsent(Key.of(partition), absent -> new Entry(++version));
             entry.holders++;
@@ -69,11 +69,11 @@ int before = entries.size();
             since = Math.max(since, entry.since);
         }
         share.take((long) ENTRY_BYTES * (entries.size() - before));
-if (entries.size() > keptEntries + maxEntries) {
-sweep(true);
-}
-return since;
-}
+        if (entries.size() > keptEntries + maxEntries) {
+            sweep(true);
+        }
+        return since;
+    }
 
     synchronized void release(List<? extends Partition> partitions) {
         partitions.forEach(partition -> Objects.requireNonNull(entries.get(Key.of(partition))).holders--);
@@ -96,15 +96,16 @@ return since;
             selection = new Selection(version, wanted.containsKey(TopicTable.WHOLE_LOG), wanted);
         }
         return selection;
-}
+    }
 
-private void sweep(boolean early) {
-int before = entries.size();
-sweptNs = System.nanoTime();
-entries.values().removeIf(entry -> entry.holders == 0 && (early || !entry.usedSinceSweep));
-entries.values().forEach(entry -> entry.usedSinceSweep = false);
-keptEntries = (int) entries.values().stream().filter(entry -> entry.holders > 0).count();
-share.giveBack((long) ENTRY_BYTES * (before - entries.size()));
-selection = null;
-}
+    private void sweep(boolean early) {
+        int before = entries.size();
+        sweptNs = System.nanoTime();
+        entries.values().removeIf(entry -> entry.holders == 0 && (early || !entry.usedSinceSweep));
+        entries.values().forEach(entry -> entry.usedSinceSweep = false);
+        keptEntries = (int)
+                entries.values().stream().filter(entry -> entry.holders > 0).count();
+        share.giveBack((long) ENTRY_BYTES * (before - entries.size()));
+        selection = null;
+    }
 }

@@ -56,8 +56,15 @@ public final class OffsetFinder {
                 .map(ListOffsetsTopic::name)
                 .filter(topic -> context.topics().check(principal, Right.READ, topic, 0) == Errors.NONE)
                 .toList();
-        int partitions = request.topics().stream().mapToInt(topic -> topic.partitions().size()).sum();
-return context.withMemory(partitions, () -> context.bounds().get().thenCompose(bounds -> context.summaries().refresh(topics).thenCompose(done -> find(request, bounds))));
+        int partitions = request.topics().stream()
+                .mapToInt(topic -> topic.partitions().size())
+                .sum();
+        return context.withMemory(
+                partitions,
+                () -> context.bounds()
+                        .get()
+                        .thenCompose(bounds ->
+                                context.summaries().refresh(topics).thenCompose(done -> find(request, bounds))));
     }
 
     private CompletableFuture<ListOffsetsResponseData> find(ListOffsetsRequestData request, Bounds bounds) {

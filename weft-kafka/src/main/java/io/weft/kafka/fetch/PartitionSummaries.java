@@ -1,10 +1,10 @@
 package io.weft.kafka.fetch;
 
-import io.weft.protocol.memory.MemoryShare;
-import io.weft.kafka.common.LruMap;
 import io.weft.client.Log;
 import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.LruMap;
 import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.summary.Contents;
 import io.weft.protocol.summary.Summary;
@@ -12,10 +12,8 @@ import io.weft.protocol.summary.SummaryMessages;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -29,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionSummaries {
     private static final long PAUSE_NS = 500_000_000;
-private static final int TOPIC_BYTES = 512;
-private static final int TRACK_BYTES = 48;
+    private static final int TOPIC_BYTES = 512;
+    private static final int TRACK_BYTES = 48;
 
     private final Loop loop;
     private final Log log;
@@ -42,8 +40,8 @@ private static final int TRACK_BYTES = 48;
     private long nextSoonNs = Long.MIN_VALUE;
 
     public PartitionSummaries(Loop loop, Log log, TopicTable topics, MemoryShare share, int parts) {
-this.summaries = new LruMap<>(share, share.limitBytes() / parts, (topic, summary) -> true);
-this.loop = loop;
+        this.summaries = new LruMap<>(share, share.limitBytes() / parts, (topic, summary) -> true);
+        this.loop = loop;
         this.log = log;
         this.topics = topics;
     }
@@ -89,7 +87,7 @@ this.loop = loop;
     private CompletableFuture<Void> ask() {
         List<String> names = List.copyOf(wanted);
         wanted.clear();
-        
+
         List<Partitioned> asked = names.stream()
                 .map(name -> new Partitioned(
                         name.equals(TopicTable.WHOLE_LOG) ? SummaryMessages.WHOLE_LOG : name,
@@ -97,15 +95,21 @@ this.loop = loop;
                 .toList();
         return log.summarizeAsync(asked).thenAccept(answers -> {
             names.forEach(summaries::remove);
-summaries.makeRoom(answers.stream().mapToLong(PartitionSummaries::bytes).sum());
-for (int i = 0; i < names.size(); i++) {
-summaries.put(names.get(i), answers.get(i), bytes(answers.get(i)));
-}
-});
-}
+            summaries.makeRoom(
+                    answers.stream().mapToLong(PartitionSummaries::bytes).sum());
+            for (int i = 0; i < names.size(); i++) {
+                summaries.put(names.get(i), answers.get(i), bytes(answers.get(i)));
+            }
+        });
+    }
 
-private static long bytes(Summary summary) {
-TopicSummary topic = summary.topic();
-return TOPIC_BYTES + (topic == null ? 0 : topic.partitions().stream().mapToLong(track -> TRACK_BYTES + (long) Long.BYTES * track.fields().length).sum());
-}
+    private static long bytes(Summary summary) {
+        TopicSummary topic = summary.topic();
+        return TOPIC_BYTES
+                + (topic == null
+                        ? 0
+                        : topic.partitions().stream()
+                                .mapToLong(track -> TRACK_BYTES + (long) Long.BYTES * track.fields().length)
+                                .sum());
+    }
 }

@@ -1,12 +1,8 @@
 package io.weft.kafka.produce;
 
-import io.weft.protocol.memory.MemoryShare;
 import io.weft.kafka.common.LruMap;
-import java.util.HashMap;
-import java.util.HashSet;
+import io.weft.protocol.memory.MemoryShare;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -42,7 +38,8 @@ public final class PartitionWriters {
                 writer = new PartitionWriter(context, partition);
                 writers.put(partition, writer, bytes);
             }
-            if (writer != null && (context.open().touch(writer) || context.open().add(writer, writer::dropPublisher))) {
+            if (writer != null
+                    && (context.open().touch(writer) || context.open().add(writer, writer::dropPublisher))) {
                 writer.add(append);
             } else {
                 append.fail(Errors.REQUEST_TIMED_OUT, OpenQueues.NO_ROOM);
@@ -52,7 +49,9 @@ public final class PartitionWriters {
 
     /** The writers may take {@code limitBytes} of the share on each loop. */
     public PartitionWriters(List<Producer.Context> loops, MemoryShare share, long limitBytes) {
-        homes = loops.stream().map(context -> new Home(context, share, limitBytes)).toList();
+        homes = loops.stream()
+                .map(context -> new Home(context, share, limitBytes))
+                .toList();
     }
 
     /** From any thread. One thread's batches keep their order. */

@@ -28,10 +28,9 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Answers one connection's produce requests, on its loop. Each partition is answered with Weft's full acknowledgement,
- * whatever {@code acks} says. 
+ * whatever {@code acks} says.
  */
 public final class Producer {
-    
 
     private final Context context;
     private final PartitionWriters writers;
@@ -52,7 +51,7 @@ public final class Producer {
             TopicTable topics,
             Unpacker unpacker,
             Budget unanswered,
-OpenQueues open) {}
+            OpenQueues open) {}
 
     private record Key(long producerId, String topic, int partition) {}
 
@@ -124,7 +123,7 @@ OpenQueues open) {}
     public void close() {
         origin.closed = true;
         sequences.values().forEach(context.open()::remove);
-List.copyOf(sequences.values()).forEach(Sequence::close);
+        List.copyOf(sequences.values()).forEach(Sequence::close);
         sequences.clear();
     }
 

@@ -1,6 +1,5 @@
 package io.weft.kafka.topic;
 
-import java.util.AbstractList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.weft.kafka.common.Caller;
@@ -10,6 +9,7 @@ import io.weft.kafka.common.Operations;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
+import java.util.AbstractList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -100,22 +100,28 @@ public final class Discovery {
     }
 
     /** Each is made as it is written, since a listing can have 200,000 and wait for its turn. */
-private List<MetadataResponsePartition> partitions(List<Node> nodes, int epoch, String topic, int count) {
-    return new AbstractList<>() {
-        @Override
-        public MetadataResponsePartition get(int partition) {
-            List<Integer> leader = List.of(listeners.leader(nodes, topic, partition, count).id());
-            return new MetadataResponsePartition().setPartitionIndex(partition).setLeaderId(leader.get(0)).setLeaderEpoch(epoch).setReplicaNodes(leader).setIsrNodes(leader);
-        }
+    private List<MetadataResponsePartition> partitions(List<Node> nodes, int epoch, String topic, int count) {
+        return new AbstractList<>() {
+            @Override
+            public MetadataResponsePartition get(int partition) {
+                List<Integer> leader =
+                        List.of(listeners.leader(nodes, topic, partition, count).id());
+                return new MetadataResponsePartition()
+                        .setPartitionIndex(partition)
+                        .setLeaderId(leader.get(0))
+                        .setLeaderEpoch(epoch)
+                        .setReplicaNodes(leader)
+                        .setIsrNodes(leader);
+            }
 
-        @Override
-        public int size() {
-            return count;
-        }
-    };
-}
+            @Override
+            public int size() {
+                return count;
+            }
+        };
+    }
 
-/** It changes with the history, of which even clients that have no epochs then warn. */
+    /** It changes with the history, of which even clients that have no epochs then warn. */
     private String clusterId(int epoch) {
         return epoch > 0 ? clusterId + "." + epoch : clusterId;
     }

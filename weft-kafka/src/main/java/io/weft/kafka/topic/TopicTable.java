@@ -1,7 +1,5 @@
 package io.weft.kafka.topic;
 
-import io.weft.protocol.summary.SummaryMessages.TopicSummary;
-import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -17,6 +15,8 @@ import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import io.weft.protocol.wire.Failure;
 import java.util.Collection;
 import java.util.HashMap;
@@ -219,7 +219,8 @@ public final class TopicTable {
         if (topics.isEmpty()) {
             return completedFuture(Set.of());
         }
-        List<Partitioned> asked = topics.stream().map(topic -> new Partitioned(topic, 1)).toList();
+        List<Partitioned> asked =
+                topics.stream().map(topic -> new Partitioned(topic, 1)).toList();
         return weft.log().summarizeAsync(asked).thenCompose(summaries -> {
             Map<String, Shape> wanted = new HashMap<>();
             for (int i = 0; i < asked.size(); i++) {

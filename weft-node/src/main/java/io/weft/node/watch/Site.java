@@ -63,7 +63,8 @@ public final class Site {
         static GroupRow of(GroupInfo group, @Nullable Long lag) {
             return new GroupRow(
                     group.name(),
-                    group.mode(), group.topicsRead(),
+                    group.mode(),
+                    group.topicsRead(),
                     group.members().size(),
                     lag);
         }

@@ -1,12 +1,12 @@
 package io.weft.testing.kafka;
 
-import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Lag;
 import io.weft.client.Publisher;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.testing.process.Cli;
 import java.io.IOException;
 import java.time.Duration;
@@ -151,15 +151,19 @@ class KafkaBoundsTest extends OnThreeListeners {
     }
 
     /** As after a recovery that gave up the listeners' table, which the root's summaries outlive. */
-@Test
-void aTopicThatHasLostItsEntryGetsItsPartitionsBack() throws Exception {
-    TopicPartition partition = new TopicPartition("orphan", 16);
-    cluster.weft.log().setPartitionsAsync(List.of(new Partitioned("orphan", 17))).join();
-    long offset = publish(partition, "last");
-    assertThat(fetch(partition, offset).highWatermark()).isEqualTo(offset + 1);
-}
+    @Test
+    void aTopicThatHasLostItsEntryGetsItsPartitionsBack() throws Exception {
+        TopicPartition partition = new TopicPartition("orphan", 16);
+        cluster.weft
+                .log()
+                .setPartitionsAsync(List.of(new Partitioned("orphan", 17)))
+                .join();
+        long offset = publish(partition, "last");
+        assertThat(fetch(partition, offset).highWatermark()).isEqualTo(offset + 1);
+    }
 
-@Test void theLatestOffsetIsOnePastTheLastRecordAndNothingElseIsSent() throws Exception {
+    @Test
+    void theLatestOffsetIsOnePastTheLastRecordAndNothingElseIsSent() throws Exception {
         List<TopicPartition> partitions = cluster.create("ends", 2);
         TopicPartition partition = partitions.get(0);
         long last = publish(partition, "last");

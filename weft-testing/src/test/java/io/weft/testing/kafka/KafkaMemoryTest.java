@@ -1,11 +1,5 @@
 package io.weft.testing.kafka;
 
-import java.util.stream.Stream;
-import java.util.concurrent.Future;
-import java.util.ArrayList;
-import org.apache.kafka.clients.producer.RecordMetadata;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.cli.local.Layout;
@@ -14,12 +8,18 @@ import io.weft.protocol.batch.Compression;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -75,30 +75,42 @@ class KafkaMemoryTest {
     }
 
     /** There are more pairs of a producer and a partition than the listener can keep open, and more than it can fetch at once. */
-@Test
-void producersAndConsumersOfManyPartitionsTakeTurns(@TempDir Path folder) throws Exception {
-    try (KafkaCluster cluster = new KafkaCluster(folder, 1, new Layout().jvmOption(1, "-XX:MaxRAM=1g"));
-            KafkaProducer<String, String> idempotent = cluster.producer("batch.size=128");
-            KafkaProducer<String, String> plain = cluster.producer("batch.size=128", "enable.idempotence=false", "max.in.flight.requests.per.connection=1")) {
-        List<TopicPartition> partitions = cluster.create("wide", 4096);
-        List<Future<RecordMetadata>> sent = new ArrayList<>();
-        for (KafkaProducer<String, String> producer : List.of(idempotent, plain, idempotent)) {
-            partitions.forEach(to -> sent.add(producer.send(new ProducerRecord<>("wide", to.partition(), null, "x"))));
-            producer.flush();
-        }
-        List<Long> offsets = new ArrayList<>();
-        for (Future<RecordMetadata> each : sent) {
-            offsets.add(each.get().offset());
-        }
-        List<CompletableFuture<List<ConsumerRecord<String, String>>>> read = Stream.generate(() -> CompletableFuture.supplyAsync(() -> cluster.fetchAll(partitions), task -> new Thread(task).start())).limit(4).toList();
-        assertThat(read).allSatisfy(records -> assertThat(records.join().stream().map(ConsumerRecord::offset).sorted().toList()).isEqualTo(offsets.stream().sorted().toList()));
-        for (String use : List.of("kafka_producers", "kafka_notes")) {
-            assertThat(cluster.metric("weft_memory_used_bytes{use=\"" + use + "\"}")).isBetween(1.0, cluster.metric("weft_memory_limit_bytes{use=\"" + use + "\"}"));
+    @Test
+    void producersAndConsumersOfManyPartitionsTakeTurns(@TempDir Path folder) throws Exception {
+        try (KafkaCluster cluster = new KafkaCluster(folder, 1, new Layout().jvmOption(1, "-XX:MaxRAM=1g"));
+                KafkaProducer<String, String> idempotent = cluster.producer("batch.size=128");
+                KafkaProducer<String, String> plain = cluster.producer(
+                        "batch.size=128", "enable.idempotence=false", "max.in.flight.requests.per.connection=1")) {
+            List<TopicPartition> partitions = cluster.create("wide", 4096);
+            List<Future<RecordMetadata>> sent = new ArrayList<>();
+            for (KafkaProducer<String, String> producer : List.of(idempotent, plain, idempotent)) {
+                partitions.forEach(
+                        to -> sent.add(producer.send(new ProducerRecord<>("wide", to.partition(), null, "x"))));
+                producer.flush();
+            }
+            List<Long> offsets = new ArrayList<>();
+            for (Future<RecordMetadata> each : sent) {
+                offsets.add(each.get().offset());
+            }
+            List<CompletableFuture<List<ConsumerRecord<String, String>>>> read = Stream.generate(
+                            () -> CompletableFuture.supplyAsync(
+                                    () -> cluster.fetchAll(partitions), task -> new Thread(task).start()))
+                    .limit(4)
+                    .toList();
+            assertThat(read)
+                    .allSatisfy(records -> assertThat(records.join().stream()
+                                    .map(ConsumerRecord::offset)
+                                    .sorted()
+                                    .toList())
+                            .isEqualTo(offsets.stream().sorted().toList()));
+            for (String use : List.of("kafka_producers", "kafka_notes")) {
+                assertThat(cluster.metric("weft_memory_used_bytes{use=\"" + use + "\"}"))
+                        .isBetween(1.0, cluster.metric("weft_memory_limit_bytes{use=\"" + use + "\"}"));
+            }
         }
     }
-}
 
-private static long firstOffsetFrom(KafkaCluster cluster, List<TopicPartition> partitions, long offset) {
+    private static long firstOffsetFrom(KafkaCluster cluster, List<TopicPartition> partitions, long offset) {
         try (KafkaConsumer<String, String> consumer = cluster.consumer()) {
             consumer.assign(partitions);
             consumer.seek(partitions.get(0), offset);

@@ -1,14 +1,12 @@
 package io.weft.testing.read;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import io.weft.protocol.front.Buckets;
-import java.util.ArrayList;
-import io.weft.client.KafkaGroups;
-import io.weft.client.Groups;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.GroupInfo;
+import io.weft.client.Groups;
+import io.weft.client.KafkaGroups;
 import io.weft.client.Publisher;
 import io.weft.client.PublisherBuilder;
 import io.weft.client.Weft;
@@ -16,6 +14,7 @@ import io.weft.protocol.admin.AccessMessages.AddUser;
 import io.weft.protocol.admin.AccessMessages.RevokeUser;
 import io.weft.protocol.admin.AccessMessages.Rights;
 import io.weft.protocol.admin.AccessMessages.User;
+import io.weft.protocol.front.Buckets;
 import io.weft.protocol.group.GroupMessages.GroupNames;
 import io.weft.protocol.group.GroupMessages.ListGroups;
 import io.weft.protocol.memory.MemoryShare;
@@ -32,6 +31,7 @@ import io.weft.protocol.wire.Request;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -82,26 +82,34 @@ class MemorySharesTest {
     }
 
     @Test
-void deletedKafkaGroupsLeaveNothingBehindAndStayFenced() {
-    cluster.start();
-    Groups groups = cluster.client("listener").groups();
-    Map<String, GroupInfo.Offset> write = Map.of(KafkaGroups.IDLE, new GroupInfo.Offset(0, ""));
-    List<String> names = IntStream.iterate(0, i -> i + 1).mapToObj(i -> "g" + i).filter(name -> Buckets.ofName(name) == 0).limit(60).toList();
-    List<Long> used = new ArrayList<>();
-    for (String name : names) {
-        long fence = cluster.await(groups.fenceAsync(name)) + 1;
-        cluster.await(groups.commitOffsetsAsync(name, fence, write));
-        cluster.await(groups.deleteAsync(name));
-        assertThatThrownBy(() -> cluster.await(groups.commitOffsetsAsync(name, fence, write))).hasMessageContaining("later fence");
-        if (names.indexOf(name) % 30 == 29) {
-            scene.run(500);
-            used.add(shares(MemoryUse.GROUPS).mapToLong(MemoryShare::usedBytes).sum());
+    void deletedKafkaGroupsLeaveNothingBehindAndStayFenced() {
+        cluster.start();
+        Groups groups = cluster.client("listener").groups();
+        Map<String, GroupInfo.Offset> write = Map.of(KafkaGroups.IDLE, new GroupInfo.Offset(0, ""));
+        List<String> names = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "g" + i)
+                .filter(name -> Buckets.ofName(name) == 0)
+                .limit(60)
+                .toList();
+        List<Long> used = new ArrayList<>();
+        for (String name : names) {
+            long fence = cluster.await(groups.fenceAsync(name)) + 1;
+            cluster.await(groups.commitOffsetsAsync(name, fence, write));
+            cluster.await(groups.deleteAsync(name));
+            assertThatThrownBy(() -> cluster.await(groups.commitOffsetsAsync(name, fence, write)))
+                    .hasMessageContaining("later fence");
+            if (names.indexOf(name) % 30 == 29) {
+                scene.run(500);
+                used.add(shares(MemoryUse.GROUPS)
+                        .mapToLong(MemoryShare::usedBytes)
+                        .sum());
+            }
         }
+        assertThat(used.get(1)).isPositive().isEqualTo(used.get(0));
     }
-    assertThat(used.get(1)).isPositive().isEqualTo(used.get(0));
-}
 
-@Test void groupsAreListedInPages() {
+    @Test
+    void groupsAreListedInPages() {
         cluster.set("shards", "1").start();
         Weft weft = cluster.client("admin");
         List<String> names =

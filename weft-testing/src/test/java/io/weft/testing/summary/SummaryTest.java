@@ -1,19 +1,17 @@
 package io.weft.testing.summary;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import io.weft.testing.sim.SimMachine;
-import io.weft.protocol.memory.MemoryBudget;
-import io.weft.protocol.memory.MemoryUse;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
+import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.summary.Contents;
 import io.weft.protocol.summary.Summary;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +22,8 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -143,32 +143,44 @@ class SummaryTest {
     }
 
     @Test
-void withLittleMemoryPartitionsAreRefusedAndNotesLeftOutButNoAnswerIsWrong() {
-    start(5, Map.of(MemoryUse.SUMMARIES, 1L << 20, MemoryUse.BATCH_NOTES, 8L << 10, MemoryUse.SUMMARY_QUESTIONS, 1L << 10));
-    setPartitions();
-    assertThatThrownBy(() -> cluster.await(weft.log().setPartitionsAsync(List.of(new Partitioned("wide", 4096))))).hasMessageContaining("no memory");
-    publish(1000);
-    List<CompletableFuture<List<Summary>>> asked = Stream.generate(() -> weft.log().summarizeAsync(TOPICS)).limit(8).toList();
-    asked.forEach(cluster::await);
-    awaitExact();
-    assertThat(cluster.metric("weft.summary.scanned")).isPositive();
-    for (SimMachine machine : cluster.machines()) {
-        MemoryBudget memory = Objects.requireNonNull(machine.host()).memory();
-        assertThat(memory.share(MemoryUse.SUMMARIES).usedBytes()).isBetween(1L, 1L << 20);
-        assertThat(memory.share(MemoryUse.BATCH_NOTES).usedBytes()).isLessThanOrEqualTo(8L << 10);
-        assertThat(memory.share(MemoryUse.SUMMARY_QUESTIONS).usedBytes()).isZero();
+    void withLittleMemoryPartitionsAreRefusedAndNotesLeftOutButNoAnswerIsWrong() {
+        start(
+                5,
+                Map.of(
+                        MemoryUse.SUMMARIES,
+                        1L << 20,
+                        MemoryUse.BATCH_NOTES,
+                        8L << 10,
+                        MemoryUse.SUMMARY_QUESTIONS,
+                        1L << 10));
+        setPartitions();
+        assertThatThrownBy(() -> cluster.await(weft.log().setPartitionsAsync(List.of(new Partitioned("wide", 4096)))))
+                .hasMessageContaining("no memory");
+        publish(1000);
+        List<CompletableFuture<List<Summary>>> asked = Stream.generate(
+                        () -> weft.log().summarizeAsync(TOPICS))
+                .limit(8)
+                .toList();
+        asked.forEach(cluster::await);
+        awaitExact();
+        assertThat(cluster.metric("weft.summary.scanned")).isPositive();
+        for (SimMachine machine : cluster.machines()) {
+            MemoryBudget memory = Objects.requireNonNull(machine.host()).memory();
+            assertThat(memory.share(MemoryUse.SUMMARIES).usedBytes()).isBetween(1L, 1L << 20);
+            assertThat(memory.share(MemoryUse.BATCH_NOTES).usedBytes()).isLessThanOrEqualTo(8L << 10);
+            assertThat(memory.share(MemoryUse.SUMMARY_QUESTIONS).usedBytes()).isZero();
+        }
     }
-}
 
-private void start(long seed) {
-start(seed, Map.of());
-}
+    private void start(long seed) {
+        start(seed, Map.of());
+    }
 
-private void start(long seed, Map<MemoryUse, Long> limits) {
-random = new SplittableRandom(seed);
-cluster = new SimCluster(seed, 1);
-cluster.machines().forEach(machine -> limits.forEach(machine::limitMemory));
-cluster.start();
+    private void start(long seed, Map<MemoryUse, Long> limits) {
+        random = new SplittableRandom(seed);
+        cluster = new SimCluster(seed, 1);
+        cluster.machines().forEach(machine -> limits.forEach(machine::limitMemory));
+        cluster.start();
         weft = cluster.client("client");
         for (int i = 0; i < 3; i++) {
             publishers.add(cluster.await(weft.publisher().openAsync()));
