@@ -138,7 +138,7 @@ final class BrokerLane {
             metrics.refused++;
             return;
         }
-        if (!ring.admitsBatch(principal, publisher, sequence == confirmed, shard)) {
+        if (topics.awaitsRoot(batch) || !ring.admitsBatch(principal, publisher, sequence == confirmed, shard)) {
             metrics.pushedBack++;
             client.report(BrokerOutcomes.BUSY, publisher, sequence, 0);
             return;

@@ -1,21 +1,26 @@
 package io.weft.core.broker;
 
 import io.weft.core.cluster.Cluster;
+import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.publish.ListTopics;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The topics that one lane has seen. A new one is registered with the root while its batch goes ahead, so no
- * acknowledgement waits for that. Once the root has said that the quota is used up, new topics are refused. Those that
- * slipped in just before can be read like any other, but are not listed.
+ * acknowledgement waits for that. But if the quota could run out meanwhile, the batch waits for the root's answer, so that
+ * no topic holds messages without being listed. Once the root has said that the quota is used up, new topics are refused.
  */
 final class KnownTopics {
     /** Beyond this many unregistered topics, another is left to be noticed at its next use. */
     private static final int MAX_PENDING = 4096;
+
+    /** Other lanes may be letting as many go ahead. */
+    private static final int MOST_AHEAD = 128;
 
     private static final long RETRY_NS = 500_000_000L;
 
@@ -28,12 +33,14 @@ final class KnownTopics {
     private long changes;
 
     private int quota;
+    private int listedAtMost;
     private boolean registering;
     private boolean full;
 
     KnownTopics(Cluster cluster) {
         this.cluster = cluster;
         cluster.onChange(this::onView);
+        onView();
     }
 
     void setQuota(int topics) {
@@ -49,6 +56,7 @@ final class KnownTopics {
             return;
         }
         facts = cluster.view().facts();
+        listedAtMost = TopicRegistry.TopicCount.in(cluster.view()).atMost();
         TopicRegistry.TopicsDeleted latest = cluster.view().fact(TopicRegistry.TopicsDeleted.class);
         if (latest != null && !latest.equals(deleted)) {
             deleted = latest;
@@ -68,6 +76,14 @@ final class KnownTopics {
             cluster.loop().afterTurn(this::register);
         }
         return !full;
+    }
+
+    /** Whether a batch whose topics are all allowed must be sent again, when the root has registered them. */
+    boolean awaitsRoot(BatchReader batch) {
+        return !pending.isEmpty()
+                && (pending.size() > MOST_AHEAD || listedAtMost > quota / 2 - MOST_AHEAD)
+                && IntStream.range(0, batch.topicCount())
+                        .anyMatch(topic -> !registered.contains(batch.topicName(topic)));
     }
 
     private void register() {

@@ -1,6 +1,7 @@
 package io.weft.core.broker;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
@@ -15,6 +16,7 @@ import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -41,6 +43,16 @@ public final class TopicRegistry implements RootPart, SummaryTable.TopicList {
     /** A fact of the view, by which lanes notice that what they know of the topics is out of date. */
     @Tag(0xAF734E35)
     record TopicsDeleted(long viewVersion) {}
+
+    /** A fact of the view: a power of two that the number of topics does not exceed, once that is above the least. */
+    @Tag(0x64D2A9B3)
+    record TopicCount(int atMost) {
+        static final TopicCount LEAST = new TopicCount(64);
+
+        static TopicCount in(ClusterView view) {
+            return Objects.requireNonNullElse(view.fact(TopicCount.class), LEAST);
+        }
+    }
 
     public TopicRegistry(RootState root) {
         this.root = root;
@@ -99,6 +111,10 @@ public final class TopicRegistry implements RootPart, SummaryTable.TopicList {
                 onListing.accept(topic);
                 topics.add(topic);
             }
+        }
+        TopicCount count = new TopicCount(Math.max(TopicCount.LEAST.atMost, 2 * Integer.highestOneBit(topics.size())));
+        if (root.view().upgraded() && !count.equals(TopicCount.in(root.view()))) {
+            root.change(ViewChange.FactSet.of(count));
         }
         return topics.size() < request.quota() ? new ListTopics.Names(List.of()) : names();
     }

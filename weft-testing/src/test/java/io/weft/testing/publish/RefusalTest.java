@@ -84,6 +84,25 @@ class RefusalTest {
         assertOnlyLost(i -> i == 50, "topics.max");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 600})
+    void everyTopicThatHasAMessageIsListed(int quota) {
+        start(new SimCluster(7, 1).set("topics.max", "" + quota));
+        Publisher publisher = open(weft.publisher());
+
+        for (int i = 0; i < quota + 20; i++) {
+            publish(publisher, "t" + i, 100);
+            cluster.world().run(Duration.ofNanos(i < quota - 3 ? 100_000 : 50_000_000));
+        }
+        cluster.await(publisher.flushAsync());
+
+        assertThat(IntStream.range(0, sent.size())
+                        .filter(i -> outcomes.get(i) instanceof Long)
+                        .mapToObj(i -> "t" + i))
+                .containsExactlyInAnyOrderElementsOf(cluster.await(weft.topicsAsync()))
+                .hasSize(quota);
+    }
+
     @Test
     void aPublisherThatStopsAtALossStopsAtThatMessage() {
         start(new SimCluster(4, 1));
