@@ -15,3 +15,7 @@ It costs one fact in the view, and one search of an empty array for a request ab
 after the trim no longer restores those buckets.
 
 The root's log line no longer advises a recovery. It cannot tell a lost copy from one that waits in a journal, which `weft status` can.
+
+Relays kept delivering given-up messages from their caches, so two readers could see different logs
+(`LossRecoveryTest.relaysDeliverNothingThatWasGivenUp` failed). A cache is now emptied at a recovery. It refills the positions from before
+it from the brokers, since another relay may not have heard yet.

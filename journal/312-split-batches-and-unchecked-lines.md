@@ -15,3 +15,8 @@ splits it once the shard says that it has no copy, but the first copy can still 
 **Unchecked lines.** `weft publish --resume` skipped lines that had no fingerprint and were trimmed or unreadable, with a note on standard
 error and exit status 0. With other input, that lost those lines. It now fails, unless `--trust-input` is given. A job that resumes a name
 of 0.1 under retention needs that once, which we judged cheaper than a silent loss.
+
+**Topics beyond the quota.** The same lag let a topic in that the root then did not list: with `topics.max=3`, a fourth was acknowledged
+once, refused afterwards, and missing from `weft topics`. Listing such topics after all would have let each new lane raise the quota.
+Always waiting for the root would cost every first use of a topic on a lane a commit, and a light load changes brokers each minute. So a
+lane waits only near the quota, which it knows from a count in the view that changes when it doubles, or when over 128 topics wait.

@@ -89,6 +89,14 @@ final class ChunkCache {
         }
     }
 
+    void clear() {
+        List.copyOf(fills.values()).forEach(fill -> putOff.addAll(fill.close()));
+        pieces.values().forEach(Piece::release);
+        pieces.clear();
+        uses.clear();
+        cachedBytes = 0;
+    }
+
     private boolean answer(Demand demand) {
         List<Piece> found = new ArrayList<>();
         long position = demand.from();

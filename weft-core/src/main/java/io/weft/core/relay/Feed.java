@@ -5,6 +5,7 @@ import io.weft.client.read.Assembler;
 import io.weft.client.read.ChunkSource;
 import io.weft.client.read.Pull;
 import io.weft.client.read.ReadContext;
+import io.weft.core.catalog.GivenUp;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterView;
@@ -57,6 +58,9 @@ public final class Feed {
     private final List<Feed> feeds;
 
     private Rings rings;
+    private Object facts = List.of();
+
+    private GivenUp givenUp = GivenUp.NOTHING;
 
     private Feed(Host host, Cluster cluster, int loops, List<Feed> feeds) {
         this.feeds = feeds;
@@ -72,6 +76,21 @@ public final class Feed {
         MemoryShare reads = host.memory().share(MemoryUse.FEED_READS);
         context.drawOn(reads);
         this.cache = new ChunkCache(cluster.loop(), stripes, cacheBytes, reads, this::openUpstream, pulledBytes);
+        cluster.loop().execute(() -> {
+            cluster.onChange(this::followRecoveries);
+            followRecoveries();
+        });
+    }
+
+    private void followRecoveries() {
+        if (cluster.view().facts() != facts) {
+            facts = cluster.view().facts();
+            GivenUp latest = GivenUp.of(cluster.view());
+            if (latest.endEpoch() != givenUp.endEpoch()) {
+                givenUp = latest;
+                cache.clear();
+            }
+        }
     }
 
     /** Has any node tell readers where to read, and a broker or a relay serve them once it has joined. */
@@ -160,10 +179,13 @@ public final class Feed {
 
     /**
      * Several stripes at once are asked only of the server that ranks first for them. A cache that was made for
-     * stripes of another size asks no relay, since two that rank each other differently could wait for each other.
+     * stripes of another size asks no relay, since two that rank each other differently could wait for each other. Nor is one asked for what
+     * a recovery may have given up, since it may not have heard of that yet.
      */
     private ChunkSource openUpstream(long from, long to, int bufferBytes, ChunkSource.Listener listener) {
-        String relay = stripes.stretchOf(from, to) > 1 || stripePositions != rings.stripePositions()
+        String relay = stripes.stretchOf(from, to) > 1
+                        || stripePositions != rings.stripePositions()
+                        || from < givenUp.endPosition()
                 ? null
                 : rings.upstream(cluster.view(), cluster.self(), from, context.feeds()::isUsable);
         if (relay != null) {

@@ -199,6 +199,24 @@ class LossRecoveryTest {
         assertThat(recover(cluster).givesUpNothing()).isTrue();
     }
 
+    /** Otherwise two readers could see different logs. */
+    @Test
+    void relaysDeliverNothingThatWasGivenUp() {
+        SimCluster cluster = cluster(8).set("relay.stripe.positions", "100");
+        cluster.addNode("relay");
+        cluster.addNode("relay");
+        Ledger ledger = new Ledger(cluster.start());
+        cluster.world().run(ofSeconds(2));
+        Ledger.read(cluster, ledger.weft.reader(), cluster.status().end());
+        lose(cluster, Loss.ALL_DISKS_WIPED, false);
+        ledger.stop();
+
+        RecoveryPlan plan = recover(cluster);
+
+        assertThat(plan.lostMessages()).isPositive();
+        checkMessages(cluster, cluster.client("after"), ledger, plan);
+    }
+
     @Test
     void aSecondLossNamesOnlyWhatIsNew() {
         SimCluster cluster = cluster(4).start();
