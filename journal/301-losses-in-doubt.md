@@ -11,7 +11,7 @@ record of a partition with 20,000, and got no error.
 | Keep every position | Unbounded state in the root |
 | Hold trims back until the summaries are exact there | Retention by size must act in the step that closes a segment, and a trim is the way out of a full disk |
 | Read before every trim | A busy log is trimmed many times a second, and a quiet partition's last record can be far back |
-| Say "out of range" in doubt | With `latest`, every client's default, the consumer then skips kept records: the fault of entry 141 again |
+| Say "out of range" in doubt | With `latest`, every client's default, the consumer then skips kept records: the fault of entry 140 again |
 | A fetch error other than that | Java throws from every poll, and no policy gets past it |
 | Read before an admin's trim | Chosen. Such a trim point stays, so its doubt would too. Retention soon turns a doubt into a loss |
 | Say "out of range", and steer the reset | Chosen for the rest |

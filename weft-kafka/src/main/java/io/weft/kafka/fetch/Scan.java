@@ -112,7 +112,7 @@ final class Scan {
                 if (!block.add(message)) {
                     throw FULL;
                 }
-                filter.onMessage(selection, message.topic());
+                filter.onMessage(selection, message.topic(), 1 + message.valueLength());
             });
             block.reach(source.position());
             blockBytes = Math.max(blockBytes / 2, block.bytes.writerIndex() * 5 / 4);

@@ -5,14 +5,19 @@ import java.util.Set;
 
 /**
  * Decides whether a scan asks for only the topics that are fetched here. It does unless they are most of the log, since an
- * unfiltered read costs the brokers less for each byte.
+ * unfiltered read costs the brokers less for each byte. A filtered read shows only their share of the positions, so that is a
+ * guess. It is taken back as soon as other topics' bytes outweigh theirs, and is then made half as often.
  */
 final class ScanFilter {
-    private static final long WINDOW_POSITIONS = 1 << 14;
+    private static final long LEAST_WINDOW = 1 << 14;
+private static final long MOST_WINDOW = 1 << 22;
+private static final long SLACK_BYTES = 256 << 10;
 
     private boolean filtering = true;
     private long positions;
     private long wanted;
+private long window = LEAST_WINDOW;
+private long creditBytes;
 
     /** None means the whole log. */
     Set<String> topics(Interests.Selection selection) {
@@ -20,17 +25,21 @@ final class ScanFilter {
         return filtering && !selection.everything() && topics.size() <= Filter.MAX_TOPICS ? topics : Set.of();
     }
 
-    void onMessage(Interests.Selection selection, String topic) {
-        wanted += selection.partitions().containsKey(topic) ? 1 : 0;
-    }
+    void onMessage(Interests.Selection selection, String topic, int bytes) {
+boolean isWanted = selection.partitions().containsKey(topic);
+wanted += isWanted ? 1 : 0;
+creditBytes = Math.min(SLACK_BYTES, creditBytes + (isWanted ? bytes : -bytes));
+}
 
-    /** A change opens another reader, so it takes a clear one. */
-    void onRead(long count) {
-        positions += count;
-        if (positions >= WINDOW_POSITIONS) {
-            filtering = wanted < positions / (filtering ? 2 : 4);
-            positions = 0;
-            wanted = 0;
-        }
-    }
+    /** A change opens another reader. */
+void onRead(long count) {
+positions += count;
+if (filtering ? positions >= window : creditBytes < 0) {
+window = filtering ? window : Math.min(MOST_WINDOW, 2 * window);
+filtering = !filtering || wanted < positions / 2;
+creditBytes = SLACK_BYTES;
+positions = 0;
+wanted = 0;
+}
+}
 }
