@@ -27,3 +27,5 @@ and `rdkafka_fetcher.c`):
 
 **What it cannot do.** A bare offset looks the same in every history. Only offsets that are never given out twice would cover clients
 without epochs. A restore could skip positions, but a new cluster cannot know that it replaces one, and an offset is promised to be the position.
+
+**Found on the way.** After a recovery of segments, a listener's cache still served the records that were given up. Blocks now belong to an epoch.

@@ -17,16 +17,3 @@ A command of the root cannot depend on one node's memory, so a query asks the le
 command that every starting listener wrote for topics that were set already.
 
 **Cost.** The six new shares make the other shares of the heap a fifth smaller on a node with every role.
-
-## Does a listener read only what it needs?
-
-`weft-kafka/interop/run rare`, three nodes: 200,000 messages of 1,000 bytes, and 20 of a rare topic between them, read by kcat.
-
-| Percent of the log's bytes | Read from copies | Sent by brokers |
-| --- | --- | --- |
-| Following the rare topic at the tail | 0.001 | 0.007 |
-| A cold replay of it | 0.001 | 0.001 |
-| A search by time | under 0.001 | under 0.001 |
-
-Nothing needed changing. Lag was right too: 7 for a stopped Kafka group behind 1.5 million messages of another topic, in the command, the metrics and
-the page. But the page called such a group exclusive, and it and the command said that it read all topics.

@@ -25,6 +25,10 @@ final class Interests {
     private final long maxEntries;
     private int keptEntries;
     private long version;
+    private int epoch = Integer.MIN_VALUE;
+    /** Blocks of earlier versions may have messages that a recovery has given up. */
+    private long epochSince;
+
     private @Nullable Selection selection;
     private long sweptNs = System.nanoTime();
 
@@ -46,7 +50,7 @@ final class Interests {
     }
 
     /** Which messages a block keeps. It never changes. */
-    record Selection(long version, boolean everything, Map<String, boolean[]> partitions) {
+    record Selection(long version, int epoch, boolean everything, Map<String, boolean[]> partitions) {
         boolean has(String topic, int routing) {
             boolean[] wanted = partitions.get(topic);
             return everything || (wanted != null && wanted[routing % wanted.length]);
@@ -58,9 +62,13 @@ final class Interests {
         this.maxEntries = share.limitBytes() / parts / ENTRY_BYTES;
     }
 
-    /** Returns the version from which selections have all of these. */
-    synchronized long hold(List<? extends Partition> partitions) {
-        long since = 0;
+    /** Returns the version from which selections have all of these, and are of that leader epoch or a later one. */
+    synchronized long hold(List<? extends Partition> partitions, int leaderEpoch) {
+        if (leaderEpoch > epoch) {
+            epoch = leaderEpoch;
+            epochSince = ++version;
+        }
+        long since = epochSince;
         int before = entries.size();
         for (Partition partition : partitions) {
             Entry entry = entries.computeIfAbsent(Key.of(partition), absent -> new Entry(++version));
@@ -93,7 +101,7 @@ final class Interests {
                     wanted.put(key.name.topic(), new boolean[] {true});
                 }
             }
-            selection = new Selection(version, wanted.containsKey(TopicTable.WHOLE_LOG), wanted);
+            selection = new Selection(version, epoch, wanted.containsKey(TopicTable.WHOLE_LOG), wanted);
         }
         return selection;
     }

@@ -32,6 +32,7 @@ final class Scan {
     private final ScanFilter filter = new ScanFilter();
     private @Nullable Reader reader;
     private Set<String> readerTopics = Set.of();
+    private int readerEpoch;
     private int blockBytes = LEAST_BLOCK_BYTES;
     private int blockMessages = 1;
 
@@ -96,7 +97,7 @@ final class Scan {
         Interests.Selection selection = cache.interests.selection();
         Block block = new Block(from, selection, blockBytes, blockMessages);
         try {
-            fill(block, readerAt(from, filter.topics(selection)), selection);
+            fill(block, readerAt(from, filter.topics(selection), selection.epoch()), selection);
             filter.onRead(block.to() - from);
             return block;
         } catch (RuntimeException | OutOfMemoryError e) {
@@ -123,8 +124,8 @@ final class Scan {
         blockBytes = Math.max(LEAST_BLOCK_BYTES, Math.min(MOST_BLOCK_BYTES, blockBytes));
     }
 
-    private Reader readerAt(long from, Set<String> topics) {
-        if (reader == null || reader.position() != from || !topics.equals(readerTopics)) {
+    private Reader readerAt(long from, Set<String> topics, int epoch) {
+        if (reader == null || reader.position() != from || !topics.equals(readerTopics) || epoch != readerEpoch) {
             closeReader();
             reader = weft.reader()
                     .topics(topics)
@@ -132,6 +133,7 @@ final class Scan {
                     .bufferBytes(cache.readAheadBytes())
                     .open();
             readerTopics = topics;
+            readerEpoch = epoch;
         }
         return reader;
     }

@@ -10,14 +10,14 @@ import java.util.Set;
  */
 final class ScanFilter {
     private static final long LEAST_WINDOW = 1 << 14;
-private static final long MOST_WINDOW = 1 << 22;
-private static final long SLACK_BYTES = 256 << 10;
+    private static final long MOST_WINDOW = 1 << 22;
+    private static final long SLACK_BYTES = 256 << 10;
 
     private boolean filtering = true;
     private long positions;
     private long wanted;
-private long window = LEAST_WINDOW;
-private long creditBytes;
+    private long window = LEAST_WINDOW;
+    private long creditBytes;
 
     /** None means the whole log. */
     Set<String> topics(Interests.Selection selection) {
@@ -26,20 +26,20 @@ private long creditBytes;
     }
 
     void onMessage(Interests.Selection selection, String topic, int bytes) {
-boolean isWanted = selection.partitions().containsKey(topic);
-wanted += isWanted ? 1 : 0;
-creditBytes = Math.min(SLACK_BYTES, creditBytes + (isWanted ? bytes : -bytes));
-}
+        boolean isWanted = selection.partitions().containsKey(topic);
+        wanted += isWanted ? 1 : 0;
+        creditBytes = Math.min(SLACK_BYTES, creditBytes + (isWanted ? bytes : -bytes));
+    }
 
     /** A change opens another reader. */
-void onRead(long count) {
-positions += count;
-if (filtering ? positions >= window : creditBytes < 0) {
-window = filtering ? window : Math.min(MOST_WINDOW, 2 * window);
-filtering = !filtering || wanted < positions / 2;
-creditBytes = SLACK_BYTES;
-positions = 0;
-wanted = 0;
-}
-}
+    void onRead(long count) {
+        positions += count;
+        if (filtering ? positions >= window : creditBytes < 0) {
+            window = filtering ? window : Math.min(MOST_WINDOW, 2 * window);
+            filtering = !filtering || wanted < positions / 2;
+            creditBytes = SLACK_BYTES;
+            positions = 0;
+            wanted = 0;
+        }
+    }
 }

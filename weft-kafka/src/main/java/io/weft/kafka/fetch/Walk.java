@@ -42,7 +42,7 @@ final class Walk {
         this.partitions = partitions;
         this.hasEnough = hasEnough;
         this.end = end;
-        this.since = cache.interests.hold(partitions);
+        this.since = cache.interests.hold(partitions, context.epochs().get().current());
         this.topics = partitions.stream().map(partition -> partition.topic).collect(Collectors.toSet());
     }
 

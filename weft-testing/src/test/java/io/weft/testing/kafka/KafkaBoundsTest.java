@@ -163,21 +163,22 @@ class KafkaBoundsTest extends OnThreeListeners {
     }
 
     @Test
-void aTopicWithMostOfThePositionsAndFewOfTheBytesIsReadAlone() throws Exception {
-    TopicPartition partition = cluster.create("tiny", 1).get(0);
-    try (Publisher publisher = cluster.weft.publisher().open()) {
-        for (int round = 0; round < 200; round++) {
-            IntStream.range(0, 500).forEach(i -> publisher.publish("tiny", new byte[1]));
-            publisher.flush();
-            publisher.publish("bulky", new byte[500_000]).join();
+    void aTopicWithMostOfThePositionsAndFewOfTheBytesIsReadAlone() throws Exception {
+        TopicPartition partition = cluster.create("tiny", 1).get(0);
+        try (Publisher publisher = cluster.weft.publisher().open()) {
+            for (int round = 0; round < 200; round++) {
+                IntStream.range(0, 500).forEach(i -> publisher.publish("tiny", new byte[1]));
+                publisher.flush();
+                publisher.publish("bulky", new byte[500_000]).join();
+            }
         }
+        double before = cluster.metric("weft_store_served_bytes_total");
+        assertThat(cluster.fetchAll(List.of(partition))).hasSize(100_000);
+        assertThat(cluster.metric("weft_store_served_bytes_total") - before).isBetween(1.0, 0.4 * 200 * 500_000);
     }
-    double before = cluster.metric("weft_store_served_bytes_total");
-    assertThat(cluster.fetchAll(List.of(partition))).hasSize(100_000);
-    assertThat(cluster.metric("weft_store_served_bytes_total") - before).isBetween(1.0, 0.4 * 200 * 500_000);
-}
 
-@Test void theLatestOffsetIsOnePastTheLastRecordAndNothingElseIsSent() throws Exception {
+    @Test
+    void theLatestOffsetIsOnePastTheLastRecordAndNothingElseIsSent() throws Exception {
         List<TopicPartition> partitions = cluster.create("ends", 2);
         TopicPartition partition = partitions.get(0);
         long last = publish(partition, "last");

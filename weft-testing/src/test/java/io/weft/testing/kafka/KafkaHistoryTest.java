@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalNode;
 import io.weft.testing.process.Cli;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,6 +112,48 @@ class KafkaHistoryTest {
             assertThat(read(lenient, 1)).extracting(ConsumerRecord::value).containsExactly("1", "2", "3", "4", "5");
             assertDivergesAt(strict, 0);
         }
+    }
+
+    @Test
+    void whatARecoveryHasGivenUpIsNotServedFromTheCacheAndNobodyWaitsForIt() throws Exception {
+        Layout layout = new Layout().set(1, "roles", "root,sequencer").set(2, "roles", "broker");
+        try (KafkaCluster cluster = new KafkaCluster(folder, 2, layout);
+                Line tail = new Line(cluster.port(1));
+                Line replay = new Line(cluster.port(1))) {
+            produce(cluster, "given", "up");
+            assertThat(fetch(replay, 0, 5000)).hasSize(2);
+            // A listener keeps its cache only while somebody fetches.
+            tail.send(fetchOf(2, 30_000), 12);
+            Cli weft = Cli.at(cluster.nodes.node(1).address());
+            cluster.nodes.node(2).kill();
+            cluster.nodes.node(2).wipe();
+            cluster.nodes.node(2).start();
+            while (weft.run("admin recover --accept-data-loss").status() != 0) {
+                Thread.sleep(200);
+            }
+            cluster.nodes.awaitReady();
+
+            assertThat(fetch(replay, 0, 2000)).isEmpty();
+            assertThat(cluster.fetchAll(List.of(PARTITION))).isEmpty();
+        }
+    }
+
+    private static FetchRequestData fetchOf(long offset, int waitMs) {
+        FetchPartition partition = new FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(1 << 20);
+        return new FetchRequestData()
+                .setMinBytes(1)
+                .setMaxWaitMs(waitMs)
+                .setTopics(List.of(new FetchTopic().setTopic("t").setPartitions(List.of(partition))));
+    }
+
+    private static Iterable<?> fetch(Line line, long offset, int waitMs) throws IOException {
+        FetchResponseData.PartitionData answer = line.call(fetchOf(offset, waitMs), 12, FetchResponseData.class)
+                .responses()
+                .get(0)
+                .partitions()
+                .get(0);
+        assertThat(answer.errorCode()).isZero();
+        return FetchResponse.recordsOrFail(answer).records();
     }
 
     /** As after a move to a cluster that is older, or that was created under a slow clock. */
