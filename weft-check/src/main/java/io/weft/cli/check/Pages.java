@@ -1,5 +1,7 @@
 package io.weft.cli.check;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -8,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** Numbered pages of a sparse table. The last one used is found at once, since histories move through the log. */
 final class Pages<P> {
     private final NavigableMap<Long, P> pages = new TreeMap<>();
+    /** The same pages. A search of the tree misses the cache at every level. */
+    private final Long2ObjectMap<P> byNumber = new Long2ObjectOpenHashMap<>();
+
     private final Supplier<P> blank;
     private long lastNumber;
     private @Nullable P last;
@@ -19,7 +24,7 @@ final class Pages<P> {
     @Nullable
     P find(long number) {
         if (last == null || number != lastNumber) {
-            last = pages.get(number);
+            last = byNumber.get(number);
             lastNumber = number;
         }
         return last;
@@ -30,6 +35,7 @@ final class Pages<P> {
         if (page == null) {
             page = blank.get();
             pages.put(number, page);
+            byNumber.put(number, page);
         }
         return page;
     }

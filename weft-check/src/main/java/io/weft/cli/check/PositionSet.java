@@ -1,94 +1,87 @@
 package io.weft.cli.check;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
-/** A set of positions, at 8 bytes for each run of them. */
+/**
+ * A set of positions, at 16 bytes for each run of them. Runs come in any order and are asked about only at the end, so they
+ * are appended, and sorted and joined when their number has doubled or a question comes.
+ */
 final class PositionSet {
-    /** Runs arrive out of order from many readers, and each insertion moves the rest of its page. */
-    private static final int PAGE_BITS = 12;
+    private static final int LEAST_UNSORTED = 1024;
 
-    private static final int PAGE = 1 << PAGE_BITS;
-
-    /** A page is its edges in order: a run begins at each even index, and ends before the next edge. */
-    private final Pages<IntArrayList> pages = new Pages<>(() -> new IntArrayList(2));
+    private final LongArrayList starts = new LongArrayList(0);
+    private final LongArrayList ends = new LongArrayList(0);
+    /** So many runs are in order, and none of them touches another. */
+    private int sorted;
 
     void add(long from, long to) {
-        while (from < to) {
-            long base = from & -PAGE;
-            add(pages.findOrAdd(from >>> PAGE_BITS), (int) (from - base), (int) Math.min(PAGE, to - base));
-            from = base + PAGE;
+        int last = ends.size() - 1;
+        if (from >= to) {
+            return;
+        }
+        if (last >= 0 && ends.getLong(last) == from) {
+            ends.set(last, to);
+            return;
+        }
+        sorted += sorted == ends.size() && (last < 0 || ends.getLong(last) < from) ? 1 : 0;
+        starts.add(from);
+        ends.add(to);
+        if (ends.size() > 2L * sorted + LEAST_UNSORTED) {
+            sort();
         }
     }
 
-    private static void add(IntArrayList edges, int from, int to) {
-        int first = edgesUpTo(edges, from - 1);
-        int end = edgesUpTo(edges, to);
-        edges.removeElements(first, end);
-        if (end % 2 == 0) {
-            edges.add(first, to);
+    /** The union does not depend on which end belongs to which start, so each list is sorted by itself. */
+    private void sort() {
+        int size = ends.size();
+        if (sorted == size) {
+            return;
         }
-        if (first % 2 == 0) {
-            edges.add(first, from);
+        long[] from = starts.elements();
+        long[] to = ends.elements();
+        Arrays.parallelSort(from, 0, size);
+        Arrays.parallelSort(to, 0, size);
+        sorted = 0;
+        for (int run = 0; run < size; run++) {
+            if (sorted == 0 || from[run] > to[sorted - 1]) {
+                from[sorted++] = from[run];
+            }
+            to[sorted - 1] = to[run];
         }
+        starts.size(sorted);
+        ends.size(sorted);
     }
 
-    /** Odd if the offset is a member. */
-    private static int edgesUpTo(IntArrayList edges, int offset) {
-        int found = Arrays.binarySearch(edges.elements(), 0, edges.size(), offset);
+    private int firstEndingAfter(long position) {
+        sort();
+        int found = Arrays.binarySearch(ends.elements(), 0, sorted, position);
         return found >= 0 ? found + 1 : -found - 1;
     }
 
     /** The first member in the range, or {@code to} if it has none. */
     long firstPresent(long from, long to) {
-        for (var page = pages.inOrder().ceilingEntry(from >>> PAGE_BITS);
-                page != null && page.getKey() << PAGE_BITS < to;
-                page = pages.inOrder().higherEntry(page.getKey())) {
-            long base = page.getKey() << PAGE_BITS;
-            IntArrayList edges = page.getValue();
-            int offset = (int) Math.max(0, from - base);
-            int next = edgesUpTo(edges, offset);
-            if (next < edges.size()) {
-                return Math.min(to, base + (next % 2 == 1 ? offset : edges.getInt(next)));
-            }
-        }
-        return to;
+        int run = firstEndingAfter(from);
+        return run == sorted ? to : Math.min(to, Math.max(from, starts.getLong(run)));
     }
 
     /** The first position in the range that is not a member, or {@code to} if all are. */
     long firstAbsent(long from, long to) {
-        while (from < to) {
-            IntArrayList edges = pages.find(from >>> PAGE_BITS);
-            long base = from & -PAGE;
-            int next = edges == null ? 0 : edgesUpTo(edges, (int) (from - base));
-            if (edges == null || next % 2 == 0) {
-                return from;
-            }
-            from = base + edges.getInt(next);
-        }
-        return to;
+        int run = firstEndingAfter(from);
+        return Math.min(to, run == sorted || starts.getLong(run) > from ? from : ends.getLong(run));
     }
 
     long sharedWith(PositionSet other) {
+        sort();
+        other.sort();
         long count = 0;
-        for (var page : pages.inOrder().entrySet()) {
-            IntArrayList theirs = other.pages.find(page.getKey());
-            count += theirs == null ? 0 : shared(page.getValue(), theirs);
-        }
-        return count;
-    }
-
-    private static int shared(IntArrayList ours, IntArrayList theirs) {
-        int count = 0;
-        int our = 0;
-        int their = 0;
-        while (our < ours.size() && their < theirs.size()) {
-            int end = Math.min(ours.getInt(our + 1), theirs.getInt(their + 1));
-            count += Math.max(0, end - Math.max(ours.getInt(our), theirs.getInt(their)));
-            if (ours.getInt(our + 1) == end) {
-                our += 2;
+        for (int our = 0, their = 0; our < sorted && their < other.sorted; ) {
+            long end = Math.min(ends.getLong(our), other.ends.getLong(their));
+            count += Math.max(0, end - Math.max(starts.getLong(our), other.starts.getLong(their)));
+            if (ends.getLong(our) == end) {
+                our++;
             } else {
-                their += 2;
+                their++;
             }
         }
         return count;

@@ -3,11 +3,12 @@ package io.weft.cli.check;
 import java.util.Arrays;
 
 /**
- * The operations that one clock timed, at 18 bytes each. Taken in log order, none may have finished before an earlier
+ * The operations that one clock timed, at 20 bytes each. Taken in log order, none may have finished before an earlier
  * one began. A query for the end of the log takes its place just before the position that it returned.
  */
 final class Timeline {
-    private static final int PAGE_BITS = 11;
+    /** Wide, since a clock may have timed only one position in hundreds, and a page costs as much as ten operations. */
+    private static final int PAGE_BITS = 20;
 
     /** Keyed by place: twice the position for a query, and one more for a batch. */
     private final Pages<Page> pages = new Pages<>(Page::new);
@@ -22,7 +23,7 @@ final class Timeline {
     }
 
     private void add(long place, long beganNs, long finishedNs) {
-        pages.findOrAdd(place >>> PAGE_BITS).add((short) (place & ((1 << PAGE_BITS) - 1)), beganNs, finishedNs);
+        pages.findOrAdd(place >>> PAGE_BITS).add((int) (place & ((1 << PAGE_BITS) - 1)), beganNs, finishedNs);
     }
 
     void check(Findings findings) {
@@ -60,12 +61,12 @@ final class Timeline {
     private record Latest(long place, long beganNs) {}
 
     private static final class Page {
-        short[] places = new short[4];
+        int[] places = new int[4];
         long[] beganNs = new long[4];
         long[] finishedNs = new long[4];
         int size;
 
-        void add(short place, long began, long finished) {
+        void add(int place, long began, long finished) {
             if (size == places.length) {
                 places = Arrays.copyOf(places, 2 * size);
                 beganNs = Arrays.copyOf(beganNs, 2 * size);
