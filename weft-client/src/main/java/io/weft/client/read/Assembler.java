@@ -268,8 +268,19 @@ public final class Assembler implements ChunkSource {
                     context.fetcher(),
                     filter,
                     ahead,
+                    this::onProgress,
                     fetched -> onAssembler(() -> finish(fetched, null)),
                     cause -> onAssembler(() -> finish(null, cause))));
+        }
+
+        /** A window waits for the slowest of many brokers, and the loop must not stand idle meanwhile. See journal 342. */
+        private void onProgress(int leftBytes) {
+            if (window.bytes() >= IDLE_BYTES) {
+                onAssembler(() -> {
+                    setLoad(Math.min(loadBytes, leftBytes));
+                    cutting.request();
+                });
+            }
         }
 
         void abandon() {

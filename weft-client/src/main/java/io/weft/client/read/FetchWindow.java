@@ -1,5 +1,6 @@
 package io.weft.client.read;
 
+import java.util.function.IntConsumer;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.feed.Filter;
@@ -66,18 +67,22 @@ final class FetchWindow {
         return fetchedBytes;
     }
 
-    /** Ends in one of the callbacks, unless it is cancelled first. If all was pushed, that happens within this call. */
+    /**
+     * Ends in one of the last two callbacks, unless it is cancelled first. If all was pushed, that happens within this call.
+     * Until then {@code onProgress} gets about how many bytes are still to come, each time that they have halved.
+     */
     void fetch(
             Fetcher fetcher,
             @Nullable Filter filter,
             PushedRecords ahead,
+            IntConsumer onProgress,
             Consumer<Chunk> onChunk,
             Consumer<Failure> onFailure) {
         positions = dropHoles();
         order = sortedByPlace();
         unplaced = order.length;
         gapBytesLeft = 2 * bytes + MAX_GAP_BYTES;
-        Filling filling = new Filling(fetcher, filter, onChunk, onFailure);
+        Filling filling = new Filling(fetcher, filter, onProgress, onChunk, onFailure);
         for (int next = 0; next < order.length && !over; ) {
             int pushed = filling.takePushed(next, ahead);
             next = pushed > next ? pushed : filling.fetch(next, rangeEnd(next));
@@ -173,9 +178,12 @@ final class FetchWindow {
         private final @Nullable Filter filter;
         private final Consumer<Chunk> onChunk;
         private final Consumer<Failure> onFailure;
+        private final IntConsumer onProgress;
         private int usedBytes;
+        private int reportedUnplaced = order.length;
 
-        Filling(Fetcher fetcher, @Nullable Filter filter, Consumer<Chunk> onChunk, Consumer<Failure> onFailure) {
+        Filling(Fetcher fetcher, @Nullable Filter filter, IntConsumer onProgress, Consumer<Chunk> onChunk, Consumer<Failure> onFailure) {
+            this.onProgress = onProgress;
             this.fetcher = fetcher;
             this.filter = filter;
             this.onChunk = onChunk;
@@ -204,6 +212,10 @@ final class FetchWindow {
                     fetch(placed, end);
                 }
                 finishIfWhole();
+                if (!over && unplaced <= reportedUnplaced / 2) {
+                    reportedUnplaced = unplaced;
+                    onProgress.accept((int) ((long) bytes * unplaced / order.length));
+                }
             };
             int length = end(end - 1) - offset(first);
             fetches.add(fetcher.fetch(segment(first), offset(first), length, filter, onBytes, this::fail));
