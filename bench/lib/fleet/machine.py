@@ -144,7 +144,8 @@ class KafkaServer(Server):
 class Client(Machine):
     def begin(self, _):
         plan = self.plan
-        rates = ",".join(f"{self.share(step.rate) or min(step.rate, 1)}:{step.seconds}" for step in plan.steps)
+        links = self.link.wait_for("links")
+        rates = ",".join(f"{self.share(step.rate, links if any(links) else None) or min(step.rate, 1)}:{step.seconds}" for step in plan.steps)
         command = [*self.launcher(), plan.workload.resolve(), "--json", "--quiet", "--in-step", "--seed", plan.index,
                    "--rates", rates, "--warmup", plan.warmup, "--drain", DRAIN_S, "--history", "history",
                    *self.publishers(), *self.readers(), *plan.bench_flags]
@@ -161,12 +162,13 @@ class Client(Machine):
                 "--kafka", ",".join(map(plan.address, plan.brokers)), "--kafka-partitions", len(plan.brokers),
                 "--kafka-producers", 4]
 
-    def before(self, total, more=0):
+    def before(self, total, more=0, weights=None):
         """How much of a total the clients before this one have."""
-        return total * (self.plan.clients.index(self.plan.index) + more) // len(self.plan.clients)
+        weights = weights or [1] * len(self.plan.clients)
+        return int(total * sum(weights[:self.plan.clients.index(self.plan.index) + more]) // sum(weights))
 
-    def share(self, total):
-        return self.before(total, 1) - self.before(total)
+    def share(self, total, weights=None):
+        return self.before(total, 1, weights) - self.before(total, 0, weights)
 
     def publishers(self):
         """Rates are skewed within each client. Its heaviest batch the same part of the messages as in the whole workload."""

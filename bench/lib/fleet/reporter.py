@@ -78,6 +78,7 @@ class Reporter:
         self.board.post("probe", time.time() + self.lead_s * bool(plan.probe))
         probed = self.keep("machines", self.gather("probe", plan.everyone, "machines that were not measured"))
         self.say(*summary.machines(plan, cores, probed))
+        self.board.post("links", [probed.get(place, {}).get("link_mb_s", 0) for place in plan.clients])
         start = self.board.post("start", time.time())
         ready = self.gather("ready", plan.servers, "nodes that did not get ready")
         self.say(f"{len(ready)} nodes were ready after {time.time() - start:.1f} s")
