@@ -82,9 +82,9 @@ class Server(Machine):
             self.finish([plan.weft.resolve(), "init", "--config", config])
         node = self.spawn([plan.weft.resolve(), "node", "--config", config])
         deadline = time.monotonic() + 90
-        while node.poll() is None and time.monotonic() < deadline and self.page("ready") is None:
+        while (ready := self.page("ready")) is None and node.poll() is None and time.monotonic() < deadline:
             time.sleep(0.3)
-        self.link.hand_in("ready", self.page("ready"))
+        self.link.hand_in("ready", ready)
 
     def own_settings(self, rack_key):
         rack = self.plan.racks.get(self.plan.index)

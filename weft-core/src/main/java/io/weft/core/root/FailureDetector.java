@@ -52,6 +52,9 @@ final class FailureDetector {
     private final Map<Integer, Accuse> reports = new TreeMap<>();
 
     private final Map<Long, Member> upByIncarnation = new HashMap<>();
+    /** Incarnations whose verdict has not been applied yet. */
+    private final Set<Long> condemned = new HashSet<>();
+
     private SortedMap<Integer, Member> members = ClusterView.EMPTY.members();
     private long timeoutNs;
     private Loop.@Nullable Timer ticks;
@@ -140,7 +143,7 @@ final class FailureDetector {
             members = state.view().members();
             upByIncarnation.clear();
             members.values().stream()
-                    .filter(Member::up)
+                    .filter(member -> member.up() && !condemned.contains(member.incarnation()))
                     .forEach(member -> upByIncarnation.put(member.incarnation(), member));
         }
         return upByIncarnation;
@@ -191,12 +194,17 @@ final class FailureDetector {
 
     private void condemn(Member member) {
         upByIncarnation.remove(member.incarnation());
+        condemned.add(member.incarnation());
         leadership.submit(
                 new DeclareDead(member.id(), member.incarnation()),
                 done -> {
+                    condemned.remove(member.incarnation());
                     deaths.increment();
                     LOG.warn("Declared node {} at {} dead, because it does not answer", member.id(), member.address());
                 },
-                failure -> members = ClusterView.EMPTY.members());
+                failure -> {
+condemned.remove(member.incarnation());
+members = ClusterView.EMPTY.members();
+});
     }
 }
