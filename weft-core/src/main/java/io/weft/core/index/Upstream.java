@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * needs epochs, it follows no one, so what the tree carries grows with the readers and not with the cluster.
  *
  * <p>While the log is busy, the leader's node feeds only those on which a reader or a new shard waits. Other voters follow their
- * own root, which has the epochs already but hears of commits a tick later, and the rest of the tree's top follows them.
+ * own root, which has the epochs already but hears of commits a tick later, and the rest of the tree's top follows them. In a large
+ * cluster, where nearly every branch has a reader, it always does: one more hop costs less than a full link at the leader.
  *
  * <p>A node that wakes skips the epochs that the epoch log has, unless it is likely to need them. Many may wake at once, and
  * each would otherwise take all that its parent has cached.
@@ -39,6 +40,8 @@ final class Upstream {
 
     /** The log is busy if it grows by an epoch for each check, counted over so many. */
     private static final int BUSY_CHECKS = 20;
+
+    private static final int SMALL_CLUSTER = 64;
 
     /** How soon epochs are needed on this node or below it. */
     enum Demand {
@@ -159,10 +162,13 @@ final class Upstream {
         } else {
             List<Member> ancestors =
                     Tree.ancestors(cluster.view(), cluster.self().id());
-            List<String> voters = busy && eagerChecksLeft == 0 ? cluster.rootFollowers() : List.of();
+            List<String> voters = busy ? cluster.rootFollowers() : List.of();
+            boolean canWait = eagerChecksLeft == 0;
             if (voters.contains(cluster.self().address())) {
-                found.add(new Endpoint(cluster.self().address(), Service.ROOT));
-            } else if (ancestors.isEmpty() && !voters.isEmpty()) {
+                if (canWait) {
+                    found.add(new Endpoint(cluster.self().address(), Service.ROOT));
+                }
+            } else if (ancestors.isEmpty() && !voters.isEmpty() && (canWait || cluster.view().members().size() > SMALL_CLUSTER)) {
                 found.add(new Endpoint(voters.get(cluster.self().id() % voters.size()), Service.EPOCHS));
             }
             for (Member ancestor : ancestors) {

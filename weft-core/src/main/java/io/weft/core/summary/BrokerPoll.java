@@ -1,5 +1,7 @@
 package io.weft.core.summary;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.Member;
 import io.weft.core.host.NodeSettings.Role;
@@ -19,6 +21,8 @@ import java.util.function.Consumer;
 final class BrokerPoll {
     private static final long TIMEOUT_NS = 400_000_000;
     private static final long FIRST_PAUSE_NS = 2_000_000;
+    /** The answers of hundreds of brokers at once would fill the link of the root's leader, and hold up its commits. */
+    private static final int ASKED_AT_ONCE = 64;
 
     private final Cluster cluster;
     private final Sessions sessions;
@@ -43,6 +47,7 @@ final class BrokerPoll {
     private final class Attempt {
         private final Tally sum = request.newTally();
         private long missing = Tally.check(request.from(), request.to());
+        private final Queue<Member> unasked = new ArrayDeque<>();
         private int unanswered;
 
         void ask() {
@@ -54,7 +59,15 @@ final class BrokerPoll {
                 return;
             }
             unanswered = brokers.size();
-            for (Member broker : brokers) {
+            unasked.addAll(brokers);
+            for (int i = 0; i < ASKED_AT_ONCE; i++) {
+                askNext();
+            }
+        }
+
+        private void askNext() {
+            Member broker = unasked.poll();
+            if (broker != null) {
                 sessions.to(new Endpoint(broker.address(), Service.SUMMARY))
                         .call(request, TIMEOUT_NS, this::add, failure -> add(new Tallied(0, List.of())));
             }
@@ -70,6 +83,8 @@ final class BrokerPoll {
                 onDone.accept(Optional.of(sum));
             } else if (--unanswered == 0) {
                 retry();
+            } else {
+                askNext();
             }
         }
 

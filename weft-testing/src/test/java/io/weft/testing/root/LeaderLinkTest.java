@@ -1,0 +1,78 @@
+package io.weft.testing.root;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.Publisher;
+import io.weft.client.Reader;
+import io.weft.protocol.net.Service;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimWorld;
+import io.weft.testing.sim.Traffic;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A large cluster with readers on every branch of the tree, whose leader has a thin link. {@code -Dweft.nodes=300} is larger. */
+class LeaderLinkTest {
+    private static final int NODES = Integer.getInteger("weft.nodes", 80);
+    private static final int BATCHES_IN_MS = NODES / 40;
+
+    private final SimCluster cluster = new SimCluster(1, 2).set("segment.bytes", "4MiB").set("index.cache.bytes", "4MiB");
+    private final SimWorld world = cluster.world();
+    private final List<Publisher> publishers = new ArrayList<>();
+    private final List<Reader> readers = new ArrayList<>();
+
+    @Test
+    void theLeaderFeedsOnlyTheVoters() {
+        cluster.ids().forEach(voter -> cluster.set(voter, "roles", "root"));
+        while (cluster.ids().size() < NODES) {
+            cluster.addNode(cluster.ids().size() < NODES - 2 ? "broker" : "sequencer");
+        }
+        world.network().setDelay(ofMillis(1));
+        cluster.start();
+        for (int i = 0; i < 30; i++) {
+            readers.add(cluster.await(cluster.client("reader" + i).reader().topics("topic-" + i).openAsync()));
+        }
+        var writers = cluster.client("writers");
+        for (int i = 0; i < NODES; i++) {
+            publishers.add(cluster.await(writers.publisher().openAsync()));
+        }
+        publishFor(ofSeconds(2));
+        SimMachine leader = cluster.machine(cluster.status().rootLeader());
+        world.network().cap(leader, BATCHES_IN_MS * 2_000_000L);
+        Traffic traffic = leader.traffic();
+        long before = traffic.bytesSent(Service.EPOCHS);
+        long raftBefore = traffic.bytesSent(Service.RAFT);
+
+        List<Long> waitsNs = publishFor(ofSeconds(2));
+
+        long epochs = traffic.bytesSent(Service.EPOCHS) - before;
+        long log = traffic.bytesSent(Service.RAFT) - raftBefore;
+        Duration p99 = ofNanos(waitsNs.get(waitsNs.size() * 99 / 100));
+        System.out.println("The leader sent " + epochs + " bytes of epochs and " + log + " of its log. Ack p50 "
+                + ofNanos(waitsNs.get(waitsNs.size() / 2)) + ", p99 " + p99);
+        assertThat(epochs).isLessThan(log * 3 / 2);
+        assertThat(readers).allMatch(reader -> reader.position() > 0);
+    }
+
+    private List<Long> publishFor(Duration time) {
+        List<Long> waitsNs = new ArrayList<>();
+        for (long ms = 0; ms < time.toMillis(); ms++) {
+            long sentNs = world.nowNs();
+            for (int i = 0; i < BATCHES_IN_MS; i++) {
+                publishers
+                        .get(world.random().nextInt(NODES))
+                        .publish("topic-" + world.random().nextInt(300), new byte[1])
+                        .thenRun(() -> waitsNs.add(world.nowNs() - sentNs));
+            }
+            readers.forEach(reader -> reader.poll(Duration.ZERO));
+            world.run(ofMillis(1));
+        }
+        return waitsNs.stream().sorted().toList();
+    }
+}
