@@ -1,7 +1,7 @@
 package io.weft.cli.check;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;

@@ -1,6 +1,5 @@
 package io.weft.client.read;
 
-import java.util.function.IntConsumer;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.feed.Filter;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,7 +182,12 @@ final class FetchWindow {
         private int usedBytes;
         private int reportedUnplaced = order.length;
 
-        Filling(Fetcher fetcher, @Nullable Filter filter, IntConsumer onProgress, Consumer<Chunk> onChunk, Consumer<Failure> onFailure) {
+        Filling(
+                Fetcher fetcher,
+                @Nullable Filter filter,
+                IntConsumer onProgress,
+                Consumer<Chunk> onChunk,
+                Consumer<Failure> onFailure) {
             this.onProgress = onProgress;
             this.fetcher = fetcher;
             this.filter = filter;

@@ -168,7 +168,9 @@ final class Upstream {
                 if (canWait) {
                     found.add(new Endpoint(cluster.self().address(), Service.ROOT));
                 }
-            } else if (ancestors.isEmpty() && !voters.isEmpty() && (canWait || cluster.view().members().size() > SMALL_CLUSTER)) {
+            } else if (ancestors.isEmpty()
+                    && !voters.isEmpty()
+                    && (canWait || cluster.view().members().size() > SMALL_CLUSTER)) {
                 found.add(new Endpoint(voters.get(cluster.self().id() % voters.size()), Service.EPOCHS));
             }
             for (Member ancestor : ancestors) {

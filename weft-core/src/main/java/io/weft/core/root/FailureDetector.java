@@ -203,8 +203,8 @@ final class FailureDetector {
                     LOG.warn("Declared node {} at {} dead, because it does not answer", member.id(), member.address());
                 },
                 failure -> {
-condemned.remove(member.incarnation());
-members = ClusterView.EMPTY.members();
-});
+                    condemned.remove(member.incarnation());
+                    members = ClusterView.EMPTY.members();
+                });
     }
 }

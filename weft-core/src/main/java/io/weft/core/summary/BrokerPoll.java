@@ -1,7 +1,5 @@
 package io.weft.core.summary;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.Member;
 import io.weft.core.host.NodeSettings.Role;
@@ -10,8 +8,10 @@ import io.weft.core.summary.TallyMessages.Tallied;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Sessions;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Consumer;
 
 /**

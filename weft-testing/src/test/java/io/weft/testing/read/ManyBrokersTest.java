@@ -26,13 +26,21 @@ class ManyBrokersTest {
         scene.run(3_000);
         SimMachine machine = scene.cluster.clientMachine("app");
         scene.cluster.world().network().cap(machine, 1_000_000_000);
-        scene.cluster.world().network().intercept(frame ->
-                frame.type() == FrameType.BYTES && frame.to() == machine && scene.cluster.world().random().nextInt(20) == 0
+        scene.cluster
+                .world()
+                .network()
+                .intercept(frame -> frame.type() == FrameType.BYTES
+                                && frame.to() == machine
+                                && scene.cluster.world().random().nextInt(20) == 0
                         ? Verdict.delay(LATE)
                         : Verdict.DELIVER);
-        Weft weft = Weft.on(List.of(machine.newLoop()), List.of(scene.cluster.machine(2).address()));
+        Weft weft = Weft.on(
+                List.of(machine.newLoop()), List.of(scene.cluster.machine(2).address()));
 
-        App app = new App(scene.cluster.world(), machine, scene.cluster.await(weft.reader().openAsync()));
+        App app = new App(
+                scene.cluster.world(),
+                machine,
+                scene.cluster.await(weft.reader().openAsync()));
         scene.assertReadAll(app);
 
         long tookNs = app.timesNs.get(app.timesNs.size() - 1) - app.timesNs.get(2_000);

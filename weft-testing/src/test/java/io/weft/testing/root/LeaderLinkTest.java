@@ -22,7 +22,8 @@ class LeaderLinkTest {
     private static final int NODES = Integer.getInteger("weft.nodes", 80);
     private static final int BATCHES_IN_MS = NODES / 40;
 
-    private final SimCluster cluster = new SimCluster(1, 2).set("segment.bytes", "4MiB").set("index.cache.bytes", "4MiB");
+    private final SimCluster cluster =
+            new SimCluster(1, 2).set("segment.bytes", "4MiB").set("index.cache.bytes", "4MiB");
     private final SimWorld world = cluster.world();
     private final List<Publisher> publishers = new ArrayList<>();
     private final List<Reader> readers = new ArrayList<>();
@@ -36,7 +37,8 @@ class LeaderLinkTest {
         world.network().setDelay(ofMillis(1));
         cluster.start();
         for (int i = 0; i < 30; i++) {
-            readers.add(cluster.await(cluster.client("reader" + i).reader().topics("topic-" + i).openAsync()));
+            readers.add(cluster.await(
+                    cluster.client("reader" + i).reader().topics("topic-" + i).openAsync()));
         }
         var writers = cluster.client("writers");
         for (int i = 0; i < NODES; i++) {
