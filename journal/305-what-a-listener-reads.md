@@ -23,3 +23,5 @@ once other topics' bytes are 256 KiB ahead, and is then tried half as often.
 **Lag** was right: 7 for a stopped Kafka group behind 1.5 million messages of another topic, in the command, the metrics and
 the page. The shipped alert, in a real Prometheus, fired after its ten minutes for a Kafka group that was 1.5 million behind, and for neither of
 two groups of the small topic. But the page called such a group exclusive, and it and the command said that it read all topics.
+
+**Left as it is.** Each listener reads all partitions of a topic. A replay of the common topic, with six partitions on three listeners, had 4.4 times its bytes sent.

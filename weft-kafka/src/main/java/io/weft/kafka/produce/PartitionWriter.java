@@ -6,6 +6,7 @@ import io.weft.client.Bounds;
 import io.weft.client.Publisher;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
+import io.weft.kafka.common.LruMap;
 import io.weft.protocol.publish.OpenPublisher;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,18 +27,33 @@ import org.apache.kafka.common.protocol.Errors;
  * <p>Only the partition's leader opens the name, so listeners do not take turns at it. Safety does not rest on that.
  */
 final class PartitionWriter extends AppendQueue {
+    private static final int CLOSED_BYTES = 112;
+
     private final TopicPartition partition;
     private final Listeners listeners;
+    /** For the writers that were closed, {@link #foreignEnd} by their partition and {@link #ownEnd}. */
+    private final LruMap<Long, Long> closed;
+
     private List<Node> listenersAtOpen = List.of();
     /** The position after the last write that this writer cannot account for. */
     private long foreignEnd;
     /** The position after the last of its own. */
     private long ownEnd;
 
-    PartitionWriter(Producer.Context context, TopicPartition partition) {
+    PartitionWriter(Producer.Context context, TopicPartition partition, LruMap<Long, Long> closed) {
         super(context);
+        this.closed = closed;
         this.partition = partition;
         this.listeners = context.listeners();
+    }
+
+    /** It is idle. A later writer of the partition will know its last write. */
+    void close() {
+        dropPublisher();
+        closed.makeRoom(CLOSED_BYTES);
+        if (ownEnd > 0) {
+            closed.put(key(ownEnd), foreignEnd, CLOSED_BYTES);
+        }
     }
 
     @Override
@@ -73,6 +89,10 @@ final class PartitionWriter extends AppendQueue {
         return Errors.NOT_LEADER_OR_FOLLOWER;
     }
 
+    private long key(long end) {
+        return end ^ (long) partition.hashCode() << Integer.SIZE;
+    }
+
     private boolean leads(Append append) {
         return listeners.leads(append.topic, append.partition, append.partitions);
     }
@@ -95,6 +115,12 @@ final class PartitionWriter extends AppendQueue {
                 .whenComplete((end, thrown) -> {
                     waiting = false;
                     if (thrown == null) {
+                        Long earlier = closed.get(key(end));
+                        if (earlier != null) {
+                            closed.remove(key(end));
+                            ownEnd = end;
+                            foreignEnd = Math.max(foreignEnd, earlier);
+                        }
                         foreignEnd = end == ownEnd ? foreignEnd : Math.max(foreignEnd, end);
                         pump();
                     } else {

@@ -21,6 +21,11 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,6 +112,30 @@ class KafkaMemoryTest {
                 assertThat(cluster.metric("weft_memory_used_bytes{use=\"" + use + "\"}"))
                         .isBetween(1.0, cluster.metric("weft_memory_limit_bytes{use=\"" + use + "\"}"));
             }
+        }
+    }
+
+    @Test
+    void aWriterThatWasClosedForMemoryStillTakesItsOldConnections(@TempDir Path folder) throws Exception {
+        try (KafkaCluster cluster = new KafkaCluster(folder, 1, new Layout().jvmOption(1, "-XX:MaxRAM=1g"));
+                Line line = new Line(cluster.port(1))) {
+            MemoryRecords one = MemoryRecords.withRecords(
+                    org.apache.kafka.common.compress.Compression.NONE, new SimpleRecord(new byte[1]));
+            assertThat(cluster.create("first", 1)).hasSize(1);
+            assertThat(line.append("first", one)).isEqualTo(0L);
+            for (int topic = 0; topic < 10; topic++) {
+                ProduceRequestData request = Line.produce("t" + topic, one);
+                request.topicData()
+                        .iterator()
+                        .next()
+                        .setPartitionData(cluster.create("t" + topic, 1000).stream()
+                                .map(to -> new PartitionProduceData()
+                                        .setIndex(to.partition())
+                                        .setRecords(one))
+                                .toList());
+                line.call(request, 9, ProduceResponseData.class);
+            }
+            assertThat(line.append("first", one)).isEqualTo(10_001L);
         }
     }
 
