@@ -1,5 +1,6 @@
 package io.weft.client;
 
+import io.weft.client.read.RelayUse;
 import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
 import io.weft.protocol.feed.Filter;
@@ -26,7 +27,7 @@ public final class ReaderBuilder {
     private boolean shared;
     private @Nullable GroupListener listener;
     private int sessionTimeoutMs = 5_000;
-    private boolean useRelays = true;
+    private RelayUse relays = RelayUse.IF_SHARED;
     private int bufferBytes = 64 << 20;
     private long stallTimeoutNs = Long.MAX_VALUE;
     private Start from = at(Bounds::start);
@@ -118,9 +119,12 @@ public final class ReaderBuilder {
         return this;
     }
 
-    /** Whether a reader with no filter goes through relays when the cluster has some. It does by default. */
+    /**
+     * Whether it goes through relays when the cluster has some. By default it does, unless it has a filter and no other
+     * reader wants its messages.
+     */
     public ReaderBuilder useRelays(boolean use) {
-        this.useRelays = use;
+        this.relays = use ? RelayUse.ALWAYS : RelayUse.NEVER;
         return this;
     }
 
@@ -148,7 +152,7 @@ public final class ReaderBuilder {
         check(listener == null || !group.isEmpty(), "a listener needs a group");
         check(group.isEmpty() || slots.equals(Slots.ALL), "a group divides the keys itself: use sharedByKey");
         ReadOptions options =
-                new ReadOptions(topics, slots, group, shared, sessionTimeoutMs, useRelays, bufferBytes, stallTimeoutNs);
+                new ReadOptions(topics, slots, group, shared, sessionTimeoutMs, relays, bufferBytes, stallTimeoutNs);
         Start first = from;
         GroupListener told = listener == null ? new GroupListener() {} : listener;
         ToLongFunction<Bounds> end = until;

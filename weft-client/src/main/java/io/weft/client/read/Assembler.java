@@ -1,5 +1,7 @@
 package io.weft.client.read;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
@@ -41,6 +43,7 @@ public final class Assembler implements ChunkSource {
     private final MemoryShare memory;
     private final Listener listener;
     private final ArrayDeque<Pending> pending = new ArrayDeque<>();
+    private final Queue<Pending> released = new ConcurrentLinkedQueue<>();
     private final OncePerTurn cutting;
     private final EntryFollower entries;
     private final PushedRecords ahead;
@@ -51,6 +54,9 @@ public final class Assembler implements ChunkSource {
 
     /** A window that has been cut, and has no memory yet. */
     private @Nullable FetchWindow unstarted;
+
+    /** Whether a release must be seen at once. Otherwise the next cut or tick sees it. */
+    private volatile boolean needsRoom;
 
     private boolean awaitsMemory;
     private long cutPosition;
@@ -119,6 +125,8 @@ public final class Assembler implements ChunkSource {
             window.abandon();
         }
         pending.clear();
+        needsRoom = true;
+        takeReleased();
     }
 
     /** A light load gathers on few brokers, so one that pushes nothing may only be idle, and a frozen one may silence all. */
@@ -131,6 +139,7 @@ public final class Assembler implements ChunkSource {
     }
 
     private void tick() {
+        cutting.request();
         boolean heard = entries.tick();
         boolean waiting = !pending.isEmpty() || !(heard || hasWork());
         stalledTicks = waiting ? stalledTicks + 1 : 0;
@@ -154,7 +163,16 @@ public final class Assembler implements ChunkSource {
         }));
     }
 
+    private void takeReleased() {
+        for (Pending window = released.poll(); window != null; window = released.poll()) {
+            aheadBytes = Math.min(bufferBytes, aheadBytes + (long) GROWTH * window.chargedBytes);
+            window.charge(0);
+        }
+    }
+
     private void cut() {
+        needsRoom = closed || heldBytes > aheadBytes / 2 || memory.isHalfSpent();
+        takeReleased();
         while (!closed && !awaitsMemory && hasWork() && heldBytes < aheadBytes) {
             int worker = leastBusyWorker();
             if (load(worker) >= BUSY_BYTES && !pending.isEmpty()) {
@@ -225,8 +243,7 @@ public final class Assembler implements ChunkSource {
             pending.remove();
             stalledTicks = 0;
             if (head.chunk != null) {
-                Runnable released = head::released;
-                head.chunk.afterRelease(() -> loop.execute(released));
+                head.chunk.afterRelease(head::onReleased);
                 listener.onChunk(head.chunk);
             } else if (head.failure != null) {
                 head.charge(0);
@@ -305,10 +322,12 @@ public final class Assembler implements ChunkSource {
             }
         }
 
-        private void released() {
-            aheadBytes = Math.min(bufferBytes, aheadBytes + (long) GROWTH * chargedBytes);
-            charge(0);
-            cutting.request();
+        /** On any thread. Waking the loop for each chunk would cost as much as receiving it. */
+        private void onReleased() {
+            released.add(this);
+            if (needsRoom) {
+                loop.execute(cutting::request);
+            }
         }
 
         private void setLoad(int bytes) {

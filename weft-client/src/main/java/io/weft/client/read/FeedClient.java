@@ -1,5 +1,8 @@
 package io.weft.client.read;
 
+import io.weft.protocol.feed.FeedMessages.ReadPlan;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages.PullFailed;
@@ -46,6 +49,14 @@ public final class FeedClient {
     public boolean isUsable(String server) {
         Long untilNs = avoidedUntilNs.get(server);
         return untilNs == null || untilNs - loop.nowNs() <= 0;
+    }
+
+    /** For when none is usable. */
+    @Nullable
+    String anyOf(ReadPlan plan) {
+        List<String> all =
+                Stream.concat(plan.ring().stream(), plan.spares().stream()).toList();
+        return all.isEmpty() ? null : all.get(loop.random().nextInt(all.size()));
     }
 
     void avoid(String server) {

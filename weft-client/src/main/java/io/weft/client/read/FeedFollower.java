@@ -35,9 +35,6 @@ final class FeedFollower implements ChunkSource {
     /** This many always fit the buffer. */
     private static final int USUAL_LEGS = 10;
 
-    /** A server that cannot read gives up on its pulls sooner than this, so one that keeps a pull has nothing new. */
-    private static final int SETTLED_TICKS = 60;
-
     private final List<ReadContext> workers;
     private final FeedClient client;
     private final Loop loop;
@@ -146,7 +143,7 @@ final class FeedFollower implements ChunkSource {
 
     private void tick() {
         Leg head = legs.peek();
-        boolean waiting = head != null && head.ticks < SETTLED_TICKS && heldBytes <= bufferBytes / 4;
+        boolean waiting = head != null && head.ticks < Pull.SETTLED_TICKS && heldBytes <= bufferBytes / 4;
         stalledTicks = waiting ? stalledTicks + 1 : 0;
         if (head != null) {
             head.watch();
@@ -154,7 +151,7 @@ final class FeedFollower implements ChunkSource {
                 client.watch(head.server, plan.ring(), this::leaveOnAllLoops);
             }
             flowing = false;
-            if (head.ticks > SETTLED_TICKS) {
+            if (head.ticks > Pull.SETTLED_TICKS) {
                 dropIdleLegs();
             }
         }
@@ -268,12 +265,6 @@ final class FeedFollower implements ChunkSource {
         return server != null ? server : stripes.serverOf(position, plan.spares(), client::isUsable, 0);
     }
 
-    private @Nullable String anyServer() {
-        List<String> all =
-                Stream.concat(plan.ring().stream(), plan.spares().stream()).toList();
-        return all.isEmpty() ? null : all.get(loop.random().nextInt(all.size()));
-    }
-
     /** The part of one stripe that is wanted, with the chunks that wait for earlier stripes. */
     private final class Leg implements Listener {
         private final long end;
@@ -309,7 +300,7 @@ final class FeedFollower implements ChunkSource {
                 return;
             }
             String usable = usableServer(deliveredPosition, stretch);
-            String chosen = usable != null ? usable : anyServer();
+            String chosen = usable != null ? usable : client.anyOf(plan);
             if (chosen != null) {
                 server = chosen;
                 ticks = 0;

@@ -11,12 +11,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Inbox {
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
+    private final Runnable onSignal;
     private int round;
     private @Nullable Ending failure;
     private @Nullable Ending groupFailure;
     private @Nullable Assignment assignment;
     private boolean news;
     private boolean woken;
+
+    public Inbox() {
+        this(() -> {});
+    }
+
+    /** For an application on the reader's own loop, which is called there in place of being woken. */
+    public Inbox(Runnable onSignal) {
+        this.onSignal = onSignal;
+    }
 
     /** The application hears of it at the next {@link #signal}, or its next poll. */
     synchronized void put(int chunkRound, Chunk chunk) {
@@ -76,6 +86,7 @@ public final class Inbox {
     synchronized void signal() {
         news = true;
         notifyAll();
+        onSignal.run();
     }
 
     public synchronized int newRound() {

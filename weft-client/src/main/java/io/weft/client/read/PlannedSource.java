@@ -1,18 +1,21 @@
 package io.weft.client.read;
 
+import io.weft.protocol.feed.FeedMessages.Advice;
 import io.weft.protocol.feed.FeedMessages.PlanRead;
 import io.weft.protocol.feed.FeedMessages.PlanSelectedRead;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.index.IndexMessages.AskBounds;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a range of the log under a filter from wherever the cluster says. It asks now and then again, and changes its source
- * when relays come or go. Each source takes over exactly where the last one ended.
+ * when relays or other readers come or go. Each source takes over exactly where the last one ended.
  */
 final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     /** A source that has waited for more ticks than this may be in the wrong place. */
@@ -20,10 +23,15 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
 
     static final long WATCH_NS = 500_000_000;
 
-    private static final long REPLAN_NS = 3_000_000_000L;
+    /** The second plan comes sooner, since the first was made before anything was known of the reader's traffic. */
+    private static final int FIRST_REPLAN_WATCHES = 2;
+
+    private static final int REPLAN_WATCHES = 7;
 
     /** A reader that seeks again at once should not wait behind a buffer's worth of fetches that it has given up. */
     private static final int FIRST_BYTES = 128 << 10;
+
+    private static final long NOWHERE = Long.MAX_VALUE;
 
     private final ReadLoop home;
     private final Wish wish;
@@ -31,16 +39,30 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     private final BooleanSupplier followsTail;
     private final Listener listener;
     private final int reader;
+    private final InterestReporter interest;
+    private final AtomicLong heldBytes = new AtomicLong();
     private final Loop.Timer watcher;
     private long nextPosition;
+    private @Nullable ReadPlan plan;
+    private boolean upgraded;
+    private @Nullable Path path;
     private @Nullable ChunkSource source;
+
+    /** Where the log ended when it was last advised to subscribe. It is at the tail if it gets there before the next advice. */
+    private long tailPosition = NOWHERE;
+
     private boolean planning;
-    private boolean limited;
-    private long plannedNs;
+    private int watchesLeft = FIRST_REPLAN_WATCHES;
     private boolean closed;
 
     /** What is to be read, and how. */
-    record Wish(Filter filter, boolean useRelays, int bufferBytes) {}
+    record Wish(Filter filter, RelayUse relays, int bufferBytes) {}
+
+    private enum Path {
+        DIRECT,
+        SUBSCRIBED,
+        STRIPED
+    }
 
     PlannedSource(ReadLoop home, Wish wish, long from, long to, BooleanSupplier followsTail, Listener listener) {
         this.home = home;
@@ -49,19 +71,23 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         this.to = to;
         this.followsTail = followsTail;
         this.listener = listener;
-        this.reader = home.loop().random().nextInt();
+        // The readers of a topic can meet only if they are in the same ring.
+        this.reader = wish.filter.topics().isEmpty()
+                ? home.loop().random().nextInt()
+                : wish.filter.firstTopic().hashCode();
+        this.interest = new InterestReporter(home.subscriptions(), wish.filter, to == Long.MAX_VALUE, this::onAdvice);
         this.watcher = home.loop().every(WATCH_NS, this::watch);
         plan(new PlanSelectedRead(reader));
     }
 
     /** Whether the latest plan says that the client may read every topic. False before the first. */
     boolean mayReadAll() {
-        return source != null && !limited;
+        return plan != null && plan.mayFetch();
     }
 
     /** Whether the latest plan says that it may not. */
     boolean isLimited() {
-        return limited;
+        return plan != null && !plan.mayFetch();
     }
 
     @Override
@@ -73,6 +99,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     public void close() {
         closed = true;
         watcher.cancel();
+        interest.close();
         if (source != null) {
             source.close();
         }
@@ -80,7 +107,14 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
 
     @Override
     public void onChunk(Chunk chunk) {
+        if (nextPosition < tailPosition && chunk.endPosition() >= tailPosition) {
+            home.loop().execute(this::choose);
+        }
         nextPosition = chunk.endPosition();
+        interest.count(chunk);
+        int bytes = chunk.bytes();
+        heldBytes.addAndGet(bytes);
+        chunk.afterRelease(() -> heldBytes.addAndGet(-bytes));
         listener.onChunk(chunk);
     }
 
@@ -93,7 +127,8 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     }
 
     private void watch() {
-        if (!planning && (stalledTicks() > STALLED_TICKS || home.loop().nowNs() - plannedNs > REPLAN_NS)) {
+        if (!planning && (--watchesLeft <= 0 || stalledTicks() > STALLED_TICKS)) {
+            watchesLeft = REPLAN_WATCHES;
             plan(new PlanSelectedRead(reader));
         }
     }
@@ -101,7 +136,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     private void plan(Request<ReadPlan> request) {
         boolean selecting = request instanceof PlanSelectedRead;
         planning = true;
-        home.client().ask(request, ReadLoop.TIMEOUT_NS, plan -> follow(plan, selecting), failure -> {
+        home.client().ask(request, ReadLoop.TIMEOUT_NS, answer -> follow(answer, selecting), failure -> {
             planning = false;
             if (selecting && failure.equals(Request.TOO_NEW)) {
                 plan(new PlanRead(reader));
@@ -111,32 +146,83 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         });
     }
 
-    private void follow(ReadPlan plan, boolean selecting) {
+    private void follow(ReadPlan latest, boolean selecting) {
         planning = false;
-        plannedNs = home.loop().nowNs();
-        limited = !plan.mayFetch();
-        boolean raw = wish.filter.isAll();
-        boolean direct = plan.mayFetch() && (raw || selecting) && !(plan.relayed() && wish.useRelays);
-        if (closed || (direct && source instanceof Assembler)) {
-            return;
+        plan = latest;
+        upgraded = selecting;
+        if (source instanceof FeedFollower follower) {
+            follower.replan(latest);
+        } else if (source instanceof FeedSubscriber subscriber) {
+            subscriber.replan(latest);
         }
-        if (!direct && source instanceof FeedFollower follower) {
-            follower.replan(plan);
+        boolean counts = wish.relays != RelayUse.NEVER && (!wish.filter.isAll() || latest.relayed());
+        if (upgraded && !closed && (counts || !latest.mayFetch())) {
+            interest.report(latest.ring());
+        }
+        choose();
+    }
+
+    private void onAdvice() {
+        tailPosition = NOWHERE;
+        choose();
+        Advice advice = interest.advice();
+        if (!closed && path != Path.SUBSCRIBED && advice != null && advice.subscribe()) {
+            home.askIndex(
+                    new AskBounds(),
+                    bounds -> {
+                        tailPosition = bounds.end();
+                        choose();
+                    },
+                    failure -> {});
+        }
+    }
+
+    private Path bestPath(ReadPlan latest) {
+        Advice advice = interest.advice();
+        boolean relayed = latest.relayed() && wish.relays != RelayUse.NEVER;
+        if (!latest.mayFetch()) {
+            boolean subscribe = upgraded && !wish.filter.topics().isEmpty() && (advice == null || advice.subscribe());
+            return subscribe ? Path.SUBSCRIBED : Path.STRIPED;
+        } else if (wish.filter.isAll()) {
+            return relayed ? Path.STRIPED : Path.DIRECT;
+        } else if (!upgraded) {
+            return Path.STRIPED;
+        } else if (advice != null && advice.subscribe() && (path == Path.SUBSCRIBED || nextPosition >= tailPosition)) {
+            return Path.SUBSCRIBED;
+        }
+        boolean shared = wish.relays == RelayUse.ALWAYS || (advice != null && advice.shared());
+        return relayed && shared ? Path.STRIPED : Path.DIRECT;
+    }
+
+    /** A new source begins with an empty buffer, so it waits until the application has taken most of the old one's. */
+    private boolean hasRoom() {
+        return heldBytes.get() <= wish.bufferBytes / 2;
+    }
+
+    private void choose() {
+        if (closed || plan == null || nextPosition >= to || !hasRoom() || bestPath(plan) == path) {
             return;
         }
         if (source != null) {
             source.close();
         }
-        source = direct
-                ? new Assembler(
+        path = bestPath(plan);
+        Filter filter = wish.filter;
+        source = switch (path) {
+            case DIRECT ->
+                new Assembler(
                         home.workers(),
                         nextPosition,
                         to,
-                        raw ? null : wish.filter,
+                        filter.isAll() ? null : filter,
                         FIRST_BYTES,
                         wish.bufferBytes,
                         () -> to == Long.MAX_VALUE && followsTail.getAsBoolean(),
-                        this)
-                : new FeedFollower(home.workers(), plan, nextPosition, to, wish.filter, wish.bufferBytes, this);
+                        this);
+            case SUBSCRIBED ->
+                new FeedSubscriber(
+                        home.subscriptions(), plan, nextPosition, to, filter, wish.bufferBytes / 2, this::hasRoom, this);
+            case STRIPED -> new FeedFollower(home.workers(), plan, nextPosition, to, filter, wish.bufferBytes, this);
+        };
     }
 }

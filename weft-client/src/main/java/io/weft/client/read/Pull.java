@@ -1,5 +1,8 @@
 package io.weft.client.read;
 
+import java.util.function.Function;
+import io.weft.protocol.feed.FeedMessages.Subscribe;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages.CancelPull;
@@ -15,6 +18,9 @@ import io.weft.protocol.wire.MalformedException;
  * credit only for chunks that have been released. It fails, and has its server avoided, if the server goes silent.
  */
 public final class Pull implements ChunkSource {
+    /** A server that cannot read gives up on its pulls sooner than this, so one that keeps a pull has nothing new. */
+    static final int SETTLED_TICKS = 60;
+
     /** Other pulls may keep the connection busy, so its silence counts for more than this pull's. */
     private static final int LINK_PATIENCE_TICKS = 4;
 
@@ -28,9 +34,9 @@ public final class Pull implements ChunkSource {
     private final int limitBytes;
     private final Listener listener;
     private final Loop.Timer ticker;
+    private final AtomicInteger releasedBytes = new AtomicInteger();
     private long nextPosition;
     private int creditBytes;
-    private int releasedBytes;
     private long linkFrames;
     private int linkSilentTicks;
     private int silentTicks;
@@ -46,19 +52,30 @@ public final class Pull implements ChunkSource {
             int limitBytes,
             int stretch,
             Listener listener) {
+        this(client, server, new OpenPull(client.nextPull(), from, to, filter, limitBytes), stretch, listener, open -> open);
+    }
+
+    private Pull(FeedClient client, String server, OpenPull open, int stretch, Listener listener, Function<OpenPull, Record> opening) {
         this.client = client;
         this.server = server;
         this.link = client.linkTo(server);
-        this.id = client.nextPull();
-        this.to = to;
-        this.limitBytes = limitBytes;
+        this.id = open.pull();
+        this.to = open.to();
+        this.limitBytes = open.creditBytes();
         this.listener = listener;
-        this.nextPosition = from;
+        this.nextPosition = open.from();
         this.creditBytes = limitBytes;
         this.linkFrames = link.frames;
         this.ticker = client.loop().every(stretch * TICK_NS, this::tick);
         link.pulls.put(id, this);
-        link.session.tell(new OpenPull(id, from, to, filter, limitBytes));
+        link.session.tell(opening.apply(open));
+    }
+
+    /** One that {@linkplain Subscribe subscribes}. */
+    static Pull standing(
+            FeedClient client, String server, long from, long to, Filter filter, int limitBytes, Listener listener) {
+        OpenPull open = new OpenPull(client.nextPull(), from, to, filter, limitBytes);
+        return new Pull(client, server, open, 1, listener, Subscribe::new);
     }
 
     @Override
@@ -101,7 +118,7 @@ public final class Pull implements ChunkSource {
         if (nextPosition == to) {
             close();
         } else {
-            chunk.afterRelease(() -> client.loop().execute(() -> onReleased(cost)));
+            chunk.afterRelease(() -> onReleased(cost));
         }
         listener.onChunk(chunk);
     }
@@ -114,11 +131,11 @@ public final class Pull implements ChunkSource {
         listener.onFailure(failure);
     }
 
+    /** On any thread. Waking the loop for each chunk would cost as much as receiving it. */
     private void onReleased(int cost) {
-        releasedBytes += cost;
-        if (releasedBytes >= limitBytes / 4) {
-            grant(releasedBytes);
-            releasedBytes = 0;
+        if (releasedBytes.addAndGet(cost) >= limitBytes / 4) {
+            int bytes = releasedBytes.getAndSet(0);
+            client.loop().execute(() -> grant(bytes));
         }
     }
 

@@ -26,6 +26,8 @@ public final class ReadContext {
     private @Nullable IndexClient index;
     private @Nullable Fetcher fetcher;
     private @Nullable FeedClient feeds;
+    private @Nullable FeedClient subscriptions;
+    private String preferred = "";
 
     /**
      * @param indexServers gives the addresses of those that are up, or none while they are not known
@@ -76,7 +78,13 @@ public final class ReadContext {
 
     /** Where in that list to begin, modulo its size. */
     int firstIndexServer() {
-        return ranked ? 0 : loop.random().nextInt(1 << 20);
+        int place = preferred.isEmpty() ? -1 : indexServers().indexOf(preferred);
+        return ranked ? 0 : place >= 0 ? place : loop.random().nextInt(1 << 20);
+    }
+
+    /** Names the index server to try first. */
+    void beginWith(String address) {
+        preferred = address;
     }
 
     public IndexClient index() {
@@ -91,6 +99,14 @@ public final class ReadContext {
             feeds = new FeedClient(loop, lane.getAsInt());
         }
         return feeds;
+    }
+
+    /** All readers use the same loop of a server for these, so that it takes each topic from the brokers once. */
+    FeedClient subscriptions() {
+        if (subscriptions == null) {
+            subscriptions = new FeedClient(loop, 0);
+        }
+        return subscriptions;
     }
 
     Fetcher fetcher() {
@@ -109,6 +125,9 @@ public final class ReadContext {
         }
         if (feeds != null) {
             feeds.close();
+        }
+        if (subscriptions != null) {
+            subscriptions.close();
         }
         index().close();
     }

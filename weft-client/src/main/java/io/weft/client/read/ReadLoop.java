@@ -1,5 +1,8 @@
 package io.weft.client.read;
 
+import io.weft.protocol.net.History;
+import io.weft.client.context.Binding;
+import java.util.stream.Stream;
 import io.weft.client.context.ClientContext;
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.memory.MemoryShare;
@@ -36,7 +39,7 @@ public final class ReadLoop {
 
     private final Set<Consumer<Failure>> closeListeners = new LinkedHashSet<>();
 
-    /** Without relays and with them. All loops have the same tails, and each its own fanouts. */
+    /** One for each use of relays. All loops have the same tails, and each its own fanouts. */
     private final List<SharedTail> tails;
 
     private final List<Fanout> fanouts;
@@ -51,7 +54,7 @@ public final class ReadLoop {
             List<SharedTail> tails,
             int number) {
         this.tails = tails;
-        this.fanouts = List.of(new Fanout(client.loop()), new Fanout(client.loop()));
+        this.fanouts = Stream.of(RelayUse.values()).map(use -> new Fanout(client.loop())).toList();
         this.client = client;
         this.servers = servers;
         this.context = new ReadContext(client.loop(), this::indexServers, () -> {
@@ -69,8 +72,9 @@ public final class ReadLoop {
         List<ReadLoop> loops = IntStream.range(0, clients.size())
                 .mapToObj(number -> new ReadLoop(clients.get(number), servers, firstLane, tails, number))
                 .toList();
-        tails.add(new SharedTail(loops.get(0), false));
-        tails.add(new SharedTail(loops.get(0), true));
+        for (RelayUse use : RelayUse.values()) {
+            tails.add(new SharedTail(loops.get(0), use));
+        }
         for (int i = 0; i < loops.size(); i++) {
             IntStream.range(i, i + Math.min(loops.size(), MAX_WORKERS))
                     .mapToObj(worker -> loops.get(worker % loops.size()).context)
@@ -79,11 +83,20 @@ public final class ReadLoop {
         return loops;
     }
 
+    /** A home for the readers that a node runs for its clients. They follow its own index, and draw on a share of its memory. */
+    public static ReadLoop inNode(Loop loop, String address, MemoryShare share) {
+        ReadLoop home = of(List.of(new ClientContext(loop, List.of(address), new Binding(History.NONE))))
+                .get(0);
+        home.context.drawOn(share);
+        home.context.beginWith(address);
+        return home;
+    }
+
     public Loop loop() {
         return client.loop();
     }
 
-    /** See {@link ReadContext#drawOn}. Such readers share no tail, which would keep chunks that none of them pays for. */
+    /** See {@link ReadContext#drawOn}. Such readers share no tail, where an idle one could keep much of that memory. */
     public void drawOn(MemoryShare share) {
         context.drawOn(share);
         sharing = false;
@@ -122,12 +135,16 @@ public final class ReadLoop {
     }
 
     @Nullable
-    SharedTail sharedTail(boolean useRelays) {
-        return sharing ? tails.get(useRelays ? 1 : 0) : null;
+    SharedTail sharedTail(RelayUse relays) {
+        return sharing ? tails.get(relays.ordinal()) : null;
     }
 
-    Fanout fanout(boolean useRelays) {
-        return fanouts.get(useRelays ? 1 : 0);
+    Fanout fanout(RelayUse relays) {
+        return fanouts.get(relays.ordinal());
+    }
+
+    FeedClient subscriptions() {
+        return context.subscriptions();
     }
 
     ClientContext client() {

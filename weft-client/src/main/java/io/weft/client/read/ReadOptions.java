@@ -15,6 +15,6 @@ public record ReadOptions(
         String group,
         boolean shared,
         int sessionTimeoutMs,
-        boolean useRelays,
+        RelayUse relays,
         int bufferBytes,
         long stallTimeoutNs) {}

@@ -1,5 +1,6 @@
 package io.weft.client.read;
 
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Loop;
@@ -31,7 +32,7 @@ final class SharedTail implements ChunkSource.Listener {
 
     private final ReadLoop home;
     private final Loop loop;
-    private final boolean useRelays;
+    private final RelayUse relays;
     private final AtomicInteger candidates = new AtomicInteger();
     private final Map<Subscription, Fanout> members = new LinkedHashMap<>();
     private final Map<Fanout, Integer> fanouts = new LinkedHashMap<>();
@@ -46,10 +47,10 @@ final class SharedTail implements ChunkSource.Listener {
     private boolean shrunk;
     private volatile boolean moving;
 
-    SharedTail(ReadLoop home, boolean useRelays) {
+    SharedTail(ReadLoop home, RelayUse relays) {
         this.home = home;
         this.loop = home.loop();
-        this.useRelays = useRelays;
+        this.relays = relays;
         this.reopening = new OncePerTurn(loop, this::reopen);
     }
 
@@ -68,7 +69,7 @@ final class SharedTail implements ChunkSource.Listener {
 
     /** On the member's loop. {@code recentEnd} is where the tail begins if it has no member yet. */
     void join(ReadLoop from, Subscription member, long recentEnd) {
-        Fanout fanout = from.fanout(useRelays);
+        Fanout fanout = from.fanout(relays);
         Fanout.Member stay = fanout.expect(member);
         loop.execute(() -> {
             if (members.isEmpty()) {
@@ -91,7 +92,7 @@ final class SharedTail implements ChunkSource.Listener {
 
     /** On the member's loop. No part follows. */
     void leave(ReadLoop from, Subscription member) {
-        from.fanout(useRelays).remove(member);
+        from.fanout(relays).remove(member);
         loop.execute(() -> {
             Fanout fanout = members.remove(member);
             if (fanout != null) {
@@ -106,7 +107,11 @@ final class SharedTail implements ChunkSource.Listener {
     public void onChunk(Chunk chunk) {
         position = chunk.endPosition();
         SharedChunk shared = new SharedChunk(chunk, batches, readBytes, fanouts.size());
-        readBytes += shared.memoryBytes();
+        long bytes = shared.memoryBytes();
+        readBytes += bytes;
+        MemoryShare memory = home.workers().get(0).memory();
+        memory.take(bytes);
+        chunk.afterRelease(() -> memory.giveBack(bytes));
         for (Fanout fanout : fanouts.keySet()) {
             fanout.loop().execute(() -> fanout.spread(shared));
         }
@@ -134,7 +139,7 @@ final class SharedTail implements ChunkSource.Listener {
 
     private void reopen() {
         if (!members.isEmpty() && source == null) {
-            PlannedSource.Wish wish = new PlannedSource.Wish(filter, useRelays, largestBuffer());
+            PlannedSource.Wish wish = new PlannedSource.Wish(filter, relays, largestBuffer());
             source = new PlannedSource(home, wish, position, Long.MAX_VALUE, () -> true, this);
         }
     }

@@ -51,12 +51,12 @@ public final class Subscription implements ChunkSource.Listener {
     public Subscription(ReadLoop home, ReadOptions options, Filter filter, long from, long to, Inbox inbox) {
         this.home = home;
         this.options = options;
-        this.wish = new PlannedSource.Wish(filter, options.useRelays(), options.bufferBytes());
+        this.wish = new PlannedSource.Wish(filter, options.relays(), options.bufferBytes());
         this.nextPosition = from;
         this.to = to;
         this.inbox = inbox;
         this.round = inbox.newRound();
-        this.tail = to == Long.MAX_VALUE ? home.sharedTail(options.useRelays()) : null;
+        this.tail = to == Long.MAX_VALUE ? home.sharedTail(options.relays()) : null;
     }
 
     /** {@code check} is for a position that may lie outside the log. */

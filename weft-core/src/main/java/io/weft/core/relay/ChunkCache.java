@@ -30,7 +30,6 @@ final class ChunkCache {
     private static final int MAX_FILLS = 64;
     private static final int MAX_FILL_BYTES = 8 << 20;
     private static final int ANSWER_BYTES = 1 << 20;
-    private static final int BEATS_FOR_AN_ANSWER = 10;
     private static final int IDLE_FILL_BEATS = 30;
     private static final int QUIET_FILL_BEATS = 5;
     private static final int IDLE_PIECE_BEATS = 300;
@@ -258,7 +257,7 @@ final class ChunkCache {
             }
             if (reads.isAwaited() && !fetched.isEmpty()) {
                 putOff.addAll(close());
-            } else if (beats % BEATS_FOR_AN_ANSWER == 0) {
+            } else if (beats % Demand.MOST_BEATS == 0) {
                 putOff.addAll(beats - askedBeat > IDLE_FILL_BEATS ? close() : drain(waiting));
             }
         }

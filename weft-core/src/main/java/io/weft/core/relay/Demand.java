@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * A pull's request to a cache, for what follows a position. One callback runs, on the cache's loop and within a
+ * A pull's request to its source, for what follows a position. One callback runs, on the source's loop and within a
  * second. {@code onPieces} takes over pieces that begin at the position and follow one another, or none.
  */
-record Demand(long from, long to, Consumer<List<Piece>> onPieces, Consumer<Failure> onFailure) {}
+record Demand(long from, long to, Consumer<List<Piece>> onPieces, Consumer<Failure> onFailure) {
+    /** That second, in heartbeats. */
+    static final int MOST_BEATS = 10;
+}

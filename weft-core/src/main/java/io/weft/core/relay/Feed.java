@@ -134,8 +134,10 @@ public final class Feed {
             Loop loop = host.newLoop("feed-" + i);
             Feed feed = new Feed(host, agent.cluster(loop), count, feeds);
             feeds.add(feed);
-            lanes.add(new Host.Lane(
-                    loop, new FeedLane(feed.cluster, feed.stripes, feed::route, filters, sentBytes).routes()));
+            Subscriptions subscriptions = new Subscriptions(
+                    loop, feed.cluster.self().address(), host.memory().share(MemoryUse.FEED_READS));
+            FeedLane lane = new FeedLane(feed.cluster, feed.stripes, feed::route, subscriptions, filters, sentBytes);
+            lanes.add(new Host.Lane(loop, new Interests(filters).addTo(lane.routes())));
         }
         host.serve(Service.FEED, lanes);
     }

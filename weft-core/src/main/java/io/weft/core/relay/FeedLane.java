@@ -1,5 +1,9 @@
 package io.weft.core.relay;
 
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.feed.FeedMessages.Echo;
+import io.weft.protocol.feed.FeedMessages.Subscribe;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
@@ -29,7 +33,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * The readers' sessions on one loop of a feed server. For each pull it asks the cache for what comes next, filters that
+ * The readers' sessions on one loop of a feed server. For each pull it asks the cache, or its subscription, for what comes next, filters that
  * by the reader's wishes and rights, and sends it. The frames of a pull cover its range in order and without gaps.
  *
  * <p>A pull with no credit, or on a connection that is not writable, holds no bytes here and makes no demand. When the
@@ -41,7 +45,8 @@ import java.util.function.Consumer;
 final class FeedLane {
     private final Loop loop;
     private final Stripes stripes;
-    private final Consumer<Demand> caches;
+    private final PieceSource caches;
+    private final Subscriptions subscriptions;
     private final MemoryShare filters;
     private final Counter sentBytes;
     private final Selector selector;
@@ -49,19 +54,22 @@ final class FeedLane {
     private long turns;
 
     /** {@code caches} passes a demand to the loop that caches its first position. */
-    FeedLane(Cluster cluster, Stripes stripes, Consumer<Demand> caches, MemoryShare filters, Counter sentBytes) {
+    FeedLane(Cluster cluster, Stripes stripes, PieceSource caches, Subscriptions subscriptions, MemoryShare filters, Counter sentBytes) {
         this.filters = filters;
         this.loop = cluster.loop();
         this.strays = new StrayReaders(cluster);
         this.stripes = stripes;
         this.caches = caches;
+        this.subscriptions = subscriptions;
         this.sentBytes = sentBytes;
         this.selector = new Selector(loop.allocator());
     }
 
     Routes routes() {
         return new Routes()
-                .onNotice(OpenPull.class, this::open)
+                .onNotice(OpenPull.class, (session, open) -> open(session, open, false))
+                .onNotice(Subscribe.class, (session, subscribe) -> open(session, subscribe.pull(), true))
+                .onRequest(Echo.class, (Echo echo, Reply<Done> reply) -> reply.send(new Done()))
                 .onNotice(MoreChunks.class, (session, more) -> with(session, more.pull(), pull -> pull.grant(more)))
                 .onNotice(CancelPull.class, (session, cancel) -> with(session, cancel.pull(), Served::close))
                 .onWritable(session -> {
@@ -74,11 +82,11 @@ final class FeedLane {
                         List.copyOf(peer(session).pulls.values()).forEach(Served::close));
     }
 
-    private void open(Session session, OpenPull open) {
+    private void open(Session session, OpenPull open, boolean standing) {
         Peer peer = peer(session);
         MalformedException.require(open.from() >= 0 && open.from() < open.to(), "a pull of no positions");
         MalformedException.require(!peer.pulls.containsKey(open.pull()), "a pull that is open already");
-        Served pull = new Served(session, open);
+        Served pull = new Served(session, open, standing);
         Failure denial = open.filter().denialFor(session.connection().principal());
         if (denial != null) {
             pull.fail(denial);
@@ -88,7 +96,7 @@ final class FeedLane {
             pull.fail(new Failure(Failure.Code.UNAVAILABLE, "too many readers on one connection"));
             return;
         }
-        if (!filters.tryTake(open.filter().memoryBytes())) {
+        if (!filters.tryTake(pull.memoryBytes)) {
             pull.fail(filters.refusal(Failure.Code.UNAVAILABLE, "use another, or name fewer topics"));
             return;
         }
@@ -144,6 +152,8 @@ final class FeedLane {
     private final class Served {
         private final Session session;
         private final OpenPull open;
+        private final PieceSource source;
+        private final long memoryBytes;
         private final boolean whole;
         private final int stretch;
         private long position;
@@ -153,12 +163,14 @@ final class FeedLane {
         private int emptyAnswers;
         private boolean demanding;
 
-        Served(Session session, OpenPull open) {
+        Served(Session session, OpenPull open, boolean standing) {
             this.session = session;
             this.open = open;
             this.whole =
                     open.filter().isAll() && session.connection().principal().mayAll(Principal.Right.READ);
-            this.stretch = stripes.stretchOf(open.from(), open.to());
+            this.source = standing ? subscriptions.open(open.filter()) : caches;
+            this.memoryBytes = open.filter().memoryBytes() + (standing ? Subscriptions.OVERHEAD_BYTES : 0);
+            this.stretch = standing ? 1 : stripes.stretchOf(open.from(), open.to());
             this.position = open.from();
             this.sentPosition = open.from();
             this.creditBytes = open.creditBytes();
@@ -179,7 +191,7 @@ final class FeedLane {
                 return;
             }
             demanding = true;
-            caches.accept(new Demand(
+            source.read(new Demand(
                     position,
                     open.to(),
                     pieces -> loop.execute(() -> onPieces(pieces)),
@@ -193,7 +205,8 @@ final class FeedLane {
 
         void close() {
             if (peer(session).pulls.remove(open.pull(), this)) {
-                filters.giveBack(open.filter().memoryBytes());
+                filters.giveBack(memoryBytes);
+                source.close();
             }
             peer(session).blocked.remove(this);
         }

@@ -10,7 +10,7 @@ import java.util.List;
  * A range of the log, laid out once as the items of a {@code CHUNK} frame, so that every reader is sent the same bytes.
  * It never changes, and any loop that holds a reference may read it.
  *
- * @param items whole batches, of which the first and the last may reach beyond the range
+ * @param items batches, of which the first and the last may reach beyond the range
  */
 record Piece(long first, long end, int count, ByteBuf items) {
     private static final int OVERHEAD_BYTES = 256;

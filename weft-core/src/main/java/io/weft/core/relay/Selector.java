@@ -25,37 +25,42 @@ final class Selector {
         this.allocator = allocator;
     }
 
-    /** Returns new items, for a range that begins where the piece's does and is not empty. */
+    /** Returns a new reference to items, for a range that begins where the piece's does and is not empty. */
     Piece select(Piece piece, Filter filter, Principal reader, long creditBytes) throws IOException {
         long enoughBytes = Math.max(LEAST_BYTES, Math.min(creditBytes, ENOUGH_BYTES));
         ByteBuf items = piece.items();
-        ByteBuf out = allocator.buffer(0);
+        // Until a batch is not wanted whole, the piece's own bytes will do.
+        ByteBuf out = null;
         int count = 0;
         int item = 0;
-        for (; item < items.writerIndex() && out.writerIndex() < enoughBytes; item = Chunks.nextItem(items, item)) {
+        for (; item < items.writerIndex() && (out == null ? item : out.writerIndex()) < enoughBytes; item = Chunks.nextItem(items, item)) {
             messages.batch().wrapChecked(items, item + Chunks.ITEM_HEADER_BYTES, Chunks.batchBytes(items, item));
             int matches = messages.choose(filter, reader);
-            if (matches == messages.batch().messages()) {
-                out.writeBytes(items, item, Chunks.nextItem(items, item) - item);
-            } else if (matches > 0) {
-                try {
-                    writeSelection(items, item, out);
-                } catch (IOException e) {
-                    out.release();
-                    throw e;
-                }
-            }
             count += Math.min(matches, 1);
+            if (matches < messages.batch().messages()) {
+                out = out != null ? out : allocator.buffer(item).writeBytes(items, 0, item);
+                if (matches > 0) {
+                    writeSelection(items, item, out);
+                }
+            } else if (out != null) {
+                out.writeBytes(items, item, Chunks.nextItem(items, item) - item);
+            }
         }
         long end = item < items.writerIndex() ? Chunks.position(items, item) : piece.end();
-        return new Piece(piece.first(), end, count, out);
+        return new Piece(piece.first(), end, count, out != null ? out : items.retainedSlice(0, item));
     }
 
+    /** Releases the buffer if it fails. */
     private void writeSelection(ByteBuf items, int item, ByteBuf out) throws IOException {
         int header = out.writerIndex();
         int index = header + Chunks.ITEM_HEADER_BYTES;
-        if (messages.writeChosen(out.writeZero(Chunks.ITEM_HEADER_BYTES))) {
-            requireIntact(items, item);
+        try {
+            if (messages.writeChosen(out.writeZero(Chunks.ITEM_HEADER_BYTES))) {
+                requireIntact(items, item);
+            }
+        } catch (IOException e) {
+            out.release();
+            throw e;
         }
         int length = out.writerIndex() - index;
         Chunks.setItemHeader(out, header, Chunks.position(items, item), length, checksums.crc(out, index, length));

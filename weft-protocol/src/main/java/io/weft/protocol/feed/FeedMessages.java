@@ -56,6 +56,36 @@ public final class FeedMessages {
     @Tag(0xE5C477CF)
     public record OpenPull(int pull, long from, long to, Filter filter, int creditBytes) {}
 
+    /**
+     * Opens a standing pull, which the server reads from the index and the replicas under its filter, and not from its
+     * cache of stripes. It needs an upgraded cluster.
+     */
+    @Tag(0x4C1B7E52)
+    public record Subscribe(OpenPull pull) {}
+
+    /**
+     * Tells lane 0 of the last server of a ring what a reader wants. It counts until it is replaced or dropped, or the
+     * session ends. It needs an upgraded cluster.
+     *
+     * @param reader names the reader within its session
+     * @param endless whether it is to follow the tail
+     * @param server where it would subscribe
+     */
+    @Tag(0x91D0A6C3)
+    public record Interest(int reader, Filter filter, boolean endless, String server, long bytesPerS, long batchesPerS)
+            implements Request<Advice> {
+        @Override
+        public int release() {
+            return 2;
+        }
+    }
+
+    /** @param shared whether other readers want the same messages, so that relays would spare the brokers bytes */
+    public record Advice(boolean shared, boolean subscribe) {}
+
+    @Tag(0x2E87F4B9)
+    public record DropInterest(int reader) {}
+
     /** Returns the credit of frames that the reader has dealt with. See {@link Chunks#cost}. */
     @Tag(0x5D239B7B)
     public record MoreChunks(int pull, int creditBytes) {}
@@ -63,7 +93,7 @@ public final class FeedMessages {
     @Tag(0xE7625FFF)
     public record CancelPull(int pull) {}
 
-    /** Is answered at once by an index server, which every node has, so that a reader can time the way there and back. */
+    /** Is answered at once by a feed server, or by an index server, which every node has, so that a reader can time the way there and back. */
     @Tag(0x0020DE45)
     public record Echo() implements Request<Done> {
         @Override

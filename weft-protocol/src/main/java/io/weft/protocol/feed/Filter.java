@@ -32,6 +32,11 @@ public record Filter(List<String> topics, Slots slots) {
         return topics.stream().map(Topics::check).sorted().distinct().toList();
     }
 
+    /** Readers that have the same one meet at the same server. It is empty if no topic is named. */
+    public String firstTopic() {
+        return topics.isEmpty() ? "" : topics.get(0);
+    }
+
     public boolean isAll() {
         return equals(ALL);
     }

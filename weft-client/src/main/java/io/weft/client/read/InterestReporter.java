@@ -1,0 +1,82 @@
+package io.weft.client.read;
+
+import io.weft.protocol.feed.FeedMessages.Advice;
+import io.weft.protocol.feed.FeedMessages.DropInterest;
+import io.weft.protocol.feed.FeedMessages.Interest;
+import io.weft.protocol.feed.Filter;
+import io.weft.protocol.net.Session;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the last server of a reader's ring what the reader wants and how much it gets, and keeps that server's advice. */
+final class InterestReporter {
+    private static final long TIMEOUT_NS = 1_000_000_000L;
+
+    private final FeedClient client;
+    private final int number;
+    private final Filter filter;
+    private final boolean endless;
+    private final Runnable onAdvice;
+    private @Nullable Session session;
+    private @Nullable Advice advice;
+    private long sinceNs;
+    private long bytes;
+    private long batches;
+
+    InterestReporter(FeedClient client, Filter filter, boolean endless, Runnable onAdvice) {
+        this.client = client;
+        this.number = client.nextPull();
+        this.filter = filter;
+        this.endless = endless;
+        this.onAdvice = onAdvice;
+        this.sinceNs = client.loop().nowNs();
+    }
+
+    /** Null before the first. */
+    @Nullable
+    Advice advice() {
+        return advice;
+    }
+
+    void count(Chunk chunk) {
+        bytes += chunk.bytes();
+        batches += chunk.batches();
+    }
+
+    void report(List<String> ring) {
+        if (ring.isEmpty()) {
+            return;
+        }
+        Session counting = client.linkTo(ring.get(ring.size() - 1)).session;
+        // A server that has just taken over has not heard from the other readers yet.
+        boolean believed = advice == null || counting == session;
+        if (counting != session) {
+            close();
+            session = counting;
+        }
+        long nowNs = client.loop().nowNs();
+        double seconds = Math.max(1, nowNs - sinceNs) / 1e9;
+        String server = Objects.requireNonNull(FeedSubscriber.serverFor(filter, ring, any -> true));
+        Interest interest =
+                new Interest(number, filter, endless, server, (long) (bytes / seconds), (long) (batches / seconds));
+        sinceNs = nowNs;
+        bytes = 0;
+        batches = 0;
+        counting.call(
+                interest,
+                TIMEOUT_NS,
+                answer -> {
+                    advice = believed ? answer : advice;
+                    onAdvice.run();
+                },
+                failure -> {});
+    }
+
+    void close() {
+        if (session != null) {
+            session.tell(new DropInterest(number));
+            session = null;
+        }
+    }
+}
