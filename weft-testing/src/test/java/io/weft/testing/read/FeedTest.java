@@ -32,8 +32,8 @@ class FeedTest {
         scene.cluster.set("relay.stripe.positions", "1000");
         scene.start().publish(20_000);
         App all = scene.app("all", reader -> reader);
-        App topic = scene.app("topic", reader -> reader.topics("topic-7"));
-        App keys = scene.app("keys", reader -> reader.keyShare(3, 100));
+        App topic = scene.app("topic", reader -> reader.topics("topic-7").useRelays(true));
+        App keys = scene.app("keys", reader -> reader.keyShare(3, 100).useRelays(true));
 
         scene.assertReadAll(all);
         scene.assertRead(topic, 0, sent -> sent.topic().equals("topic-7"));
@@ -44,7 +44,7 @@ class FeedTest {
 
     @Test
     void aReaderThatIsBehindPullsMoreStripesAtOnceIfItsFilterLeavesRoom() {
-        assertThat(replayNs(reader -> reader.keyShare(0, 8))).isLessThan(replayNs(reader -> reader) / 2);
+        assertThat(replayNs(reader -> reader.keyShare(0, 8).useRelays(true))).isLessThan(replayNs(reader -> reader) / 2);
     }
 
     @Test
@@ -53,7 +53,7 @@ class FeedTest {
         scene.cluster.set("relay.stripe.positions", "5");
         scene.start();
         scene.cluster.world().network().slow(scene.cluster.clientMachine("app"), Duration.ofMillis(60));
-        App app = scene.app("app", reader -> reader.topics("topic-7"));
+        App app = scene.app("app", reader -> reader.topics("topic-7").useRelays(true));
 
         // 1,100 stripes a second, of which 130 pass in a round trip.
         scene.publish(40_000);
@@ -87,7 +87,7 @@ class FeedTest {
     @ValueSource(booleans = {false, true})
     void relaysDoNotCopyStripesThatPassQuicklyOrAreMostlyUnwanted(boolean filtered) {
         Scene scene = new Scene(4, 6).start();
-        UnaryOperator<ReaderBuilder> settings = reader -> filtered ? reader.topics("topic-7") : reader;
+        UnaryOperator<ReaderBuilder> settings = reader -> filtered ? reader.topics("topic-7").useRelays(true) : reader;
         List<App> apps = IntStream.range(0, filtered ? 6 : 0)
                 .mapToObj(i -> scene.app("tail-" + i, settings))
                 .collect(Collectors.toList());
@@ -105,7 +105,7 @@ class FeedTest {
     void aReaderThatHasCaughtUpClosesItsExtraPulls() {
         Scene scene = new Scene(9, 1).start();
         scene.publish(20_000);
-        App app = scene.app("app", reader -> reader.keyShare(0, 8));
+        App app = scene.app("app", reader -> reader.keyShare(0, 8).useRelays(true));
         scene.awaitEnd(app);
         scene.run(4_000);
         long before = app.bytesReceived();
@@ -125,7 +125,7 @@ class FeedTest {
 
         scene.assertReadAll(scene.app("all", reader -> reader));
         scene.assertRead(
-                scene.app("half", reader -> reader.keyShare(1, 2)), 0, sent -> Routing.ofKey(sent.key()) % 2 == 1);
+                scene.app("half", reader -> reader.keyShare(1, 2).useRelays(true)), 0, sent -> Routing.ofKey(sent.key()) % 2 == 1);
     }
 
     @Test
@@ -145,7 +145,7 @@ class FeedTest {
     void readersMoveOnFromARelay(String fault) {
         Scene scene = new Scene(5, 3).start();
         App all = scene.app("all", reader -> reader.bufferBytes(64 << 10));
-        App some = scene.app("some", reader -> reader.keyShare(0, 2));
+        App some = scene.app("some", reader -> reader.keyShare(0, 2).useRelays(true));
         scene.startLoad(Duration.ofMillis(5));
         scene.run(1_000);
         SimMachine relay = scene.cluster.machine(scene.relays.get(1));
@@ -176,7 +176,7 @@ class FeedTest {
         Scene scene = new Scene(5, 77).start();
         SimMachine parent = scene.cluster.machine(4);
         List<SimMachine> children = scene.cluster.machines().subList(4 * Tree.FANOUT, 5 * Tree.FANOUT);
-        App early = scene.app("early", reader -> reader.keyShare(0, 2));
+        App early = scene.app("early", reader -> reader.keyShare(0, 2).useRelays(true));
         scene.startLoad(Duration.ofMillis(2));
         scene.run(1_000);
         assertThat(parent.traffic().bytesSent(Service.INDEX)).isPositive();
@@ -198,7 +198,7 @@ class FeedTest {
     void relaysDoNotAllTakeTheIndexWhenTheRootHasNoLeaderForAWhile() {
         Scene scene = new Scene(5, 77).start();
         scene.run(10_000);
-        App app = scene.app("app", reader -> reader.keyShare(0, 2));
+        App app = scene.app("app", reader -> reader.keyShare(0, 2).useRelays(true));
         scene.startLoad(Duration.ofMillis(2));
         scene.run(1_000);
         List<SimMachine> leaves = scene.cluster.machines().subList(Tree.FANOUT, 80);
