@@ -21,6 +21,9 @@ final class Delays {
     private static final long MARGIN_NS = 5_000_000;
     private static final long TIMEOUT_NS = 2_000_000_000L;
 
+    /** If 2% of packets are lost, so many echoes miss that once in 400 times. */
+    private static final int BURST_ECHOES = 150;
+
     /** Older echoes say nothing about a server now. */
     private static final long FRESH_NS = 10 * PERIOD_NS;
 
@@ -36,6 +39,7 @@ final class Delays {
     private static final class Server {
         final long[] samplesNs = new long[SAMPLES];
         int count;
+        int burstLeft;
         long sentNs;
         long probedNs;
         State state = State.IDLE;
@@ -56,9 +60,7 @@ final class Delays {
     /** Sends an echo. One that is still out, or a connection that is still unanswered, counts for what it has taken so far. */
     void probe(String address, Session session) {
         long nowNs = loop.nowNs();
-        servers.values().removeIf(server -> nowNs - server.probedNs > FRESH_NS);
-        Server server = servers.computeIfAbsent(address, unused -> new Server());
-        server.probedNs = nowNs;
+        Server server = server(address);
         int release = session.connection().peerRelease();
         if (server.state == State.ASKING || (server.state == State.CONNECTING && release == 0)) {
             server.add(nowNs - server.sentNs);
@@ -67,21 +69,47 @@ final class Delays {
         server.sentNs = nowNs;
         server.state = release == 0 ? State.CONNECTING : State.IDLE;
         if (release >= new Echo().release()) {
-            server.state = State.ASKING;
-            session.call(
-                    new Echo(),
-                    TIMEOUT_NS,
-                    done -> {
-                        server.state = State.IDLE;
-                        server.add(loop.nowNs() - server.sentNs);
-                    },
-                    failure -> server.state = State.CONNECTING);
+            ask(server, session);
         }
+    }
+
+    /**
+     * Has a server's next echoes follow each other at once, until one is very late. A lost packet makes an echo so, but a few
+     * echoes a second would seldom meet one.
+     */
+    void testForLoss(String address) {
+        server(address).burstLeft = BURST_ECHOES;
+    }
+
+    private Server server(String address) {
+        long nowNs = loop.nowNs();
+        servers.values().removeIf(server -> nowNs - server.probedNs > FRESH_NS);
+        Server server = servers.computeIfAbsent(address, unused -> new Server());
+        server.probedNs = nowNs;
+        return server;
+    }
+
+    private void ask(Server server, Session session) {
+        server.state = State.ASKING;
+        server.sentNs = loop.nowNs();
+        session.call(
+                new Echo(),
+                TIMEOUT_NS,
+                done -> {
+                    long tookNs = loop.nowNs() - server.sentNs;
+                    server.state = State.IDLE;
+                    server.add(tookNs);
+                    server.burstLeft = tookNs < PERIOD_NS ? Math.max(0, server.burstLeft - 1) : 0;
+                    if (server.burstLeft > 0) {
+                        ask(server, session);
+                    }
+                },
+                failure -> server.state = State.CONNECTING);
     }
 
     boolean isAwaited(String address) {
         Server server = servers.get(address);
-        return server != null && server.state != State.IDLE;
+        return server != null && (server.state != State.IDLE || server.burstLeft > 0);
     }
 
     boolean isSlow(String address) {

@@ -16,6 +16,7 @@ class SlowSourceTest {
     @ParameterizedTest
     @CsvSource({
         "relay, delay",
+        "relay, loss",
         "relay, link",
         "relay, processor",
         "index, delay",
