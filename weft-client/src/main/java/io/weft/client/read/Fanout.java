@@ -2,7 +2,7 @@ package io.weft.client.read;
 
 import io.weft.protocol.index.TagTable;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.OncePerTurn;
+import io.weft.protocol.net.ThrottledTask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -15,13 +15,15 @@ import java.util.function.Consumer;
  * without a copy. A member that wants nothing of a chunk costs nothing, and hears of the range with the next tick.
  */
 final class Fanout {
+    private static final long LONGEST_REST_NS = Long.getLong("x.fanout", 3_000_000);
+
     private final Loop loop;
     private final Map<Subscription, Member> members = new LinkedHashMap<>();
     private final TagTable<Member> table = new TagTable<>();
     private final List<Member> matched = new ArrayList<>();
     private final Consumer<Member> match = this::match;
     private final List<Member> fed = new ArrayList<>();
-    private final OncePerTurn waking;
+    private final ThrottledTask waking;
     private int batch;
     private long position;
 
@@ -40,7 +42,7 @@ final class Fanout {
 
     Fanout(Loop loop) {
         this.loop = loop;
-        this.waking = new OncePerTurn(loop, this::wake);
+        this.waking = new ThrottledTask(loop, LONGEST_REST_NS, this::wake);
     }
 
     Loop loop() {
@@ -102,13 +104,14 @@ final class Fanout {
         }
     }
 
-    /** Waking a thread costs more than all else here. A busy loop takes several chunks in a turn, and so wakes less often. */
-    private void wake() {
+    private int wake() {
+        int woken = fed.size();
         for (Member member : fed) {
             member.fed = false;
             member.subscription.wake();
         }
         fed.clear();
+        return woken;
     }
 
     private void match(Member member) {

@@ -117,8 +117,7 @@ final class Pushes {
 
         void open() {
             if (session == null || !session.isOpen()) {
-                Endpoint endpoint =
-                        new Endpoint(address, Service.FETCH, loop.random().nextInt(1 << 20));
+                Endpoint endpoint = new Endpoint(address, Service.FETCH, worker.pushLane());
                 session = Session.connect(loop, endpoint, new Routes().onFrame(FrameType.APPEND, this::onPushed));
                 session.tell(filter == null ? new FetchMessages.Push() : new FetchMessages.PushSelected(filter));
             }

@@ -27,7 +27,7 @@ public final class ReadContext {
     private @Nullable Fetcher fetcher;
     private @Nullable FeedClient feeds;
     private @Nullable FeedClient subscriptions;
-    private String preferred = "";
+    private String ownNode = "";
 
     /**
      * @param indexServers gives the addresses of those that are up, or none while they are not known
@@ -78,13 +78,18 @@ public final class ReadContext {
 
     /** Where in that list to begin, modulo its size. */
     int firstIndexServer() {
-        int place = preferred.isEmpty() ? -1 : indexServers().indexOf(preferred);
+        int place = ownNode.isEmpty() ? -1 : indexServers().indexOf(ownNode);
         return ranked ? 0 : place >= 0 ? place : loop.random().nextInt(1 << 20);
     }
 
-    /** Names the index server to try first. */
-    void beginWith(String address) {
-        preferred = address;
+    /** The servers that read for subscribers are few. If they share a lane, a broker passes over its batches once for all. */
+    int pushLane() {
+        return ownNode.isEmpty() ? loop.random().nextInt(1 << 20) : 0;
+    }
+
+    /** Names the node that it runs in, whose index server it tries first. */
+    void runIn(String address) {
+        ownNode = address;
     }
 
     public IndexClient index() {

@@ -88,7 +88,7 @@ public final class ReadLoop {
         ReadLoop home = of(List.of(new ClientContext(loop, List.of(address), new Binding(History.NONE))))
                 .get(0);
         home.context.drawOn(share);
-        home.context.beginWith(address);
+        home.context.runIn(address);
         return home;
     }
 

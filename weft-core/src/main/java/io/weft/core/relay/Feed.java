@@ -137,7 +137,7 @@ public final class Feed {
             Subscriptions subscriptions = new Subscriptions(
                     loop, feed.cluster.self().address(), host.memory().share(MemoryUse.FEED_READS));
             FeedLane lane = new FeedLane(feed.cluster, feed.stripes, feed::route, subscriptions, filters, sentBytes);
-            lanes.add(new Host.Lane(loop, new Interests(filters).addTo(lane.routes())));
+            lanes.add(new Host.Lane(loop, new InterestTable(filters).addTo(lane.routes())));
         }
         host.serve(Service.FEED, lanes);
     }

@@ -1,5 +1,12 @@
 package io.weft.core.replica;
 
+import io.weft.protocol.net.ThrottledTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import java.util.Objects;
+import java.util.Collection;
+import java.util.HashMap;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Host;
@@ -19,7 +26,6 @@ import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.FetchMessages;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,13 +39,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends a broker's new batches to readers at the tail, ahead of their order, so that the bytes travel while they are
  * synced and ordered. The loops that serve fetches do the sending, so a writer only hands over a reference. Each passes over
- * the batches once for all its filtered readers.
+ * the batches once for all its filtered readers, and selects once for all that have the same filter.
  *
  * <p>Nothing waits for a reader. What its loop or its socket has no room for is left out, and the reader fetches that.
  */
 public final class Pusher {
     private static final int MAX_QUEUED_BYTES = 4 << 20;
     private static final int MAX_FILTERED_READERS = 1024;
+
+    /** Less than the two syncs that lie between a push and its order. */
+    private static final long LONGEST_REST_NS = Long.getLong("x.push", 1_500_000);
 
     private final Semaphore fullPlaces;
     private final Semaphore filteredPlaces;
@@ -75,19 +84,19 @@ public final class Pusher {
         return session.connection().principal().mayAll(Principal.Right.READ);
     }
 
-    private static boolean hasRoom(Session session) {
-        return session.isOpen() && session.connection().isWritable();
-    }
+    private record Sent(long segment, int offset, ByteBuf records) {}
 
-    private static final class FilteredReader {
-        final Session session;
+    /** The readers of one loop that have the same filter. */
+    private static final class Audience {
         final Filter filter;
+        final List<Session> sessions = new ArrayList<>(1);
+        long lastRound;
+        int firstOffset;
 
         @Nullable
-        SelectionFrame frame;
+        SelectionFrame items;
 
-        FilteredReader(Session session, Filter filter) {
-            this.session = session;
+        Audience(Filter filter) {
             this.filter = filter;
         }
     }
@@ -95,18 +104,25 @@ public final class Pusher {
     /** The readers of one loop. */
     private final class Lane {
         private final Loop loop;
+        private final Queue<Sent> queue = new ConcurrentLinkedQueue<>();
         private final AtomicInteger queuedBytes = new AtomicInteger();
+        private final AtomicBoolean notified = new AtomicBoolean();
+        private final ThrottledTask sending;
         private final Set<Session> full = new LinkedHashSet<>();
-        private final Map<Session, FilteredReader> filtered = new LinkedHashMap<>();
-        private final TagTable<FilteredReader> table = new TagTable<>();
+        private final Map<Session, Audience> filtered = new HashMap<>();
+        private final Map<Filter, Audience> audiences = new HashMap<>();
+        private final TagTable<Audience> table = new TagTable<>();
         private final MessageSelector selector = new MessageSelector();
-        private final List<FilteredReader> matched = new ArrayList<>();
-        private final Consumer<FilteredReader> match = matched::add;
-        private final List<FilteredReader> served = new ArrayList<>();
+        private final List<Audience> matched = new ArrayList<>();
+        private final Consumer<Audience> match = matched::add;
+        private final List<Audience> served = new ArrayList<>();
+        private long round;
+        private int woken;
         private volatile boolean hasReaders;
 
         Lane(Loop loop) {
             this.loop = loop;
+            this.sending = new ThrottledTask(loop, LONGEST_REST_NS, this::sendQueued);
         }
 
         void addFull(Session session) {
@@ -124,9 +140,12 @@ public final class Pusher {
             if (!mayReadAll(session) || !filteredPlaces.tryAcquire()) {
                 session.close();
             } else if (filters.tryTake(filter.memoryBytes())) {
-                FilteredReader reader = new FilteredReader(session, filter);
-                filtered.put(session, reader);
-                table.add(reader, filter);
+                Audience audience = audiences.computeIfAbsent(filter, Audience::new);
+                if (audience.sessions.isEmpty()) {
+                    table.add(audience, filter);
+                }
+                audience.sessions.add(session);
+                filtered.put(session, audience);
                 hasReaders = true;
             } else {
                 filteredPlaces.release();
@@ -138,10 +157,14 @@ public final class Pusher {
             if (full.remove(session)) {
                 fullPlaces.release();
             }
-            FilteredReader reader = filtered.remove(session);
-            if (reader != null) {
-                table.remove(reader);
-                filters.giveBack(reader.filter.memoryBytes());
+            Audience audience = filtered.remove(session);
+            if (audience != null) {
+                audience.sessions.remove(session);
+                if (audience.sessions.isEmpty()) {
+                    table.remove(audience);
+                    audiences.remove(audience.filter);
+                }
+                filters.giveBack(audience.filter.memoryBytes());
                 filteredPlaces.release();
             }
             hasReaders = !full.isEmpty() || !filtered.isEmpty();
@@ -149,24 +172,32 @@ public final class Pusher {
 
         void offer(long segment, int offset, ByteBuf records) {
             if (hasReaders && queuedBytes.get() < MAX_QUEUED_BYTES) {
-                ByteBuf kept = records.retainedSlice();
-                queuedBytes.addAndGet(kept.readableBytes());
-                loop.execute(() -> send(segment, offset, kept));
+                queuedBytes.addAndGet(records.readableBytes());
+                queue.add(new Sent(segment, offset, records.retainedSlice()));
+                if (!notified.getAndSet(true)) {
+                    loop.execute(sending::request);
+                }
             }
         }
 
-        private void send(long segment, int offset, ByteBuf records) {
-            queuedBytes.addAndGet(-records.readableBytes());
-            for (Session session : full) {
-                if (hasRoom(session)) {
-                    servedBytes.increment(records.readableBytes());
-                    session.connection().send(frame(session, segment, offset, 0), records.retainedSlice());
-                }
+        /** Returns to how many filtered readers it has sent something. */
+        private int sendQueued() {
+            notified.set(false);
+            round++;
+            woken = 0;
+            for (int left = queue.size(); left > 0; left--) {
+                send(queue.remove());
             }
+            return woken;
+        }
+
+        private void send(Sent sent) {
+            queuedBytes.addAndGet(-sent.records.readableBytes());
+            sendTo(full, sent.segment, sent.offset, sent.records);
             if (!filtered.isEmpty()) {
-                select(segment, offset, records);
+                select(sent.segment, sent.offset, sent.records);
             }
-            records.release();
+            sent.records.release();
         }
 
         private void select(long segment, int offset, ByteBuf records) {
@@ -175,44 +206,42 @@ public final class Pusher {
                 length = Records.claimedLength(records, index);
                 selector.batch().wrapChecked(records, index + Records.HEADER_BYTES, length - Records.HEADER_BYTES);
                 table.forEach(Tags.of(selector.batch()), match);
-                for (FilteredReader reader : matched) {
-                    if (reader.frame == null && hasRoom(reader.session)) {
-                        int guess = Math.max(length, (records.writerIndex() - index) / filtered.size()) * 17 / 16;
-                        reader.frame = new SelectionFrame(
-                                frame(reader.session, segment, offset + index, guess), segment, reader.filter);
-                        served.add(reader);
+                for (Audience audience : matched) {
+                    if (audience.items == null) {
+                        int guess = Math.max(length, (records.writerIndex() - index) / audiences.size()) * 17 / 16;
+                        audience.items = new SelectionFrame(loop.allocator().directBuffer(guess), segment, audience.filter);
+                        audience.firstOffset = offset + index;
+                        served.add(audience);
                     }
-                    add(reader, records, index, offset + index);
+                    try {
+                        audience.items.add(selector, records, index, offset + index);
+                    } catch (IOException e) {
+                        // They fetch the batch instead, and hear the cause then.
+                        audience.sessions.forEach(Session::close);
+                    }
                 }
                 matched.clear();
             }
-            served.forEach(this::flush);
+            for (Audience audience : served) {
+                ByteBuf items = Objects.requireNonNull(audience.items).bytes();
+                audience.items = null;
+                sendTo(audience.sessions, segment, audience.firstOffset, items);
+                items.release();
+                woken += audience.lastRound == round ? 0 : audience.sessions.size();
+                audience.lastRound = round;
+            }
             served.clear();
         }
 
-        private void add(FilteredReader reader, ByteBuf records, int index, int offset) {
-            try {
-                if (reader.frame != null) {
-                    reader.frame.add(selector, records, index, offset);
+        private void sendTo(Collection<Session> sessions, long segment, int offset, ByteBuf bytes) {
+            for (Session session : sessions) {
+                Connection connection = session.connection();
+                if (session.isOpen() && connection.isWritable()) {
+                    servedBytes.increment(bytes.readableBytes());
+                    ByteBuf frame = connection.frame(FrameType.APPEND, FetchMessages.PUSHED_HEADER_BYTES);
+                    connection.send(frame.writeLong(segment).writeInt(offset), bytes.retainedSlice());
                 }
-            } catch (IOException e) {
-                // It fetches the batch instead, and hears the cause then.
-                reader.session.close();
             }
-        }
-
-        private void flush(FilteredReader reader) {
-            SelectionFrame frame = reader.frame;
-            reader.frame = null;
-            if (frame != null) {
-                servedBytes.increment(frame.bytes().readableBytes() - Connection.HEADER_BYTES);
-                reader.session.connection().send(frame.bytes());
-            }
-        }
-
-        private ByteBuf frame(Session session, long segment, int offset, int moreBytes) {
-            ByteBuf frame = session.connection().frame(FrameType.APPEND, FetchMessages.PUSHED_HEADER_BYTES + moreBytes);
-            return frame.writeLong(segment).writeInt(offset);
         }
     }
 }

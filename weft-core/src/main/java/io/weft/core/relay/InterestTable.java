@@ -23,7 +23,7 @@ import java.util.Map;
  * <p>Through a feed server a message crosses one more link. That pays only if several readers want it: it then spares the
  * brokers bytes, and if batches are small, a subscription spares everybody most of the frames.
  */
-final class Interests {
+final class InterestTable {
     /** Messages count as shared once this many slots of their topic are wanted, by all readers together. */
     private static final int SHARED_SLOTS = Slots.COUNT * 7 / 4;
 
@@ -48,7 +48,7 @@ final class Interests {
     /** {@code load} is the bytes a second that it counts for at its server. */
     private record Entry(Interest interest, boolean subscribed, long load) {}
 
-    Interests(MemoryShare memory) {
+    InterestTable(MemoryShare memory) {
         this.memory = memory;
     }
 
@@ -91,7 +91,8 @@ final class Interests {
         boolean fits = get(bytesByServer, interest.server()) + load <= leeway * SERVER_BYTES_PER_S;
         String topic = interest.filter().firstTopic();
         long batches = get(batchesByFirstTopic, topic);
-        boolean small = batches == 0 ? leeway > 1 : get(bytesByFirstTopic, topic) < leeway * SMALL_BATCH_BYTES * batches;
+        // An idle topic counts as small. If many small batches found its readers on their own, they might never catch up.
+        boolean small = batches == 0 || get(bytesByFirstTopic, topic) < leeway * SMALL_BATCH_BYTES * batches;
         boolean subscribed = limited
                 ? !topic.equals(ALL) && (fits || !shared)
                 : interest.endless() && !interest.filter().isAll() && shared && small && fits;
