@@ -282,7 +282,7 @@ public final class Assembler implements ChunkSource {
             setLoad(window.bytes());
             ReadContext context = workers.get(worker);
             onWorker(() -> window.fetch(
-                    context.fetcher(),
+                    context,
                     filter,
                     ahead,
                     this::onProgress,

@@ -1,5 +1,6 @@
 package io.weft.client.read;
 
+import io.weft.protocol.segment.FetchMessages;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.feed.Filter;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A run of entries on its way to becoming a chunk. It sorts them by segment and offset, and fetches neighbours as one
- * range, along with any small records between them that belong to other positions. What was pushed ahead is not fetched. Once cut, it is used on the loop of
- * its fetcher alone.
+ * range, along with any small records between them that belong to other positions. Under a filter one fetch takes many
+ * ranges. What was pushed ahead is not fetched. Once cut, it is used on the loop of its fetcher alone.
  */
 final class FetchWindow {
     private static final int ENTRY_BITS = 16;
@@ -72,7 +73,7 @@ final class FetchWindow {
      * Until then {@code onProgress} gets about how many bytes are still to come, each time that they have halved.
      */
     void fetch(
-            Fetcher fetcher,
+            ReadContext context,
             @Nullable Filter filter,
             PushedRecords ahead,
             IntConsumer onProgress,
@@ -82,12 +83,7 @@ final class FetchWindow {
         order = sortedByPlace();
         unplaced = order.length;
         gapBytesLeft = 2 * bytes + MAX_GAP_BYTES;
-        Filling filling = new Filling(fetcher, filter, onProgress, onChunk, onFailure);
-        for (int next = 0; next < order.length && !over; ) {
-            int pushed = filling.takePushed(next, ahead);
-            next = pushed > next ? pushed : filling.fetch(next, rangeEnd(next));
-        }
-        filling.finishIfWhole();
+        new Filling(context, filter, ahead, onProgress, onChunk, onFailure).fill(0, order.length, true);
     }
 
     void cancel() {
@@ -99,14 +95,23 @@ final class FetchWindow {
     }
 
     /** The end of the sorted entries from a first one that lie close together. */
-    private int rangeEnd(int first) {
+    private int rangeEnd(int first, int end) {
         int next = first + 1;
-        for (; isIn(next, order.length, segment(first)); next++) {
+        for (; isIn(next, end, segment(first)); next++) {
             int gap = offset(next) - end(next - 1);
             if (gap > Math.min(MAX_GAP_BYTES, gapBytesLeft) || end(next) - offset(first) > MAX_RANGE_BYTES) {
                 break;
             }
             gapBytesLeft -= gap;
+        }
+        return next;
+    }
+
+    /** The end of the sorted entries from a first one that lie in its segment, below an offset. */
+    private int endBelow(int first, int end, int limit) {
+        int next = first + 1;
+        while (isIn(next, end, segment(first)) && offset(next) < limit) {
+            next++;
         }
         return next;
     }
@@ -174,7 +179,8 @@ final class FetchWindow {
     /** The chunk while it is being filled. Its methods take the numbers of entries in their sorted order. */
     private final class Filling {
         private final Chunk chunk = new Chunk(from, to, order.length, buffers);
-        private final Fetcher fetcher;
+        private final ReadContext context;
+        private final PushedRecords ahead;
         private final @Nullable Filter filter;
         private final Consumer<Chunk> onChunk;
         private final Consumer<Failure> onFailure;
@@ -182,39 +188,73 @@ final class FetchWindow {
         private int usedBytes;
         private int reportedUnplaced = order.length;
 
-        Filling(
-                Fetcher fetcher,
-                @Nullable Filter filter,
-                IntConsumer onProgress,
-                Consumer<Chunk> onChunk,
-                Consumer<Failure> onFailure) {
+        Filling(ReadContext context, @Nullable Filter filter, PushedRecords ahead, IntConsumer onProgress, Consumer<Chunk> onChunk, Consumer<Failure> onFailure) {
             this.onProgress = onProgress;
-            this.fetcher = fetcher;
+            this.context = context;
+            this.ahead = ahead;
             this.filter = filter;
             this.onChunk = onChunk;
             this.onFailure = onFailure;
         }
 
+        void fill(int first, int end, boolean mayWait) {
+            for (int next = first; next < end && !over; ) {
+                int after = mayWait ? awaitPush(next, end) : next;
+                after = after > next ? after : takePushed(next, end);
+                if (after == next) {
+                    after = endBelow(next, end, ahead.nextOffset(segment(next), offset(next)));
+                    fetchAll(next, after);
+                }
+                next = after;
+            }
+            finishIfWhole();
+        }
+
+        /** Returns the end of the entries from a first one that it has put off. */
+        private int awaitPush(int first, int end) {
+            Consumer<Boolean> onEnd =
+                    passed -> context.loop().execute(() -> fill(first, endBelow(first, end, Integer.MAX_VALUE), passed));
+            return ahead.await(segment(first), offset(first), onEnd) ? endBelow(first, end, Integer.MAX_VALUE) : first;
+        }
+
         /** Returns the end of the entries from a first one that it found in one pushed run. */
-        int takePushed(int first, PushedRecords ahead) {
+        private int takePushed(int first, int limit) {
             PushedRecords.Found run = ahead.find(segment(first), offset(first));
             if (run == null) {
                 return first;
             }
-            int end = place(first, order.length, run.offset(), run.records());
+            int end = place(first, limit, run.offset(), run.records());
             fetchedBytes += usedBytes;
             ahead.onUsed(segment(first), offset(first), usedBytes);
             return end;
         }
 
-        int fetch(int first, int end) {
+        /** The entries must lie in one segment. */
+        private void fetchAll(int first, int end) {
+            int[] ranges = new int[2 * (filter == null ? 1 : Math.min(end - first, FetchMessages.MOST_RANGES))];
+            for (int next = first; next < end; ) {
+                int begun = next;
+                int count = 0;
+                int length = 0;
+                do {
+                    int after = rangeEnd(next, end);
+                    ranges[count++] = offset(next);
+                    ranges[count++] = end(after - 1) - offset(next);
+                    length += ranges[count - 1];
+                    next = after;
+                } while (next < end && count < ranges.length && length + end(next) - offset(next) <= MAX_RANGE_BYTES);
+                fetch(begun, next, Arrays.copyOf(ranges, count));
+            }
+        }
+
+        private void fetch(int first, int end, int[] ranges) {
             Consumer<ByteBuf> onBytes = fetched -> {
                 fetchedBytes += fetched.readableBytes();
                 int placed = place(first, end, offset(first), Chunk.keep(fetched));
                 if (placed == first) {
                     failAsWrong(first);
                 } else if (placed < end && !over) {
-                    fetch(placed, end);
+                    fetchAll(placed, end);
                 }
                 finishIfWhole();
                 if (!over && unplaced <= reportedUnplaced / 2) {
@@ -222,12 +262,13 @@ final class FetchWindow {
                     onProgress.accept((int) ((long) bytes * unplaced / order.length));
                 }
             };
-            int length = end(end - 1) - offset(first);
-            fetches.add(fetcher.fetch(segment(first), offset(first), length, filter, onBytes, this::fail));
-            return end;
+            fetches.add(
+                    filter == null
+                            ? context.fetcher().fetch(segment(first), ranges[0], ranges[1], onBytes, this::fail)
+                            : context.fetcher().select(segment(first), ranges, filter, onBytes, this::fail));
         }
 
-        void finishIfWhole() {
+        private void finishIfWhole() {
             if (unplaced == 0 && !over) {
                 over = true;
                 if (filter != null) {

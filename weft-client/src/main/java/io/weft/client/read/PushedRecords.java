@@ -1,5 +1,9 @@
 package io.weft.client.read;
 
+import java.util.function.Predicate;
+import java.util.function.Consumer;
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -14,18 +18,21 @@ import org.jspecify.annotations.Nullable;
  * only once, so these are the bytes that a fetch would bring. Any loop may use it.
  *
  * <p>A run of records goes when all of it has been used, when it is a second old, or to make room. Whatever is missing
- * is fetched.
+ * is fetched. But a broker pushes a segment in order, so a record beyond its last push is worth a short wait. If late pushes
+ * were fetched as well, a busy broker would get more work, and be later still.
  */
 final class PushedRecords {
     private static final int MAX_AGE_TICKS = 20;
     private static final int FILTERED_TOLERANCE_BYTES = 256 << 10;
     private static final int RUN_OVERHEAD_BYTES = 256;
+    private static final int LONGEST_WAIT_TICKS = 2;
 
     private final long limitBytes;
     private final long toleratedBytes;
     private final TreeMap<Place, Run> runs =
             new TreeMap<>(Comparator.comparingLong(Place::segment).thenComparingInt(Place::offset));
     private final Set<Run> oldestFirst = new LinkedHashSet<>();
+    private final Map<Long, Frontier> frontiers = new LinkedHashMap<>();
     private long heldBytes;
     private long usedBytes;
     private long wastedBytes;
@@ -35,6 +42,25 @@ final class PushedRecords {
     record Found(int offset, ByteBuf records) {}
 
     private record Place(long segment, int offset) {}
+
+    private record Waiter(int offset, int sinceTick, Consumer<Boolean> onEnd) {}
+
+    /** How far a segment has been pushed lately. */
+    private static final class Frontier {
+        final List<Waiter> waiters = new ArrayList<>(0);
+        int end;
+        int tick;
+
+        void release(Predicate<Waiter> due, boolean passed) {
+            waiters.removeIf(waiter -> {
+                boolean released = due.test(waiter);
+                if (released) {
+                    waiter.onEnd.accept(passed);
+                }
+                return released;
+            });
+        }
+    }
 
     /** A filtered reader gets few bytes, so it tolerates little waste. */
     PushedRecords(long limitBytes, boolean filtered) {
@@ -52,6 +78,25 @@ final class PushedRecords {
         oldestFirst.add(run);
         heldBytes += records.readableBytes() + RUN_OVERHEAD_BYTES;
         evict();
+        Frontier frontier = frontiers.computeIfAbsent(segment, unused -> new Frontier());
+        frontier.end = Math.max(frontier.end, offset + span);
+        frontier.tick = ticks;
+        frontier.release(waiter -> waiter.offset < frontier.end, true);
+    }
+
+    /**
+     * Returns whether a record's push is likely on its way. If so, {@code onEnd}
+     * hears, on any thread, whether the pushes have got that far or it has waited long enough.
+     */
+    synchronized boolean await(long segment, int offset, Consumer<Boolean> onEnd) {
+        Frontier frontier = frontiers.get(segment);
+        return frontier != null && offset >= frontier.end && frontier.waiters.add(new Waiter(offset, ticks, onEnd));
+    }
+
+    /** Where the next run after a place begins, or the largest int. */
+    synchronized int nextOffset(long segment, int offset) {
+        Place next = runs.higherKey(new Place(segment, offset));
+        return next != null && next.segment == segment ? next.offset : Integer.MAX_VALUE;
     }
 
     /** The run in which a record may lie, with a new reference to its buffer. */
@@ -75,6 +120,10 @@ final class PushedRecords {
     /** Returns whether pushing has lately cost much more than it brought. A few bytes that are never ordered do not count. */
     synchronized boolean tick() {
         ticks++;
+        for (Frontier frontier : frontiers.values()) {
+            frontier.release(waiter -> ticks - Math.min(waiter.sinceTick, frontier.tick) >= LONGEST_WAIT_TICKS, false);
+        }
+        frontiers.values().removeIf(frontier -> ticks - frontier.tick >= LONGEST_WAIT_TICKS);
         evict();
         usedBytes -= usedBytes / MAX_AGE_TICKS;
         wastedBytes -= wastedBytes / MAX_AGE_TICKS;
@@ -85,6 +134,8 @@ final class PushedRecords {
     synchronized void clear() {
         List.copyOf(oldestFirst).forEach(this::drop);
         wastedBytes = 0;
+        frontiers.values().forEach(frontier -> frontier.release(waiter -> true, false));
+        frontiers.clear();
     }
 
     synchronized void close() {

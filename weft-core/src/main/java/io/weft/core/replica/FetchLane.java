@@ -63,17 +63,6 @@ public final class FetchLane {
     private final Counter servedBytes;
     private final Counter readBytes;
 
-    /** Its filter is a number, which is negative for raw bytes. */
-    private record Range(int id, long segment, int offset, int length, int filter) {
-        long fileOffset() {
-            return (long) SegmentFiles.HEADER_BYTES + offset;
-        }
-
-        int cost() {
-            return Math.max(length, LEAST_BUSY_BYTES);
-        }
-    }
-
     /** {@code onSuspect} hears, on this loop, of copies that may be damaged. */
     public FetchLane(Host host, Loop loop, LocalCopies localCopies, String name, LongConsumer onSuspect) {
         this.localCopies = localCopies;
@@ -101,6 +90,10 @@ public final class FetchLane {
                 .onClose((session, cause) -> reader(session).onClose());
     }
 
+    private static int cost(FetchRequest fetch) {
+        return Math.max(fetch.length, LEAST_BUSY_BYTES);
+    }
+
     private Reader reader(Session session) {
         return session.attachment(Reader::new);
     }
@@ -112,7 +105,7 @@ public final class FetchLane {
         private final boolean allowed;
 
         /** Ranges, and the definitions of filters between them. */
-        private final ArrayDeque<Record> queued = new ArrayDeque<>();
+        private final ArrayDeque<Object> queued = new ArrayDeque<>();
 
         private final @Nullable Filter[] filters = new Filter[FetchMessages.FILTERS];
         private final CatchUpQueue catchingUp = new CatchUpQueue(background, loop, this::serve);
@@ -128,25 +121,17 @@ public final class FetchLane {
         }
 
         void onFetch(ByteBuf body) {
-            boolean raw = body.readableBytes() == FetchMessages.FETCH_BYTES;
-            MalformedException.require(
-                    raw || body.readableBytes() == FetchMessages.FETCH_BYTES + Integer.BYTES,
-                    "wrong size of FETCH frame");
-            Range range = new Range(
-                    body.readInt(), body.readLong(), body.readInt(), body.readInt(), raw ? -1 : body.readInt());
-            MalformedException.require(
-                    range.offset >= 0 && range.length > 0 && range.length <= Records.MAX_BYTES, "FETCH out of range");
-            MalformedException.require(raw || isFilterNumber(range.filter), "FETCH with no such filter");
+            FetchRequest fetch = new FetchRequest(body);
             if (!allowed) {
                 deny();
             } else {
-                queued.add(range);
+                queued.add(fetch);
                 serve();
             }
         }
 
         void onDefine(DefineFilter define) {
-            MalformedException.require(isFilterNumber(define.number()), "no such filter");
+            MalformedException.require(FetchRequest.isFilterNumber(define.number()), "no such filter");
             if (!allowed) {
                 deny();
             } else if (filterMemory.tryTake(define.filter().memoryBytes())) {
@@ -161,10 +146,6 @@ public final class FetchLane {
 
         void onClose() {
             filterMemory.giveBack(filterBytes);
-        }
-
-        private static boolean isFilterNumber(int number) {
-            return number >= 0 && number < FetchMessages.FILTERS;
         }
 
         private void deny() {
@@ -188,13 +169,13 @@ public final class FetchLane {
             serving = true;
             while (busyBytes < MAX_BUSY_BYTES && session.isOpen() && connection.isWritable()) {
                 // A filter is not replaced while fetches are held, since its memory is counted only until then.
-                Record next = queued.peekFirst() instanceof DefineFilter define
+                Object next = queued.peekFirst() instanceof DefineFilter define
                                 && filters[define.number()] != null
                                 && catchingUp.size() > 0
                         ? null
                         : queued.pollFirst();
-                if (next instanceof Range range) {
-                    serve(range, range.filter < 0 ? null : filters[range.filter], true);
+                if (next instanceof FetchRequest fetch) {
+                    serve(fetch, fetch.filter < 0 ? null : filters[fetch.filter], true);
                 } else if (next != null) {
                     define((DefineFilter) next);
                 } else {
@@ -212,110 +193,114 @@ public final class FetchLane {
             }
         }
 
-        private void serve(Range range, @Nullable Filter filter, boolean mayWait) {
-            Copy copy = range.filter >= 0 && filter == null ? null : localCopies.pin(range.segment);
+        private void serve(FetchRequest fetch, @Nullable Filter filter, boolean mayWait) {
+            Copy copy = fetch.filter >= 0 && filter == null ? null : localCopies.pin(fetch.segment);
             if (copy == null) {
-                sendNotHere(range);
+                sendNotHere(fetch);
                 return;
             }
-            if (mayWait && catchingUp.isBehind(copy, range.offset + (long) range.length)) {
+            if (mayWait && catchingUp.isBehind(copy, fetch.end)) {
                 localCopies.unpin(copy);
-                catchingUp.add(() -> serve(range, filter, false), range.length);
+                catchingUp.add(() -> serve(fetch, filter, false), fetch.length);
                 return;
             }
-            busyBytes += range.cost();
-            readBytes.increment(range.length);
+            busyBytes += cost(fetch);
+            readBytes.increment(fetch.length);
             Disk.File file = copy.file;
-            if (range.length > copy.readableBytes - (long) range.offset) {
-                sendNotHere(range);
-                finish(range, copy);
+            if (fetch.end > copy.readableBytes) {
+                sendNotHere(fetch);
+                finish(fetch, copy);
             } else if (file == null
                     || !localCopies.isWarm(copy)
-                    || (filter != null && range.length > MOST_FILTERED_HERE_BYTES)) {
-                int bytes = filter == null ? range.length : 2 * range.length;
-                Runnable read = () -> disks.submit(new Read(range, filter, copy, bytes));
+                    || (filter != null && fetch.length > MOST_FILTERED_HERE_BYTES)) {
+                int bytes = filter == null ? fetch.length : 2 * fetch.length;
+                Runnable read = () -> disks.submit(new Read(fetch, filter, copy, bytes));
                 if (memory.takeOrWait(bytes, loop, read)) {
                     read.run();
                 }
-            } else if (filter != null || range.length < LEAST_ZERO_COPY_BYTES) {
-                DiskLoops.runHere(new Read(range, filter, copy, 0));
+            } else if (filter != null || fetch.length < LEAST_ZERO_COPY_BYTES) {
+                DiskLoops.runHere(new Read(fetch, filter, copy, 0));
             } else {
-                servedBytes.increment(range.length);
-                FileRange bytes = new FileRange(file, range.fileOffset(), range.length);
-                connection.send(frame(range, 0), bytes, () -> finish(range, copy));
+                servedBytes.increment(fetch.length);
+                FileRange bytes = new FileRange(file, fetch.fileOffset(0), fetch.length);
+                connection.send(frame(fetch, 0), bytes, () -> finish(fetch, copy));
             }
         }
 
-        private void finish(Range range, Copy copy) {
+        private void finish(FetchRequest fetch, Copy copy) {
             localCopies.unpin(copy);
-            busyBytes -= range.cost();
+            busyBytes -= cost(fetch);
             serve();
         }
 
-        private void sendNotHere(Range range) {
-            connection.send(frame(range, 0));
+        private void sendNotHere(FetchRequest fetch) {
+            connection.send(frame(fetch, 0));
         }
 
-        private ByteBuf frame(Range range, int bytes) {
-            return connection.frame(FrameType.BYTES, Integer.BYTES + bytes).writeInt(range.id);
+        private ByteBuf frame(FetchRequest fetch, int bytes) {
+            return connection.frame(FrameType.BYTES, Integer.BYTES + bytes).writeInt(fetch.id);
         }
 
         /** Reads a range into its frame. */
         private final class Read implements DiskLoops.Job {
-            private final Range range;
+            private final FetchRequest fetch;
             private final @Nullable Filter filter;
             private final Copy copy;
             private final ByteBuf frame;
             private final int takenBytes;
             private boolean intact;
 
-            Read(Range range, @Nullable Filter filter, Copy copy, int takenBytes) {
+            Read(FetchRequest fetch, @Nullable Filter filter, Copy copy, int takenBytes) {
                 this.filter = filter;
                 this.takenBytes = takenBytes;
-                this.range = range;
+                this.fetch = fetch;
                 this.copy = copy;
-                this.frame = frame(range, filter == null ? range.length : likelyBytes(filter));
+                this.frame = frame(fetch, filter == null ? fetch.length : likelyBytes(filter));
             }
 
             @Override
             public void run() throws IOException {
                 if (filter == null) {
-                    intact = readInto(frame);
+                    intact = readInto(frame, 0);
                     return;
                 }
-                ByteBuf records = loop.allocator().directBuffer(range.length);
+                ByteBuf records = loop.allocator().directBuffer(fetch.length);
                 try {
-                    intact = readInto(records)
-                            && select(takenBytes == 0 ? selector : new MessageSelector(), records, filter);
+                    intact = select(takenBytes == 0 ? selector : new MessageSelector(), records, filter);
                 } finally {
                     records.release();
                 }
             }
 
             private int likelyBytes(Filter wanted) {
-                return (int) ((long) range.length * wanted.slots().size() / Slots.COUNT) + range.length / 64;
+                return (int) ((long) fetch.length * wanted.slots().size() / Slots.COUNT) + fetch.length / 64;
             }
 
-            private boolean readInto(ByteBuf out) throws IOException {
-                return localCopies.open(copy).read(range.fileOffset(), out, range.length) == range.length;
+            private boolean readInto(ByteBuf out, int part) throws IOException {
+                int length = fetch.lengths[part];
+                return localCopies.open(copy).read(fetch.fileOffset(part), out, length) == length;
             }
 
             /** Returns false if a record is damaged, or holds no batch. */
             private boolean select(MessageSelector messages, ByteBuf records, Filter wanted) throws IOException {
-                if (messages.checksums().intactPrefix(records, range.segment, range.offset) < range.length) {
-                    return false;
-                }
-                SelectionFrame selected = new SelectionFrame(frame, range.segment, wanted);
-                int length;
-                for (int at = 0; at < range.length; at += length) {
-                    length = Records.claimedLength(records, at);
-                    try {
-                        messages.batch().wrap(records, at + Records.HEADER_BYTES, length - Records.HEADER_BYTES);
-                    } catch (MalformedException e) {
+                SelectionFrame selected = new SelectionFrame(frame, fetch.segment, wanted);
+                for (int part = 0; part < fetch.offsets.length; part++) {
+                    int offset = fetch.offsets[part];
+                    if (!readInto(records.clear(), part)
+                            || messages.checksums().intactPrefix(records, fetch.segment, offset) < fetch.lengths[part]) {
                         return false;
                     }
-                    if (!selected.add(messages, records, at, range.offset + at)) {
-                        break;
+                    int length;
+                    for (int at = 0; at < fetch.lengths[part]; at += length) {
+                        length = Records.claimedLength(records, at);
+                        try {
+                            messages.batch().wrap(records, at + Records.HEADER_BYTES, length - Records.HEADER_BYTES);
+                        } catch (MalformedException e) {
+                            return false;
+                        }
+                        if (!selected.add(messages, records, at, offset + at)) {
+                            return true;
+                        }
                     }
                 }
                 return true;
@@ -331,13 +316,13 @@ public final class FetchLane {
                     session.tell(new FetchMessages.FetchDenied(String.valueOf(failure.getMessage())));
                 } else {
                     frame.release();
-                    sendNotHere(range);
-                    onSuspect.accept(range.segment);
+                    sendNotHere(fetch);
+                    onSuspect.accept(fetch.segment);
                 }
                 if (takenBytes > 0) {
                     memory.giveBack(takenBytes);
                 }
-                finish(range, copy);
+                finish(fetch, copy);
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.weft.protocol.segment;
 
+import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Connection;
@@ -12,7 +13,8 @@ import io.weft.protocol.wire.Tag;
  * <p>A {@code FETCH} frame is an id (4 bytes), a segment (8), an offset (4) and a length (4). Its {@code BYTES} frame is
  * the id and then either the whole range or nothing, which means "not here". Answers come in any order, unchecked.
  *
- * <p>A {@code FETCH} frame that ends with a filter's number (4) asks for {@link Selections} instead. The answer begins
+ * <p>A {@code FETCH} frame that ends with a filter's number (4) asks for {@link Selections} instead. Further ranges of the
+ * segment may follow that number, each an offset (4) and a length (4), by rising offset. The answer begins
  * with the first record, and may end early.
  */
 public final class FetchMessages {
@@ -22,13 +24,20 @@ public final class FetchMessages {
     /** How many filters a session may have defined. */
     public static final int FILTERS = 16;
 
+    /** How many ranges one fetch may have. */
+    public static final int MOST_RANGES = 64;
+
     private FetchMessages() {}
 
-    /** The filter's number is negative for raw bytes. */
-    static void fetch(Connection connection, int id, long segment, int offset, int length, int filter) {
-        ByteBuf frame = connection.frame(FrameType.FETCH, FETCH_BYTES + Integer.BYTES);
+    /** The filter's number is negative for raw bytes. {@code further} has pairs of an offset and a length. */
+    static void fetch(Connection connection, int id, long segment, int offset, int length, int filter, int[] further) {
+        ByteBuf frame = connection.frame(FrameType.FETCH, FETCH_BYTES + Integer.BYTES * (1 + further.length));
         frame.writeInt(id).writeLong(segment).writeInt(offset).writeInt(length);
-        connection.send(filter < 0 ? frame : frame.writeInt(filter));
+        if (filter >= 0) {
+            frame.writeInt(filter);
+            Arrays.stream(further).forEach(frame::writeInt);
+        }
+        connection.send(frame);
     }
 
     /** Gives a number its filter, for the fetches that follow. A replica with no room for it closes the session. */

@@ -1,5 +1,6 @@
 package io.weft.protocol.segment;
 
+import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Endpoint;
@@ -41,6 +42,7 @@ public final class Fetcher {
     private static final long QUEUED_NS_A_BYTE = 20;
 
     private static final int SHUNNED_COST = 1 << 30;
+    private static final int[] NO_RANGES = {};
 
     private final Loop loop;
     private final int lane;
@@ -73,18 +75,18 @@ public final class Fetcher {
 
     /** Fetches a run of whole records. {@code onBytes} borrows them, headers included: retain the buffer to keep it. */
     public Fetch fetch(long segment, int offset, int length, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
-        return fetch(segment, offset, length, null, onBytes, onFailure);
+        return start(new Fetch(segment, offset, length, 0, null, NO_RANGES, onBytes, onFailure));
     }
 
-    /** The same, or with a filter the {@link Selections} for one or more of those records, from the first. */
-    public Fetch fetch(
-            long segment,
-            int offset,
-            int length,
-            @Nullable Filter filter,
-            Consumer<ByteBuf> onBytes,
-            Consumer<Failure> onFailure) {
-        return start(new Fetch(segment, offset, length, 0, filter, onBytes, onFailure));
+    /**
+     * Fetches the {@link Selections} for one or more records of some runs, from the first.
+     *
+     * @param ranges pairs of an offset and a length, by rising offset
+     */
+    public Fetch select(
+            long segment, int[] ranges, Filter filter, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
+        int[] further = Arrays.copyOfRange(ranges, 2, ranges.length);
+        return start(new Fetch(segment, ranges[0], ranges[1], 0, filter, further, onBytes, onFailure));
     }
 
     public Fetch fetch(RecordRef ref, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
@@ -94,7 +96,7 @@ public final class Fetcher {
     /** Fetches one record or more from a record's offset: about {@code length} bytes, and none beyond {@code end}. */
     public Fetch fetchSome(
             long segment, int offset, int length, int end, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
-        return start(new Fetch(segment, offset, Math.min(length, end - offset), end, null, onBytes, onFailure));
+        return start(new Fetch(segment, offset, Math.min(length, end - offset), end, null, NO_RANGES, onBytes, onFailure));
     }
 
     /** Passes over a node for a while, where there is a choice, because the caller has found it silent. */
@@ -155,6 +157,7 @@ public final class Fetcher {
         private final int end;
 
         private final @Nullable Filter filter;
+        private final int[] further;
         private final Consumer<ByteBuf> onBytes;
         private final Consumer<Failure> onFailure;
         private final List<String> untried = new ArrayList<>(3);
@@ -167,9 +170,11 @@ public final class Fetcher {
                 int length,
                 int end,
                 @Nullable Filter filter,
+                int[] further,
                 Consumer<ByteBuf> onBytes,
                 Consumer<Failure> onFailure) {
             this.filter = filter;
+            this.further = further;
             this.segment = segment;
             this.offset = offset;
             this.length = length;
@@ -300,7 +305,7 @@ public final class Fetcher {
         void probe() {
             if (!probing) {
                 probing = true;
-                FetchMessages.fetch(connect().connection(), nextId++, 0, 0, Records.HEADER_BYTES, -1);
+                FetchMessages.fetch(connect().connection(), nextId++, 0, 0, Records.HEADER_BYTES, -1, NO_RANGES);
                 keepTicking();
             }
         }
@@ -326,11 +331,15 @@ public final class Fetcher {
                 heardNs = nowNs;
             }
             int id = nextId++;
-            allOutstandingBytes += length;
-            attempts.put(id, new Attempt(fetch, length, nowNs, allOutstandingBytes * QUEUED_NS_A_BYTE));
-            outstandingBytes += length;
+            int bytes = length;
+            for (int i = 1; i < fetch.further.length; i += 2) {
+                bytes += fetch.further[i];
+            }
+            allOutstandingBytes += bytes;
+            attempts.put(id, new Attempt(fetch, bytes, nowNs, allOutstandingBytes * QUEUED_NS_A_BYTE));
+            outstandingBytes += bytes;
             int filter = fetch.filter == null ? -1 : filters.numberOf(fetch.filter, open);
-            FetchMessages.fetch(open.connection(), id, fetch.segment, fetch.offset, length, filter);
+            FetchMessages.fetch(open.connection(), id, fetch.segment, fetch.offset, length, filter, fetch.further);
             keepTicking();
         }
 

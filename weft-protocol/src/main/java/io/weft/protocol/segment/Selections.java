@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 /**
  * The layout of what a replica sends to a filtered reader: items of one segment, by rising offset. An item is a record's
  * offset (4 bytes) and a {@link Records record} whose checksum is for that place. Its payload is the batch itself, a
- * selection from it, or nothing if no message is wanted. A record between the first item and the last that has no item of its own holds nothing that is wanted.
+ * selection from it, or nothing if no message is wanted. A record between the first item and the last that was asked for, and has no item of its own, holds nothing that is wanted.
  *
  * <p>An instance checks items, for one thread.
  */

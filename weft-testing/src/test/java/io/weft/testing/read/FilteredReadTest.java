@@ -66,6 +66,21 @@ class FilteredReadTest {
     }
 
     @Test
+    void aReplayFetchesManyScatteredBatchesAtOnce() {
+        scene.topics(batch -> "topic-" + batch % 20).start().publish(22_000);
+        int[] answers = {0};
+        scene.cluster.world().network().intercept(frame -> {
+            answers[0] += frame.type() == FrameType.BYTES ? 1 : 0;
+            return Verdict.DELIVER;
+        });
+
+        App app = scene.app("app", reader -> reader.topics("topic-7"));
+
+        scene.assertRead(app, 0, sent -> sent.topic().equals("topic-7"));
+        assertThat(answers[0]).as("fetches for 200 batches").isLessThan(100);
+    }
+
+    @Test
     void aColdReplayOfARareTopicReadsLittle() {
         scene.topics(batch -> batch % 2_000 == 500 ? "rare" : "topic-" + batch % 50)
                 .start();

@@ -1,5 +1,6 @@
 package io.weft.testing.read;
 
+import io.weft.protocol.batch.Routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.protocol.net.FrameType;
@@ -81,6 +82,23 @@ class PushTest {
 
         scene.assertReadAll(app);
         assertThat(frames[0]).isGreaterThan(100);
+    }
+
+    @Test
+    void aPushThatComesAfterItsOrderIsAwaitedAndNotFetched() {
+        App app = scene.start().app("app", reader -> reader.keyShare(0, 2));
+        scene.startLoad(Duration.ofMillis(1));
+        scene.run(1_000);
+        Map<FrameType, Integer> frames = new HashMap<>();
+        scene.cluster.world().network().intercept(frame -> {
+            frames.merge(frame.type(), frame.to() == app.machine ? 1 : 0, Integer::sum);
+            return isPush(frame) ? Verdict.delay(Duration.ofMillis(30)) : Verdict.DELIVER;
+        });
+
+        scene.publish(5_000);
+
+        scene.assertRead(app, 0, sent -> Routing.ofKey(sent.key()) % 2 == 0);
+        assertThat(frames.getOrDefault(FrameType.BYTES, 0)).isLessThan(frames.get(FrameType.APPEND) / 10);
     }
 
     @Test

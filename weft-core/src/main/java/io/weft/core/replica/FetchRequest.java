@@ -1,0 +1,66 @@
+package io.weft.core.replica;
+
+import static io.weft.protocol.wire.MalformedException.require;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.protocol.record.Records;
+import io.weft.protocol.segment.FetchMessages;
+
+/** A {@code FETCH} frame: one range of raw bytes, or one or more under a filter. */
+final class FetchRequest {
+    private static final int RANGE_BYTES = 2 * Integer.BYTES;
+
+    final int id;
+    final long segment;
+
+    /** The number of a filter, or a negative one for raw bytes. */
+    final int filter;
+
+    final int[] offsets;
+    final int[] lengths;
+
+    /** Of all its ranges together. */
+    final int length;
+
+    /** Where its last range ends. */
+    final long end;
+
+    /** Throws {@link io.weft.protocol.wire.MalformedException} unless the frame is well formed. */
+    FetchRequest(ByteBuf body) {
+        boolean raw = body.readableBytes() == FetchMessages.FETCH_BYTES;
+        int furtherBytes = raw ? 0 : body.readableBytes() - FetchMessages.FETCH_BYTES - Integer.BYTES;
+        int ranges = 1 + furtherBytes / RANGE_BYTES;
+        require(
+                furtherBytes >= 0 && furtherBytes % RANGE_BYTES == 0 && ranges <= FetchMessages.MOST_RANGES,
+                "wrong size of FETCH frame");
+        id = body.readInt();
+        segment = body.readLong();
+        offsets = new int[ranges];
+        lengths = new int[ranges];
+        offsets[0] = body.readInt();
+        lengths[0] = body.readInt();
+        filter = raw ? -1 : body.readInt();
+        require(raw || isFilterNumber(filter), "FETCH with no such filter");
+        for (int i = 1; i < ranges; i++) {
+            offsets[i] = body.readInt();
+            lengths[i] = body.readInt();
+        }
+        long bytes = 0;
+        long reached = 0;
+        for (int i = 0; i < ranges; i++) {
+            bytes += lengths[i];
+            require(offsets[i] >= reached && lengths[i] > 0 && bytes <= Records.MAX_BYTES, "FETCH out of range");
+            reached = (long) offsets[i] + lengths[i];
+        }
+        length = (int) bytes;
+        end = reached;
+    }
+
+    static boolean isFilterNumber(int number) {
+        return number >= 0 && number < FetchMessages.FILTERS;
+    }
+
+    long fileOffset(int range) {
+        return (long) SegmentFiles.HEADER_BYTES + offsets[range];
+    }
+}
