@@ -171,7 +171,6 @@ public final class Assembler implements ChunkSource {
     }
 
     private void cut() {
-        needsRoom = closed || heldBytes > aheadBytes / 2 || memory.isHalfSpent();
         takeReleased();
         while (!closed && !awaitsMemory && hasWork() && heldBytes < aheadBytes) {
             int worker = leastBusyWorker();
@@ -189,6 +188,10 @@ public final class Assembler implements ChunkSource {
             start(window, worker);
         }
         allCut = !hasWork();
+        needsRoom = closed || heldBytes > aheadBytes / 2 || memory.isHalfSpent();
+        if (needsRoom && !released.isEmpty()) {
+            cutting.request();
+        }
         Failure failure = entries.failure();
         if (failure != null && !closed && pending.isEmpty() && !hasWork()) {
             fail(failure);

@@ -1,5 +1,6 @@
 package io.weft.client.read;
 
+import io.weft.protocol.wire.Failure;
 import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Session;
@@ -21,9 +22,6 @@ final class Delays {
     private static final long MARGIN_NS = 5_000_000;
     private static final long TIMEOUT_NS = 2_000_000_000L;
 
-    /** If 2% of packets are lost, so many echoes miss that once in 400 times. */
-    private static final int BURST_ECHOES = 150;
-
     /** Older echoes say nothing about a server now. */
     private static final long FRESH_NS = 10 * PERIOD_NS;
 
@@ -39,13 +37,18 @@ final class Delays {
     private static final class Server {
         final long[] samplesNs = new long[SAMPLES];
         int count;
-        int burstLeft;
         long sentNs;
         long probedNs;
         State state = State.IDLE;
 
         void add(long sampleNs) {
             samplesNs[count++ % SAMPLES] = sampleNs;
+        }
+
+        /** It has said so itself. */
+        void markSlow() {
+            Arrays.fill(samplesNs, TIMEOUT_NS);
+            count++;
         }
 
         long latestNs() {
@@ -60,7 +63,9 @@ final class Delays {
     /** Sends an echo. One that is still out, or a connection that is still unanswered, counts for what it has taken so far. */
     void probe(String address, Session session) {
         long nowNs = loop.nowNs();
-        Server server = server(address);
+        servers.values().removeIf(server -> nowNs - server.probedNs > FRESH_NS);
+        Server server = servers.computeIfAbsent(address, unused -> new Server());
+        server.probedNs = nowNs;
         int release = session.connection().peerRelease();
         if (server.state == State.ASKING || (server.state == State.CONNECTING && release == 0)) {
             server.add(nowNs - server.sentNs);
@@ -69,47 +74,26 @@ final class Delays {
         server.sentNs = nowNs;
         server.state = release == 0 ? State.CONNECTING : State.IDLE;
         if (release >= new Echo().release()) {
-            ask(server, session);
+            server.state = State.ASKING;
+            session.call(
+                    new Echo(),
+                    TIMEOUT_NS,
+                    done -> {
+                        server.state = State.IDLE;
+                        server.add(loop.nowNs() - server.sentNs);
+                    },
+                    failure -> {
+                        server.state = State.CONNECTING;
+                        if (failure.code() == Failure.Code.UNAVAILABLE) {
+                            server.markSlow();
+                        }
+                    });
         }
-    }
-
-    /**
-     * Has a server's next echoes follow each other at once, until one is very late. A lost packet makes an echo so, but a few
-     * echoes a second would seldom meet one.
-     */
-    void testForLoss(String address) {
-        server(address).burstLeft = BURST_ECHOES;
-    }
-
-    private Server server(String address) {
-        long nowNs = loop.nowNs();
-        servers.values().removeIf(server -> nowNs - server.probedNs > FRESH_NS);
-        Server server = servers.computeIfAbsent(address, unused -> new Server());
-        server.probedNs = nowNs;
-        return server;
-    }
-
-    private void ask(Server server, Session session) {
-        server.state = State.ASKING;
-        server.sentNs = loop.nowNs();
-        session.call(
-                new Echo(),
-                TIMEOUT_NS,
-                done -> {
-                    long tookNs = loop.nowNs() - server.sentNs;
-                    server.state = State.IDLE;
-                    server.add(tookNs);
-                    server.burstLeft = tookNs < PERIOD_NS ? Math.max(0, server.burstLeft - 1) : 0;
-                    if (server.burstLeft > 0) {
-                        ask(server, session);
-                    }
-                },
-                failure -> server.state = State.CONNECTING);
     }
 
     boolean isAwaited(String address) {
         Server server = servers.get(address);
-        return server != null && (server.state != State.IDLE || server.burstLeft > 0);
+        return server != null && server.state != State.IDLE;
     }
 
     boolean isSlow(String address) {

@@ -80,11 +80,6 @@ public final class FeedClient {
         slow.watch(server, ring, onSlow);
     }
 
-    /** See {@link SlowRelays#suspect}. */
-    void suspect(String server) {
-        slow.suspect(server);
-    }
-
     /** Avoids a server, and fails the pulls that it has. */
     public void leave(String server) {
         if (isUsable(server)) {

@@ -343,11 +343,7 @@ final class FeedFollower implements ChunkSource {
                 return;
             }
             boolean overtaken = legs.stream().anyMatch(leg -> leg.receivedBytes > 0 && !leg.server.equals(server));
-            boolean blocking = overtaken && heldBytes < creditBytes / 2;
-            if (blocking) {
-                client.suspect(server);
-            }
-            if (laggard.isSlow(server, blocking) && hasOtherInRing()) {
+            if (laggard.isSlow(server, overtaken && heldBytes < creditBytes / 2) && hasOtherInRing()) {
                 patience = Math.min(MOST_PATIENCE, 2 * patience);
                 leave(server);
             }

@@ -34,12 +34,10 @@ final class SlowRelays {
     private final Set<String> suspects = new LinkedHashSet<>();
     private final Map<String, Long> restingUntilNs = new LinkedHashMap<>();
     private final Map<String, Backoff> rests = new LinkedHashMap<>();
-    private final Backoff testPauses = new Backoff(Delays.PERIOD_NS, LONGEST_REST_NS);
     private Consumer<String> onSlow = server -> {};
     private String awaited = "";
     private List<String> ring = List.of();
     private long watchedNs;
-    private long nextTestNs;
     private boolean probing;
     private int turn;
 
@@ -47,7 +45,6 @@ final class SlowRelays {
         this.loop = loop;
         this.sessions = new Sessions(loop, new Routes());
         this.delays = new Delays(loop);
-        this.nextTestNs = loop.nowNs();
     }
 
     /** Says that one of some servers is being pulled from. The listener hears of a slow one at each probe while it rests. */
@@ -58,20 +55,6 @@ final class SlowRelays {
         watchedNs = loop.nowNs();
         if (!probing) {
             probe();
-        }
-    }
-
-    /** Says that a server is holding up a reader. When all are busy they often do, so such tests grow rarer. */
-    void suspect(String server) {
-        long nowNs = loop.nowNs();
-        if (probing && nowNs - nextTestNs >= 0 && !restingUntilNs.containsKey(server)) {
-            if (nowNs - nextTestNs > LONGEST_REST_NS) {
-                testPauses.reset();
-            }
-            nextTestNs = nowNs + testPauses.nextNs();
-            suspects.add(server);
-            delays.testForLoss(server);
-            sendEcho(server);
         }
     }
 
@@ -98,11 +81,7 @@ final class SlowRelays {
         suspects.add(awaited);
         turn += suspects.contains(ring.get(Math.floorMod(turn, ring.size()))) ? 1 : 0;
         suspects.add(ring.get(Math.floorMod(turn++, ring.size())));
-        suspects.forEach(this::sendEcho);
-    }
-
-    private void sendEcho(String server) {
-        delays.probe(server, sessions.to(new Endpoint(server, Service.INDEX)));
+        suspects.forEach(server -> delays.probe(server, sessions.to(new Endpoint(server, Service.FEED))));
     }
 
     /** Returns whether it must be watched further. */
@@ -114,7 +93,6 @@ final class SlowRelays {
             restingUntilNs.put(server, loop.nowNs() + rest.nextNs());
         } else if (untilNs != null && untilNs - loop.nowNs() <= 0 && delays.lateEchoes(server) == 0) {
             restingUntilNs.remove(server);
-            delays.testForLoss(server);
         }
         return restingUntilNs.containsKey(server) || delays.isAwaited(server) || delays.lateEchoes(server) > 0;
     }

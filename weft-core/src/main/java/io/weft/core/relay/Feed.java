@@ -1,5 +1,9 @@
 package io.weft.core.relay;
 
+import io.weft.protocol.feed.FeedMessages.Echo;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.wire.Done;
+import java.util.function.Consumer;
 import io.micrometer.core.instrument.Counter;
 import io.weft.client.read.Assembler;
 import io.weft.client.read.ChunkSource;
@@ -137,7 +141,11 @@ public final class Feed {
             Subscriptions subscriptions = new Subscriptions(
                     loop, feed.cluster.self().address(), host.memory().share(MemoryUse.FEED_READS));
             FeedLane lane = new FeedLane(feed.cluster, feed.stripes, feed::route, subscriptions, filters, sentBytes);
-            lanes.add(new Host.Lane(loop, new InterestTable(filters).addTo(lane.routes())));
+            Consumer<Reply<Done>> answer = feed.cluster.self().has(Role.RELAY)
+                    ? new LossProbe(feed.cluster)::answer
+                    : reply -> reply.send(new Done());
+            Routes routes = lane.routes().onRequest(Echo.class, (Echo echo, Reply<Done> reply) -> answer.accept(reply));
+            lanes.add(new Host.Lane(loop, new InterestTable(filters).addTo(routes)));
         }
         host.serve(Service.FEED, lanes);
     }

@@ -69,7 +69,6 @@ final class FeedLane {
         return new Routes()
                 .onNotice(OpenPull.class, (session, open) -> open(session, open, false))
                 .onNotice(Subscribe.class, (session, subscribe) -> open(session, subscribe.pull(), true))
-                .onRequest(Echo.class, (Echo echo, Reply<Done> reply) -> reply.send(new Done()))
                 .onNotice(MoreChunks.class, (session, more) -> with(session, more.pull(), pull -> pull.grant(more)))
                 .onNotice(CancelPull.class, (session, cancel) -> with(session, cancel.pull(), Served::close))
                 .onWritable(session -> {

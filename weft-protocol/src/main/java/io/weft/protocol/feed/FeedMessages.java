@@ -93,7 +93,7 @@ public final class FeedMessages {
     @Tag(0xE7625FFF)
     public record CancelPull(int pull) {}
 
-    /** Is answered at once by a feed server, or by an index server, which every node has, so that a reader can time the way there and back. */
+    /** Is answered at once by a feed server, or by an index server, which every node has, so that a reader can time the way there and back. A relay that is losing packets refuses it as unavailable. */
     @Tag(0x0020DE45)
     public record Echo() implements Request<Done> {
         @Override

@@ -67,6 +67,7 @@ class FilteredReadTest {
 
     @Test
     void aReplayFetchesManyScatteredBatchesAtOnce() {
+        scene.cluster.set("segment.bytes", "16MiB");
         scene.topics(batch -> "topic-" + batch % 20).start().publish(22_000);
         int[] answers = {0};
         scene.cluster.world().network().intercept(frame -> {

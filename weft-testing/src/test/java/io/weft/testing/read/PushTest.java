@@ -86,6 +86,7 @@ class PushTest {
 
     @Test
     void aPushThatComesAfterItsOrderIsAwaitedAndNotFetched() {
+        scene.cluster.set("segment.bytes", "16MiB");
         App app = scene.start().app("app", reader -> reader.keyShare(0, 2));
         scene.startLoad(Duration.ofMillis(1));
         scene.run(1_000);
