@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Assembler implements ChunkSource {
     private static final int MAX_WINDOW_BYTES = 8 << 20;
     private static final int WINDOW_OVERHEAD_BYTES = 1024;
+    private static final int SMALL_WINDOW_BYTES = 256 << 10;
 
     /** Each byte that is released lets it read so many more ahead. */
     private static final int GROWTH = 7;
@@ -139,7 +140,7 @@ public final class Assembler implements ChunkSource {
     }
 
     private void tick() {
-        cutting.request();
+        takeReleased();
         boolean heard = entries.tick();
         boolean waiting = !pending.isEmpty() || !(heard || hasWork());
         stalledTicks = waiting ? stalledTicks + 1 : 0;
@@ -325,10 +326,10 @@ public final class Assembler implements ChunkSource {
             }
         }
 
-        /** On any thread. Waking the loop for each chunk would cost as much as receiving it. */
+        /** On any thread. Waking the loop for each small chunk would cost as much as receiving it. */
         private void onReleased() {
             released.add(this);
-            if (needsRoom) {
+            if (needsRoom || window.bytes() >= SMALL_WINDOW_BYTES) {
                 loop.execute(cutting::request);
             }
         }

@@ -96,6 +96,12 @@ final class Delays {
         return server != null && server.state != State.IDLE;
     }
 
+    /** False if its last echo was so quick that no comparison could count against it. */
+    boolean mayBeSlow(String address) {
+        Server server = servers.get(address);
+        return server != null && (server.state != State.IDLE || (server.count > 0 && server.latestNs() > MARGIN_NS));
+    }
+
     boolean isSlow(String address) {
         return lateEchoes(address) > SAMPLES / 2;
     }

@@ -34,7 +34,8 @@ public final class FeedClient {
     private int silences;
     private long lastSilenceNs;
 
-    FeedClient(Loop loop, int lane) {
+    /** {@code striped} says whether its readers go from server to server. */
+    FeedClient(Loop loop, int lane, boolean striped) {
         this.loop = loop;
         this.lane = lane;
         Routes routes = new Routes()
@@ -42,7 +43,7 @@ public final class FeedClient {
                 .onNotice(PullFailed.class, (session, notice) -> fail(link(session), notice.pull(), notice.failure()))
                 .onClose((session, cause) -> failAll(link(session), cause));
         this.sessions = new Sessions(loop, routes);
-        this.slow = new SlowRelays(loop);
+        this.slow = new SlowRelays(loop, striped);
     }
 
     /** False for a few seconds after a server has failed or been slow. */

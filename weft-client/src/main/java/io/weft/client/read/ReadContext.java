@@ -101,7 +101,7 @@ public final class ReadContext {
 
     public FeedClient feeds() {
         if (feeds == null) {
-            feeds = new FeedClient(loop, lane.getAsInt());
+            feeds = new FeedClient(loop, lane.getAsInt(), true);
         }
         return feeds;
     }
@@ -109,7 +109,7 @@ public final class ReadContext {
     /** All readers use the same loop of a server for these, so that it takes each topic from the brokers once. */
     FeedClient subscriptions() {
         if (subscriptions == null) {
-            subscriptions = new FeedClient(loop, 0);
+            subscriptions = new FeedClient(loop, 0, false);
         }
         return subscriptions;
     }

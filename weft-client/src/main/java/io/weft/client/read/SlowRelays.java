@@ -35,13 +35,16 @@ final class SlowRelays {
     private final Map<String, Long> restingUntilNs = new LinkedHashMap<>();
     private final Map<String, Backoff> rests = new LinkedHashMap<>();
     private Consumer<String> onSlow = server -> {};
-    private String awaited = "";
+    private final Set<String> awaited = new LinkedHashSet<>();
+    private final boolean surveys;
     private List<String> ring = List.of();
     private long watchedNs;
     private boolean probing;
     private int turn;
 
-    SlowRelays(Loop loop) {
+    /** {@code surveys} has it probe the rest of the ring even while all is well, for readers that will come to each in turn. */
+    SlowRelays(Loop loop, boolean surveys) {
+        this.surveys = surveys;
         this.loop = loop;
         this.sessions = new Sessions(loop, new Routes());
         this.delays = new Delays(loop);
@@ -50,7 +53,10 @@ final class SlowRelays {
     /** Says that one of some servers is being pulled from. The listener hears of a slow one at each probe while it rests. */
     void watch(String server, List<String> servers, Consumer<String> listener) {
         onSlow = listener;
-        awaited = server;
+        if (surveys) {
+            awaited.clear();
+        }
+        awaited.add(server);
         ring = servers;
         watchedNs = loop.nowNs();
         if (!probing) {
@@ -63,7 +69,7 @@ final class SlowRelays {
         sessions.close();
     }
 
-    /** Probes the server that is waited for, the next of the ring, and any that were late. */
+    /** Probes the servers that are waited for, any that were late, and the next of the ring to compare them with. */
     private void probe() {
         probing = ring.size() > 1 && loop.nowNs() - watchedNs < WATCH_NS;
         if (!probing) {
@@ -78,9 +84,14 @@ final class SlowRelays {
         // A reader may be stalled while a suspect is undecided.
         long periodNs = restingUntilNs.keySet().containsAll(suspects) ? Delays.PERIOD_NS : Delays.PERIOD_NS / 2;
         loop.schedule(Backoff.jitterNs(periodNs, loop.random()), this::probe);
-        suspects.add(awaited);
-        turn += suspects.contains(ring.get(Math.floorMod(turn, ring.size()))) ? 1 : 0;
-        suspects.add(ring.get(Math.floorMod(turn++, ring.size())));
+        suspects.addAll(awaited);
+        if (surveys || suspects.stream().anyMatch(delays::mayBeSlow)) {
+            turn += suspects.contains(ring.get(Math.floorMod(turn, ring.size()))) ? 1 : 0;
+            suspects.add(ring.get(Math.floorMod(turn++, ring.size())));
+        }
+        if (!surveys) {
+            awaited.clear();
+        }
         suspects.forEach(server -> delays.probe(server, sessions.to(new Endpoint(server, Service.FEED))));
     }
 

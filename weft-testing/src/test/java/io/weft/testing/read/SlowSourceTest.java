@@ -41,12 +41,7 @@ class SlowSourceTest {
         } while (slow == null);
         long usualNs = deliveryP99Ns(scene, app, 2_000);
 
-        switch (fault) {
-            case "delay" -> scene.cluster.world().network().slow(slow, Duration.ofMillis(30));
-            case "loss" -> scene.cluster.world().network().lose(slow, 2);
-            case "link" -> scene.cluster.world().network().cap(slow, relayed ? 200_000 : 20_000);
-            default -> slow.starve(Duration.ofMillis(10), Duration.ofMillis(50));
-        }
+        slowDown(scene, slow, fault, relayed ? 200_000 : 20_000);
         scene.run(1_000);
 
         assertThat(deliveryP99Ns(scene, app, 4_000)).isLessThan(usualNs * 3 / 2);
@@ -73,7 +68,16 @@ class SlowSourceTest {
                 .orElse(null);
     }
 
-    private static long deliveryP99Ns(Scene scene, App app, long ms) {
+    static void slowDown(Scene scene, SimMachine slow, String fault, long thinBytesPerS) {
+        switch (fault) {
+            case "delay" -> scene.cluster.world().network().slow(slow, Duration.ofMillis(30));
+            case "loss" -> scene.cluster.world().network().lose(slow, 2);
+            case "link" -> scene.cluster.world().network().cap(slow, thinBytesPerS);
+            default -> slow.starve(Duration.ofMillis(10), Duration.ofMillis(50));
+        }
+    }
+
+    static long deliveryP99Ns(Scene scene, App app, long ms) {
         int first = app.messages.size();
         scene.run(ms);
         int end = app.messages.size();

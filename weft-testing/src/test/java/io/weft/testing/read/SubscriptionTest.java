@@ -102,6 +102,30 @@ class SubscriptionTest {
         assertThat(apps).allSatisfy(app -> assertThat(app.longestStall()).isLessThan(Duration.ofMillis(longestStallMs)));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"delay", "loss", "link", "processor"})
+    void subscribersLeaveASlowServerWithinASecond(String fault) {
+        Scene scene = scene(3, 4).valueBytes(1024).start();
+        scene.cluster.world().network().setDelay(Duration.ofNanos(500_000));
+        List<App> apps = topicReaders(scene, 4);
+        scene.startLoad(Duration.ofMillis(2));
+        scene.run(2_000);
+        long usualNs = SlowSourceTest.deliveryP99Ns(scene, apps.get(0), 1_000);
+        SimMachine[] server = {null};
+        scene.cluster.world().network().intercept(frame -> {
+            server[0] = frame.type() == FrameType.CHUNK && frame.to() == apps.get(0).machine ? frame.from() : server[0];
+            return Verdict.DELIVER;
+        });
+        scene.run(100);
+
+        SlowSourceTest.slowDown(scene, server[0], fault, 200_000);
+        scene.run(1_000);
+
+        assertThat(SlowSourceTest.deliveryP99Ns(scene, apps.get(0), 4_000)).isLessThan(usualNs * 3 / 2);
+        scene.stopLoad();
+        assertTopicsRead(scene, apps);
+    }
+
     @Test
     void aSubscriberThatStopsHoldsUpNobodyAndNoMemory() {
         Scene scene = scene(4, 0).valueBytes(1024).start();
