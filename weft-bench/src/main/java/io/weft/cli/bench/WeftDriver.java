@@ -96,7 +96,7 @@ final class WeftDriver implements Driver {
             case SHARED -> builder.group(subscription.name()).sharedByKey();
         }
         boolean commits = subscription.kind() == Workload.Read.GROUP || subscription.kind() == Workload.Read.SHARED;
-        Source source = new WeftSource(builder.open(), commits);
+        Source source = new WeftSource(builder.open(), commits, subscription.kind() == Workload.Read.SHARED && member == 0 ? subscription.name() : "");
         if (commits) {
             groups.add(subscription.name());
         }
@@ -214,10 +214,13 @@ final class WeftDriver implements Driver {
     private final class WeftSource implements Source {
         private final Reader reader;
         private final boolean commits;
+        private final String answersFor;
         private long end = -1;
         private long lastCommitNs = System.nanoTime();
 
-        WeftSource(Reader reader, boolean commits) {
+        /** {@code answersFor} names a group that shares its keys, if this member is to see that all of them are read. */
+        WeftSource(Reader reader, boolean commits, String answersFor) {
+            this.answersFor = answersFor;
             this.reader = reader;
             this.commits = commits;
         }
@@ -254,7 +257,12 @@ final class WeftDriver implements Driver {
             if (end < 0) {
                 end = weft.log().bounds().end();
             }
-            return Math.max(0, end - position());
+            long reached = position();
+            if (reached >= end && !answersFor.isEmpty()) {
+                // Keys that are on their way from one member to another show in no member's position.
+                reached = weft.groups().describe(answersFor).position().orElse(from);
+            }
+            return Math.max(0, end - reached);
         }
 
         @Override
