@@ -1,5 +1,6 @@
 package io.weft.client.read;
 
+import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
@@ -46,6 +47,7 @@ final class FeedFollower implements ChunkSource {
     private final Loop.Timer ticker;
     private final Laggard laggard;
     private final Spread spread;
+    private final BatchReader batch = new BatchReader();
     private ReadPlan plan;
     private long plannedPosition;
     private long heldBytes;
@@ -53,6 +55,9 @@ final class FeedFollower implements ChunkSource {
 
     /** What recent stripes took on average. */
     private long stripeBytes;
+
+    /** The positions of the longest batch since the last finished leg began. */
+    private int longestBatch;
 
     private int wantedLegs;
     private int wholeLegs;
@@ -134,7 +139,8 @@ final class FeedFollower implements ChunkSource {
     /** Only readers that all choose the first server may pull stripes together, since each of those is read from the brokers. */
     private int stretch() {
         int servers = plan.ring().size();
-        return filter.isAll() || spread.place(servers) > 0 ? 1 : Stripes.stretchFor(servers);
+        int forServers = filter.isAll() || spread.place(servers) > 0 ? 1 : Stripes.stretchFor(servers);
+        return Math.max(forServers, stripes(1).stretchForBatch(longestBatch));
     }
 
     private Stripes stripes(int stretch) {
@@ -207,6 +213,7 @@ final class FeedFollower implements ChunkSource {
         legs.poll();
         wholeLegs--;
         head.charge(0);
+        longestBatch = head.longestBatch;
         laggard.onStripeDone(head.server);
         spread.onStripeDone(loop.nowNs());
         quick = head.ticks <= 1;
@@ -277,6 +284,7 @@ final class FeedFollower implements ChunkSource {
         private @Nullable Failure failure;
         private long heldBytes;
         private int ticks;
+        private int longestBatch;
 
         /** Doubles each time it leaves a slow server, in case the stripe takes that long on any. */
         private int patience = 1;
@@ -311,7 +319,7 @@ final class FeedFollower implements ChunkSource {
                         loop,
                         workers.get(worker),
                         this,
-                        (feeds, heard) -> new Pull(feeds, chosen, from, end, filter, credit, stretch, heard));
+                        (feeds, heard) -> new Pull(feeds, chosen, from, end, filter, credit, Math.min(Stripes.MAX_STRETCH, stretch), heard));
             }
         }
 
@@ -358,6 +366,11 @@ final class FeedFollower implements ChunkSource {
         public void onChunk(Chunk chunk) {
             receivedBytes += cost(chunk);
             flowing = true;
+            if (chunk.batches() > 0) {
+                batch.wrapChecked(chunk.buffer(0), chunk.index(0), chunk.length(0));
+                longestBatch = Math.max(longestBatch, batch.place(batch.messages() - 1) + 1);
+                FeedFollower.this.longestBatch = Math.max(FeedFollower.this.longestBatch, longestBatch);
+            }
             laggard.onBytes(server, chunk.bytes());
             ready.add(chunk);
             if (isWhole()) {

@@ -132,7 +132,7 @@ final class ChunkCache {
         long nextPiece = Objects.requireNonNullElse(pieces.higherKey(position), Long.MAX_VALUE);
         long nextFill = Objects.requireNonNullElse(fills.higherKey(position), Long.MAX_VALUE);
         long end = stripes.endOf(
-                Math.min(to, stripes.stretched(Stripes.MAX_STRETCH).endOf(position)) - 1);
+                Math.min(to, stripes.stretched(Stripes.MAX_STRETCH_FOR_BATCHES).endOf(position)) - 1);
         Fill fill = new Fill(position, Math.min(end, Math.min(nextPiece, nextFill)));
         fills.put(position, fill);
         return fill;

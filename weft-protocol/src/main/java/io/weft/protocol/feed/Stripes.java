@@ -9,6 +9,10 @@ public record Stripes(int positions) {
     /** The most stripes that are pulled as one. More would take too long to cross one link. */
     public static final int MAX_STRETCH = 4;
 
+    /** The same where single batches span several. */
+    public static final int MAX_STRETCH_FOR_BATCHES = 128;
+
+    private static final int BATCHES_IN_A_STRETCH = 8;
     private static final int SERVERS_FOR_EACH_STRETCH = 64;
 
     public Stripes {
@@ -23,6 +27,16 @@ public record Stripes(int positions) {
      */
     public static int stretchFor(int servers) {
         return Math.min(MAX_STRETCH, Integer.highestOneBit(Math.max(1, servers / SERVERS_FOR_EACH_STRETCH)));
+    }
+
+    /**
+     * How many stripes to pull as one, where a batch takes so many positions. A batch is fetched and sent for each pull that it
+     * reaches into.
+     */
+    public int stretchForBatch(int span) {
+        return span <= 2L * positions
+                ? 1
+                : Math.min(MAX_STRETCH_FOR_BATCHES, BATCHES_IN_A_STRETCH * Integer.highestOneBit(span / positions));
     }
 
     public Stripes stretched(int stretch) {

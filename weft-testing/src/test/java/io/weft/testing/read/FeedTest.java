@@ -101,6 +101,19 @@ class FeedTest {
         assertThat(scene.cluster.metric("weft.relay.pulled.bytes")).isLessThan(scene.bytesFromBrokers() * 1.2);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void batchesThatSpanManyStripesAreNotFetchedForEach(int relays) {
+        Scene scene = new Scene(2, relays).batchMessages(320).topics(batch -> "topic-3");
+        scene.cluster.set("relay.stripe.positions", "20");
+        scene.start().publish(20_000);
+        scene.cluster.clientMachine("app").actAs(new Limited("topic-3", "mine"));
+
+        scene.assertReadAll(scene.app("app", reader -> reader));
+
+        assertThat(scene.cluster.metric("weft.store.served.bytes") / (scene.end() * 140)).isLessThan(1.3);
+    }
+
     @Test
     void aReaderThatHasCaughtUpClosesItsExtraPulls() {
         Scene scene = new Scene(9, 1).start();

@@ -46,6 +46,7 @@ final class Scene {
     private IntFunction<String> topics;
     private int batches;
     private int valueBytes = 100;
+    private int batchMessages;
     private int unanswered;
     private int loads;
 
@@ -75,6 +76,12 @@ final class Scene {
 
     Scene valueBytes(int bytes) {
         valueBytes = bytes;
+        return this;
+    }
+
+    /** By default a batch has from one to ten. */
+    Scene batchMessages(int count) {
+        batchMessages = count;
         return this;
     }
 
@@ -183,7 +190,7 @@ final class Scene {
         MessageBatch batch = publisher.newBatch();
         List<Sent> messages = new ArrayList<>();
         long sentNs = cluster.world().nowNs();
-        for (int left = 1 + random.nextInt(10); left > 0; left--) {
+        for (int left = batchMessages > 0 ? batchMessages : 1 + random.nextInt(10); left > 0; left--) {
             byte[] value = new byte[valueBytes];
             byte[] head = new byte[valueBytes / 2];
             random.nextBytes(head);
