@@ -34,8 +34,8 @@ final class Subscriptions {
     private static final int PIECE_BYTES = 512 << 10;
     private static final int IDLE_BEATS = 2;
 
-    /** With the second that it takes to notice, a reader is sent to another server after a stall of up to 1.5 s. */
-    private static final long STALL_NS = 500_000_000;
+    /** With the half second before a source counts as stalled, a reader is sent to another server after about a second. */
+    private static final long STALL_NS = 400_000_000;
 
     private final Loop loop;
     private final ReadLoop home;
