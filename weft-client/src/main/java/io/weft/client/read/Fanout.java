@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * without a copy. A member that wants nothing of a chunk costs nothing, and hears of the range with the next tick.
  */
 final class Fanout {
-    private static final long LONGEST_REST_NS = Long.getLong("x.fanout", 3_000_000);
+    private static final long LONGEST_REST_NS = 3_000_000;
 
     private final Loop loop;
     private final Map<Subscription, Member> members = new LinkedHashMap<>();

@@ -1,5 +1,7 @@
 package io.weft.client.read;
 
+import io.weft.protocol.index.IndexMessages.Bounds;
+import java.util.function.Consumer;
 import io.weft.protocol.feed.FeedMessages.Advice;
 import io.weft.protocol.feed.FeedMessages.PlanRead;
 import io.weft.protocol.feed.FeedMessages.PlanSelectedRead;
@@ -164,17 +166,18 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
 
     private void onAdvice() {
         tailPosition = NOWHERE;
-        choose();
         Advice advice = interest.advice();
-        if (!closed && path != Path.SUBSCRIBED && advice != null && advice.subscribe()) {
-            home.askIndex(
-                    new AskBounds(),
-                    bounds -> {
-                        tailPosition = bounds.end();
-                        choose();
-                    },
-                    failure -> {});
+        if (closed || isLimited() || path == Path.SUBSCRIBED || advice == null || !advice.subscribe()) {
+            choose();
+            return;
         }
+        Consumer<Bounds> onBounds = bounds -> {
+            tailPosition = bounds.end();
+            if (nextPosition >= tailPosition) {
+                choose();
+            }
+        };
+        home.askIndex(new AskBounds(), onBounds, failure -> {});
     }
 
     private Path bestPath(ReadPlan latest) {

@@ -34,7 +34,7 @@ final class Subscriptions {
     private static final int PIECE_BYTES = 512 << 10;
     private static final int IDLE_BEATS = 2;
 
-    /** With the half second before a source counts as stalled, a reader is sent to another server after about a second. */
+    /** With the half second before a source counts as stalled, a reader is sent to another server after one to two seconds. */
     private static final long STALL_NS = 400_000_000;
 
     private final Loop loop;

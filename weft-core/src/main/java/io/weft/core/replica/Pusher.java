@@ -48,7 +48,7 @@ public final class Pusher {
     private static final int MAX_FILTERED_READERS = 1024;
 
     /** Less than the two syncs that lie between a push and its order. */
-    private static final long LONGEST_REST_NS = Long.getLong("x.push", 1_500_000);
+    private static final long LONGEST_REST_NS = 1_500_000;
 
     private final Semaphore fullPlaces;
     private final Semaphore filteredPlaces;

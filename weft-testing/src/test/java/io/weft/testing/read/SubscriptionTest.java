@@ -98,7 +98,6 @@ class SubscriptionTest {
         scene.stopLoad();
 
         assertTopicsRead(scene, apps);
-        System.out.println("STALL " + fault + apps.stream().map(App::longestStall).toList());
         assertThat(feedBytes(server) - sent).isGreaterThan(20_000);
         assertThat(apps).allSatisfy(app -> assertThat(app.longestStall()).isLessThan(Duration.ofMillis(longestStallMs)));
     }
