@@ -1,8 +1,8 @@
 package io.weft.client;
 
-import io.weft.client.read.RelayUse;
 import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
+import io.weft.client.read.RelayUse;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import java.time.Duration;

@@ -96,7 +96,10 @@ final class WeftDriver implements Driver {
             case SHARED -> builder.group(subscription.name()).sharedByKey();
         }
         boolean commits = subscription.kind() == Workload.Read.GROUP || subscription.kind() == Workload.Read.SHARED;
-        Source source = new WeftSource(builder.open(), commits, subscription.kind() == Workload.Read.SHARED && member == 0 ? subscription.name() : "");
+        Source source = new WeftSource(
+                builder.open(),
+                commits,
+                subscription.kind() == Workload.Read.SHARED && member == 0 ? subscription.name() : "");
         if (commits) {
             groups.add(subscription.name());
         }

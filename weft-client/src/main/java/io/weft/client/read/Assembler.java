@@ -1,7 +1,5 @@
 package io.weft.client.read;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
@@ -9,6 +7,8 @@ import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

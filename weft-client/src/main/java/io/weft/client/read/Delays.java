@@ -1,9 +1,9 @@
 package io.weft.client.read;
 
-import io.weft.protocol.wire.Failure;
 import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.wire.Failure;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -1,11 +1,9 @@
 package io.weft.client.read;
 
-import io.weft.protocol.feed.FeedMessages.ReadPlan;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages.PullFailed;
+import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -19,6 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One loop's connections to feed servers, which all its pulls share, and which of those servers it avoids for now. */
 public final class FeedClient {

@@ -10,7 +10,6 @@ import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -319,7 +318,15 @@ final class FeedFollower implements ChunkSource {
                         loop,
                         workers.get(worker),
                         this,
-                        (feeds, heard) -> new Pull(feeds, chosen, from, end, filter, credit, Math.min(Stripes.MAX_STRETCH, stretch), heard));
+                        (feeds, heard) -> new Pull(
+                                feeds,
+                                chosen,
+                                from,
+                                end,
+                                filter,
+                                credit,
+                                Math.min(Stripes.MAX_STRETCH, stretch),
+                                heard));
             }
         }
 

@@ -1,11 +1,11 @@
 package io.weft.client.read;
 
-import io.weft.protocol.segment.FetchMessages;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.Entries;
 import io.weft.protocol.record.Records;
+import io.weft.protocol.segment.FetchMessages;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.Selections;
 import io.weft.protocol.wire.Failure;
@@ -188,7 +188,13 @@ final class FetchWindow {
         private int usedBytes;
         private int reportedUnplaced = order.length;
 
-        Filling(ReadContext context, @Nullable Filter filter, PushedRecords ahead, IntConsumer onProgress, Consumer<Chunk> onChunk, Consumer<Failure> onFailure) {
+        Filling(
+                ReadContext context,
+                @Nullable Filter filter,
+                PushedRecords ahead,
+                IntConsumer onProgress,
+                Consumer<Chunk> onChunk,
+                Consumer<Failure> onFailure) {
             this.onProgress = onProgress;
             this.context = context;
             this.ahead = ahead;
@@ -212,8 +218,8 @@ final class FetchWindow {
 
         /** Returns the end of the entries from a first one that it has put off. */
         private int awaitPush(int first, int end) {
-            Consumer<Boolean> onEnd =
-                    passed -> context.loop().execute(() -> fill(first, endBelow(first, end, Integer.MAX_VALUE), passed));
+            Consumer<Boolean> onEnd = passed ->
+                    context.loop().execute(() -> fill(first, endBelow(first, end, Integer.MAX_VALUE), passed));
             return ahead.await(segment(first), offset(first), onEnd) ? endBelow(first, end, Integer.MAX_VALUE) : first;
         }
 

@@ -16,7 +16,7 @@ final class InterestReporter {
     private final FeedClient client;
     private final int number;
     private final Filter filter;
-    private final boolean endless;
+    private final boolean maySubscribe;
     private final Runnable onAdvice;
     private @Nullable Session session;
     private @Nullable Advice advice;
@@ -24,11 +24,11 @@ final class InterestReporter {
     private long bytes;
     private long batches;
 
-    InterestReporter(FeedClient client, Filter filter, boolean endless, Runnable onAdvice) {
+    InterestReporter(FeedClient client, Filter filter, boolean maySubscribe, Runnable onAdvice) {
         this.client = client;
         this.number = client.nextPull();
         this.filter = filter;
-        this.endless = endless;
+        this.maySubscribe = maySubscribe;
         this.onAdvice = onAdvice;
         this.sinceNs = client.loop().nowNs();
     }
@@ -58,8 +58,8 @@ final class InterestReporter {
         long nowNs = client.loop().nowNs();
         double seconds = Math.max(1, nowNs - sinceNs) / 1e9;
         String server = Objects.requireNonNull(FeedSubscriber.serverFor(filter, ring, any -> true));
-        Interest interest =
-                new Interest(number, filter, endless, server, (long) (bytes / seconds), (long) (batches / seconds));
+        Interest interest = new Interest(
+                number, filter, maySubscribe, server, (long) (bytes / seconds), (long) (batches / seconds));
         sinceNs = nowNs;
         bytes = 0;
         batches = 0;

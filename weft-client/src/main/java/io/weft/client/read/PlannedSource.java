@@ -1,18 +1,18 @@
 package io.weft.client.read;
 
-import io.weft.protocol.index.IndexMessages.Bounds;
-import java.util.function.Consumer;
 import io.weft.protocol.feed.FeedMessages.Advice;
 import io.weft.protocol.feed.FeedMessages.PlanRead;
 import io.weft.protocol.feed.FeedMessages.PlanSelectedRead;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.IndexMessages.AskBounds;
+import io.weft.protocol.index.IndexMessages.Bounds;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +77,9 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         this.reader = wish.filter.topics().isEmpty()
                 ? home.loop().random().nextInt()
                 : wish.filter.firstTopic().hashCode();
-        this.interest = new InterestReporter(home.subscriptions(), wish.filter, to == Long.MAX_VALUE, this::onAdvice);
+        // What a pull brings is not counted in a node's memory.
+        boolean maySubscribe = to == Long.MAX_VALUE && !home.isMetered();
+        this.interest = new InterestReporter(home.subscriptions(), wish.filter, maySubscribe, this::onAdvice);
         this.watcher = home.loop().every(WATCH_NS, this::watch);
         plan(new PlanSelectedRead(reader));
     }
@@ -224,7 +226,14 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
                         this);
             case SUBSCRIBED ->
                 new FeedSubscriber(
-                        home.subscriptions(), plan, nextPosition, to, filter, wish.bufferBytes / 2, this::hasRoom, this);
+                        home.subscriptions(),
+                        plan,
+                        nextPosition,
+                        to,
+                        filter,
+                        wish.bufferBytes / 2,
+                        this::hasRoom,
+                        this);
             case STRIPED -> new FeedFollower(home.workers(), plan, nextPosition, to, filter, wish.bufferBytes, this);
         };
     }

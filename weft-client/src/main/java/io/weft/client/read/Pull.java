@@ -1,17 +1,17 @@
 package io.weft.client.read;
 
-import java.util.function.Function;
-import io.weft.protocol.feed.FeedMessages.Subscribe;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages.CancelPull;
 import io.weft.protocol.feed.FeedMessages.MoreChunks;
 import io.weft.protocol.feed.FeedMessages.OpenPull;
+import io.weft.protocol.feed.FeedMessages.Subscribe;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /**
  * A range of positions from one feed server. It takes only frames that begin where the last one ended, and returns
@@ -52,10 +52,22 @@ public final class Pull implements ChunkSource {
             int limitBytes,
             int stretch,
             Listener listener) {
-        this(client, server, new OpenPull(client.nextPull(), from, to, filter, limitBytes), stretch, listener, open -> open);
+        this(
+                client,
+                server,
+                new OpenPull(client.nextPull(), from, to, filter, limitBytes),
+                stretch,
+                listener,
+                open -> open);
     }
 
-    private Pull(FeedClient client, String server, OpenPull open, int stretch, Listener listener, Function<OpenPull, Record> opening) {
+    private Pull(
+            FeedClient client,
+            String server,
+            OpenPull open,
+            int stretch,
+            Listener listener,
+            Function<OpenPull, Record> opening) {
         this.client = client;
         this.server = server;
         this.link = client.linkTo(server);

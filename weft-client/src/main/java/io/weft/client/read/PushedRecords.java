@@ -1,16 +1,16 @@
 package io.weft.client.read;
 
-import java.util.function.Predicate;
-import java.util.function.Consumer;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

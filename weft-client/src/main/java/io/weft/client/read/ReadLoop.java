@@ -1,11 +1,10 @@
 package io.weft.client.read;
 
-import io.weft.protocol.net.History;
 import io.weft.client.context.Binding;
-import java.util.stream.Stream;
 import io.weft.client.context.ClientContext;
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -18,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One of a client's loops as a home for readers, which have its other loops help with their fetches. */
@@ -54,7 +54,9 @@ public final class ReadLoop {
             List<SharedTail> tails,
             int number) {
         this.tails = tails;
-        this.fanouts = Stream.of(RelayUse.values()).map(use -> new Fanout(client.loop())).toList();
+        this.fanouts = Stream.of(RelayUse.values())
+                .map(use -> new Fanout(client.loop()))
+                .toList();
         this.client = client;
         this.servers = servers;
         this.context = new ReadContext(client.loop(), this::indexServers, () -> {
@@ -141,6 +143,11 @@ public final class ReadLoop {
 
     Fanout fanout(RelayUse relays) {
         return fanouts.get(relays.ordinal());
+    }
+
+    /** Whether it has been told to {@link #drawOn} a share of memory. */
+    boolean isMetered() {
+        return !sharing;
     }
 
     FeedClient subscriptions() {

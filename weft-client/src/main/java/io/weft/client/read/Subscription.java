@@ -63,7 +63,12 @@ public final class Subscription implements ChunkSource.Listener {
     public void open(boolean check) {
         home.loop().execute(() -> {
             movingNs = home.loop().nowNs();
-            watcher = home.loop().every(Math.max(ChunkSource.TICK_NS, Math.min(PlannedSource.WATCH_NS, options.stallTimeoutNs() / 2)), this::watch);
+            watcher = home.loop()
+                    .every(
+                            Math.max(
+                                    ChunkSource.TICK_NS,
+                                    Math.min(PlannedSource.WATCH_NS, options.stallTimeoutNs() / 2)),
+                            this::watch);
             forgetClose = home.onClose(this::fail);
             if (check) {
                 askBounds(this::startWithin);

@@ -1,9 +1,5 @@
 package io.weft.core.relay;
 
-import io.weft.protocol.feed.FeedMessages.Echo;
-import io.weft.protocol.net.Routes;
-import io.weft.protocol.wire.Done;
-import java.util.function.Consumer;
 import io.micrometer.core.instrument.Counter;
 import io.weft.client.read.Assembler;
 import io.weft.client.read.ChunkSource;
@@ -21,6 +17,7 @@ import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
+import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.feed.FeedMessages.PlanRead;
 import io.weft.protocol.feed.FeedMessages.PlanSelectedRead;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
@@ -31,13 +28,16 @@ import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**

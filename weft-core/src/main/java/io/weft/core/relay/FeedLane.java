@@ -1,9 +1,5 @@
 package io.weft.core.relay;
 
-import io.weft.protocol.wire.Done;
-import io.weft.protocol.net.Reply;
-import io.weft.protocol.feed.FeedMessages.Echo;
-import io.weft.protocol.feed.FeedMessages.Subscribe;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
@@ -14,6 +10,7 @@ import io.weft.protocol.feed.FeedMessages.CancelPull;
 import io.weft.protocol.feed.FeedMessages.MoreChunks;
 import io.weft.protocol.feed.FeedMessages.OpenPull;
 import io.weft.protocol.feed.FeedMessages.PullFailed;
+import io.weft.protocol.feed.FeedMessages.Subscribe;
 import io.weft.protocol.feed.Stripes;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Connection;
@@ -54,7 +51,13 @@ final class FeedLane {
     private long turns;
 
     /** {@code caches} passes a demand to the loop that caches its first position. */
-    FeedLane(Cluster cluster, Stripes stripes, PieceSource caches, Subscriptions subscriptions, MemoryShare filters, Counter sentBytes) {
+    FeedLane(
+            Cluster cluster,
+            Stripes stripes,
+            PieceSource caches,
+            Subscriptions subscriptions,
+            MemoryShare filters,
+            Counter sentBytes) {
         this.filters = filters;
         this.loop = cluster.loop();
         this.strays = new StrayReaders(cluster);

@@ -86,16 +86,18 @@ final class InterestTable {
 
     /** {@code leeway} widens the limits for a reader that has subscribed, so that it does not go back and forth. */
     private Entry judge(Interest interest, boolean shared, boolean limited, double leeway) {
-        // Stripes would read the whole log for a reader with limited rights, so one quick replay does not send it there.
+        // Stripes would read the whole log for a reader with limited rights, so one quick replay does not send it
+        // there.
         long load = limited ? Math.min(interest.bytesPerS(), SERVER_BYTES_PER_S / 4) : interest.bytesPerS();
         boolean fits = get(bytesByServer, interest.server()) + load <= leeway * SERVER_BYTES_PER_S;
         String topic = interest.filter().firstTopic();
         long batches = get(batchesByFirstTopic, topic);
-        // An idle topic counts as small. If many small batches found its readers on their own, they might never catch up.
+        // An idle topic counts as small. If many small batches found its readers on their own, they might never catch
+        // up.
         boolean small = batches == 0 || get(bytesByFirstTopic, topic) < leeway * SMALL_BATCH_BYTES * batches;
         boolean subscribed = limited
                 ? !topic.equals(ALL) && (fits || !shared)
-                : interest.endless() && !interest.filter().isAll() && shared && small && fits;
+                : interest.maySubscribe() && !interest.filter().isAll() && shared && small && fits;
         return new Entry(interest, subscribed, subscribed ? load : 0);
     }
 

@@ -33,7 +33,9 @@ final class Selector {
         ByteBuf out = null;
         int count = 0;
         int item = 0;
-        for (; item < items.writerIndex() && (out == null ? item : out.writerIndex()) < enoughBytes; item = Chunks.nextItem(items, item)) {
+        for (;
+                item < items.writerIndex() && (out == null ? item : out.writerIndex()) < enoughBytes;
+                item = Chunks.nextItem(items, item)) {
             messages.batch().wrapChecked(items, item + Chunks.ITEM_HEADER_BYTES, Chunks.batchBytes(items, item));
             int matches = messages.choose(filter, reader);
             count += Math.min(matches, 1);

@@ -150,7 +150,9 @@ final class Subscriptions {
         private @Nullable Piece build(long to) {
             List<Chunk> chunks = new ArrayList<>(2);
             int bytes = 0;
-            for (Chunk chunk = inbox.takeChunk(); chunk != null; chunk = bytes < PIECE_BYTES ? inbox.takeChunk() : null) {
+            for (Chunk chunk = inbox.takeChunk();
+                    chunk != null;
+                    chunk = bytes < PIECE_BYTES ? inbox.takeChunk() : null) {
                 chunks.add(chunk);
                 bytes += chunk.bytes();
             }

@@ -287,7 +287,8 @@ public final class FetchLane {
                 for (int part = 0; part < fetch.offsets.length; part++) {
                     int offset = fetch.offsets[part];
                     if (!readInto(records.clear(), part)
-                            || messages.checksums().intactPrefix(records, fetch.segment, offset) < fetch.lengths[part]) {
+                            || messages.checksums().intactPrefix(records, fetch.segment, offset)
+                                    < fetch.lengths[part]) {
                         return false;
                     }
                     int length;

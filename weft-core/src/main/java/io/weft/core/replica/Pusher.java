@@ -1,12 +1,5 @@
 package io.weft.core.replica;
 
-import io.weft.protocol.net.ThrottledTask;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import java.util.Objects;
-import java.util.Collection;
-import java.util.HashMap;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Host;
@@ -22,16 +15,23 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.net.ThrottledTask;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.FetchMessages;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -209,7 +209,8 @@ public final class Pusher {
                 for (Audience audience : matched) {
                     if (audience.items == null) {
                         int guess = Math.max(length, (records.writerIndex() - index) / audiences.size()) * 17 / 16;
-                        audience.items = new SelectionFrame(loop.allocator().directBuffer(guess), segment, audience.filter);
+                        audience.items =
+                                new SelectionFrame(loop.allocator().directBuffer(guess), segment, audience.filter);
                         audience.firstOffset = offset + index;
                         served.add(audience);
                     }

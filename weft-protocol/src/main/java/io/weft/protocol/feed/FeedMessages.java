@@ -68,11 +68,12 @@ public final class FeedMessages {
      * session ends. It needs an upgraded cluster.
      *
      * @param reader names the reader within its session
-     * @param endless whether it is to follow the tail
+     * @param maySubscribe whether it would, if it has the choice
      * @param server where it would subscribe
      */
     @Tag(0x91D0A6C3)
-    public record Interest(int reader, Filter filter, boolean endless, String server, long bytesPerS, long batchesPerS)
+    public record Interest(
+            int reader, Filter filter, boolean maySubscribe, String server, long bytesPerS, long batchesPerS)
             implements Request<Advice> {
         @Override
         public int release() {

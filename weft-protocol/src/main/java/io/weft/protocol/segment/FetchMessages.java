@@ -1,11 +1,11 @@
 package io.weft.protocol.segment;
 
-import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.wire.Tag;
+import java.util.Arrays;
 
 /**
  * What is said on the {@code FETCH} service. All of it needs the right to read every topic.

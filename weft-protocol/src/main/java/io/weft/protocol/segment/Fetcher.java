@@ -1,6 +1,5 @@
 package io.weft.protocol.segment;
 
-import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Endpoint;
@@ -13,6 +12,7 @@ import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +96,8 @@ public final class Fetcher {
     /** Fetches one record or more from a record's offset: about {@code length} bytes, and none beyond {@code end}. */
     public Fetch fetchSome(
             long segment, int offset, int length, int end, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
-        return start(new Fetch(segment, offset, Math.min(length, end - offset), end, null, NO_RANGES, onBytes, onFailure));
+        return start(
+                new Fetch(segment, offset, Math.min(length, end - offset), end, null, NO_RANGES, onBytes, onFailure));
     }
 
     /** Passes over a node for a while, where there is a choice, because the caller has found it silent. */

@@ -44,7 +44,8 @@ class FeedTest {
 
     @Test
     void aReaderThatIsBehindPullsMoreStripesAtOnceIfItsFilterLeavesRoom() {
-        assertThat(replayNs(reader -> reader.keyShare(0, 8).useRelays(true))).isLessThan(replayNs(reader -> reader) / 2);
+        assertThat(replayNs(reader -> reader.keyShare(0, 8).useRelays(true)))
+                .isLessThan(replayNs(reader -> reader) / 2);
     }
 
     @Test
@@ -87,7 +88,8 @@ class FeedTest {
     @ValueSource(booleans = {false, true})
     void relaysDoNotCopyStripesThatPassQuicklyOrAreMostlyUnwanted(boolean filtered) {
         Scene scene = new Scene(4, 6).start();
-        UnaryOperator<ReaderBuilder> settings = reader -> filtered ? reader.topics("topic-7").useRelays(true) : reader;
+        UnaryOperator<ReaderBuilder> settings =
+                reader -> filtered ? reader.topics("topic-7").useRelays(true) : reader;
         List<App> apps = IntStream.range(0, filtered ? 6 : 0)
                 .mapToObj(i -> scene.app("tail-" + i, settings))
                 .collect(Collectors.toList());
@@ -111,7 +113,8 @@ class FeedTest {
 
         scene.assertReadAll(scene.app("app", reader -> reader));
 
-        assertThat(scene.cluster.metric("weft.store.served.bytes") / (scene.end() * 140)).isLessThan(1.3);
+        assertThat(scene.cluster.metric("weft.store.served.bytes") / (scene.end() * 140))
+                .isLessThan(1.3);
     }
 
     @Test
@@ -138,7 +141,9 @@ class FeedTest {
 
         scene.assertReadAll(scene.app("all", reader -> reader));
         scene.assertRead(
-                scene.app("half", reader -> reader.keyShare(1, 2).useRelays(true)), 0, sent -> Routing.ofKey(sent.key()) % 2 == 1);
+                scene.app("half", reader -> reader.keyShare(1, 2).useRelays(true)),
+                0,
+                sent -> Routing.ofKey(sent.key()) % 2 == 1);
     }
 
     @Test

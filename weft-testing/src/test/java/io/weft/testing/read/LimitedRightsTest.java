@@ -97,7 +97,12 @@ class LimitedRightsTest {
                             loop,
                             (locate, then, otherwise) ->
                                     loop.execute(() -> then.accept(new Locate.Replicas(List.of(node)))))
-                    .select(1, new int[] {0, 100}, MINE, bytes -> told.add(FrameType.BYTES), why -> refusals.add(why.code()));
+                    .select(
+                            1,
+                            new int[] {0, 100},
+                            MINE,
+                            bytes -> told.add(FrameType.BYTES),
+                            why -> refusals.add(why.code()));
         });
 
         scene.publish(3_000);

@@ -48,7 +48,8 @@ class ManyRelaysTest {
         rootFrames = leader.traffic().frames(Service.ROOT);
         List<App> apps = IntStream.range(0, READERS)
                 .mapToObj(i -> scene.app(
-                        "app-" + i, reader -> reader.topics("topic-" + i).useRelays(true).bufferBytes(1 << 20)))
+                        "app-" + i,
+                        reader -> reader.topics("topic-" + i).useRelays(true).bufferBytes(1 << 20)))
                 .toList();
 
         long leastBehind = Long.MAX_VALUE;

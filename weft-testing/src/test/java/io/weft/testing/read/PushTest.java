@@ -1,8 +1,8 @@
 package io.weft.testing.read;
 
-import io.weft.protocol.batch.Routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.protocol.batch.Routing;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Service;
 import io.weft.testing.sim.SimMachine;

@@ -35,7 +35,8 @@ class SubscriptionTest {
         double served = scene.cluster.metric("weft.store.served.bytes");
         int[] others = {0};
         scene.cluster.world().network().intercept(frame -> {
-            boolean direct = List.of(FrameType.APPEND, FrameType.BYTES, FrameType.EPOCHS).contains(frame.type());
+            boolean direct =
+                    List.of(FrameType.APPEND, FrameType.BYTES, FrameType.EPOCHS).contains(frame.type());
             others[0] += direct && frame.to() == apps.get(0).machine ? 1 : 0;
             return Verdict.DELIVER;
         });
@@ -83,8 +84,15 @@ class SubscriptionTest {
         switch (fault) {
             case "kill" -> server.kill();
             case "pause" -> server.pause();
-            default -> scene.cluster.world().network().partition(
-                    List.of(server), scene.cluster.machines().stream().filter(other -> other != server).toList());
+            default ->
+                scene.cluster
+                        .world()
+                        .network()
+                        .partition(
+                                List.of(server),
+                                scene.cluster.machines().stream()
+                                        .filter(other -> other != server)
+                                        .toList());
         }
         scene.run(3_000);
         switch (fault) {
@@ -99,7 +107,8 @@ class SubscriptionTest {
 
         assertTopicsRead(scene, apps);
         assertThat(feedBytes(server) - sent).isGreaterThan(20_000);
-        assertThat(apps).allSatisfy(app -> assertThat(app.longestStall()).isLessThan(Duration.ofMillis(longestStallMs)));
+        assertThat(apps)
+                .allSatisfy(app -> assertThat(app.longestStall()).isLessThan(Duration.ofMillis(longestStallMs)));
     }
 
     @ParameterizedTest
@@ -130,7 +139,8 @@ class SubscriptionTest {
     void aSubscriberThatStopsHoldsUpNobodyAndNoMemory() {
         Scene scene = scene(4, 0).valueBytes(1024).start();
         List<App> apps = IntStream.range(0, 3)
-                .mapToObj(i -> limited(scene, "app-" + i).app("app-" + i, reader -> reader.topics("topic-0").bufferBytes(64 << 10)))
+                .mapToObj(i -> limited(scene, "app-" + i)
+                        .app("app-" + i, reader -> reader.topics("topic-0").bufferBytes(64 << 10)))
                 .toList();
         scene.startLoad(Duration.ofMillis(5));
         scene.run(1_000);
@@ -142,7 +152,10 @@ class SubscriptionTest {
 
         assertThat(apps.get(1).longestStall()).isLessThan(Duration.ofMillis(50));
         assertThat(scene.cluster.machines())
-                .map(node -> Objects.requireNonNull(node.host()).memory().share(MemoryUse.FEED_READS).usedBytes())
+                .map(node -> Objects.requireNonNull(node.host())
+                        .memory()
+                        .share(MemoryUse.FEED_READS)
+                        .usedBytes())
                 .containsOnly(0L);
         apps.get(0).polling(true);
         apps.forEach(app -> scene.assertRead(app, 0, sent -> sent.topic().equals("topic-0")));
@@ -154,9 +167,12 @@ class SubscriptionTest {
     void aLimitedReaderGetsOnlyItsOwnOfMixedBatchesAndTheBrokersSendLittleMore(Compression compression) {
         int[] messages = {0};
         Scene scene = new Scene(5, 0).topics(batch -> "topic-" + messages[0]++ % 10);
-        scene.valueBytes(1024).start(publisher -> publisher.compression(compression)).publish(2_000);
+        scene.valueBytes(1024)
+                .start(publisher -> publisher.compression(compression))
+                .publish(2_000);
         List<App> apps = IntStream.range(0, 2)
-                .mapToObj(i -> limited(scene, "app-" + i).app("app-" + i, reader -> reader.topics("topic-0").keyShare(i, 4)))
+                .mapToObj(i -> limited(scene, "app-" + i)
+                        .app("app-" + i, reader -> reader.topics("topic-0").keyShare(i, 4)))
                 .toList();
         scene.run(1_000);
         scene.publish(2_000);
