@@ -76,6 +76,9 @@ Beyond 64 nodes the top of the tree now follows the other voters, and the poll a
 
 The first costs readers under those 11 nodes one more hop. The second makes a question about summaries take a round trip for each 64 brokers.
 
+Clients added to it. One that commits for a group is never idle, so it stayed with its first seed for good, and that voter passed on the commits of all 300 groups. This took 0.11 cores of
+its 0.5, and 7% of its packets even with 72 groups. A client now moves to a random node after 5 s.
+
 ## 6. The checker
 
 `weft check` took 14 minutes for 2.5 billion messages. It compared every group with every topic. And its tables were pages of a few thousand positions, so with 48 clocks and 300 groups nearly every batch had pages of its own.

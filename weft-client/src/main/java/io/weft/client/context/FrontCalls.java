@@ -44,6 +44,9 @@ final class FrontCalls {
     private @Nullable Session session;
     private long lastHeardNs;
     private long lastSuccessNs;
+    /** A connection that is never idle for long would stay with the first seed, which is a voter and has every client. */
+    private long leaveSeedNs = Long.MAX_VALUE;
+
     private Loop.@Nullable Timer idleTimer;
     private @Nullable Failure closedBy;
 
@@ -56,6 +59,9 @@ final class FrontCalls {
 
     /** The next connection goes to any of them, so that clients do not all stay with their first seed. */
     void setServers(List<String> servers) {
+        if (addresses == seeds) {
+            leaveSeedNs = loop.nowNs() + IDLE_NS;
+        }
         addresses = Stream.concat(servers.stream(), seeds.stream()).distinct().toList();
         current = loop.random().nextInt(Math.max(1, servers.size()));
     }
@@ -96,7 +102,10 @@ final class FrontCalls {
             running.add(call);
             call.attempt();
         }
-        if (running.isEmpty() && closedBy == null) {
+        if (running.isEmpty() && loop.nowNs() >= leaveSeedNs) {
+            leaveSeedNs = Long.MAX_VALUE;
+            disconnect();
+        } else if (running.isEmpty() && closedBy == null) {
             idleTimer = loop.schedule(IDLE_NS, this::disconnect);
         }
     }

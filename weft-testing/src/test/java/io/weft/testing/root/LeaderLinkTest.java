@@ -1,5 +1,7 @@
 package io.weft.testing.root;
 
+import java.util.stream.IntStream;
+import io.weft.client.Weft;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
@@ -17,7 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A large cluster with readers on every branch of the tree, whose leader has a thin link. {@code -Dweft.nodes=300} is larger. */
+/** What grows with the cluster stays off the leader's link. {@code -Dweft.nodes=400} runs a larger one. */
 class LeaderLinkTest {
     private static final int NODES = Integer.getInteger("weft.nodes", 80);
     private static final int BATCHES_IN_MS = NODES / 40;
@@ -60,6 +62,18 @@ class LeaderLinkTest {
                 + ofNanos(waitsNs.get(waitsNs.size() / 2)) + ", p99 " + p99);
         assertThat(epochs).isLessThan(log * 3 / 2);
         assertThat(readers).allMatch(reader -> reader.position() > 0);
+    }
+
+    @Test
+    void clientsThatKeepAskingLeaveTheirFirstSeed() {
+        cluster.start();
+        List<Weft> clients = IntStream.range(0, 20).mapToObj(i -> cluster.client("client" + i)).toList();
+        clients.forEach(client -> cluster.await(client.publisher().openAsync()));
+        for (int second = 0; second < 8; second++) {
+            clients.forEach(client -> cluster.await(client.groups().listAsync()));
+            world.run(ofSeconds(1));
+        }
+        assertThat(cluster.machine(1).traffic().connections(Service.FRONT)).isLessThan(10);
     }
 
     private List<Long> publishFor(Duration time) {
