@@ -44,6 +44,8 @@ final class Archiver {
     private int failedFollowers;
     private long aloneUntilNs;
     private long closedSegment;
+    /** The first epoch that waited when the period began. Its block follows a page or a refusal at once. */
+    private long dueEpoch = -1;
 
     Archiver(Host host, Cluster cluster, Leadership leadership, EpochLog log) {
         this.cluster = cluster;
@@ -58,8 +60,10 @@ final class Archiver {
     }
 
     void start() {
+        // A shard's new owner may wait for the last leader's epochs, so the first block does not wait for a period.
+        storeAll();
         leadership.every(PERIOD_NS, () -> {
-            store(1);
+            storeAll();
             trim();
             if (writer.isFull()) {
                 declare(Shortage.in(cluster.view()).next(bytes(log.unarchived(Long.MAX_VALUE))));
@@ -74,15 +78,21 @@ final class Archiver {
         });
     }
 
-    /** Stores a page if one is due, or else a block if at least so many bytes of epochs wait. */
-    private void store(int leastBytes) {
+    private void storeAll() {
+        List<Epoch> first = log.unarchived(1);
+        dueEpoch = first.isEmpty() ? -1 : first.get(0).number();
+        store();
+    }
+
+    /** Stores a page if one is due, or else a block if it is full or due. */
+    private void store() {
         if (underWay || !leadership.isActive()) {
             return;
         }
         List<Span> run = fullRun(log.directory().spans());
         List<Epoch> epochs = log.unarchived(BLOCK_BYTES);
         long bytes = bytes(epochs);
-        underWay = !run.isEmpty() || bytes >= leastBytes;
+        underWay = !run.isEmpty() || bytes >= BLOCK_BYTES || (bytes > 0 && epochs.get(0).number() <= dueEpoch);
         if (!run.isEmpty()) {
             writer.store(ArchiveRecord.page(run), span -> commit(span, run));
         } else if (underWay && !(bytes >= DELEGATED_BYTES && delegate(epochs))) {
@@ -106,7 +116,7 @@ final class Archiver {
                     failedFollowers++;
                     aloneUntilNs = cluster.loop().nowNs() + ALONE_NS;
                     underWay = false;
-                    store(1);
+                    store();
                 });
         return true;
     }
@@ -142,13 +152,14 @@ final class Archiver {
                 new AddSpan(span),
                 done -> {
                     underWay = false;
-                    store(BLOCK_BYTES);
+                    store();
                 },
                 failure -> {
                     underWay = false;
                     if (failure.code() == Failure.Code.NOT_FOUND && leadership.isActive()) {
                         closedSegment = span.ref().segment();
                         writer.leave(closedSegment);
+                        store();
                     }
                 });
     }
