@@ -92,7 +92,9 @@ final class Archiver {
         List<Span> run = fullRun(log.directory().spans());
         List<Epoch> epochs = log.unarchived(BLOCK_BYTES);
         long bytes = bytes(epochs);
-        underWay = !run.isEmpty() || bytes >= BLOCK_BYTES || (bytes > 0 && epochs.get(0).number() <= dueEpoch);
+        underWay = !run.isEmpty()
+                || bytes >= BLOCK_BYTES
+                || (bytes > 0 && epochs.get(0).number() <= dueEpoch);
         if (!run.isEmpty()) {
             writer.store(ArchiveRecord.page(run), span -> commit(span, run));
         } else if (underWay && !(bytes >= DELEGATED_BYTES && delegate(epochs))) {

@@ -102,10 +102,16 @@ class LossRecoveryTest {
         load.finish();
     }
 
-    /** The first plan is made while the brokers that have the journals are down. */
+    /** A power cut leaves data in the journals alone one time in three. Every try must keep all, and one must be that case. */
     @Test
     void whatIsStillInAJournalIsNotGivenUp() {
-        SimCluster cluster = cluster(1).set("segment.bytes", "128MiB").start();
+        assertThat(IntStream.rangeClosed(1, 32).anyMatch(LossRecoveryTest::waitsForJournalsAndKeepsAll))
+                .isTrue();
+    }
+
+    /** The first plan is made while the brokers that have the journals are down. */
+    private static boolean waitsForJournalsAndKeepsAll(int seed) {
+        SimCluster cluster = cluster(seed).set("segment.bytes", "128MiB").start();
         Ledger ledger = new Ledger(cluster);
         cluster.world().run(Duration.ofMillis(3300));
         ledger.stop();
@@ -121,9 +127,18 @@ class LossRecoveryTest {
         BROKERS.forEach(cluster::start);
         cluster.world().run(ofSeconds(5));
 
-        assertThat(cluster.status().waitingFor()).contains("journal").doesNotContain("admin recover");
+        boolean waits = !cluster.status().ready();
         assertThatThrownBy(() -> cluster.await(early.accept())).hasMessageContaining("has changed since");
-        assertThatThrownBy(() -> recover(cluster)).hasMessageContaining("journal");
+        if (waits) {
+            assertThat(cluster.status().waitingFor()).contains("journal").doesNotContain("admin recover");
+            assertThatThrownBy(() -> recover(cluster)).hasMessageContaining("journal");
+        } else {
+            assertThat(Ledger.read(
+                            cluster,
+                            ledger.weft.reader().from(0),
+                            cluster.status().end()))
+                    .containsAllEntriesOf(ledger.acknowledged);
+        }
 
         for (int id : BROKERS) {
             cluster.machine(id).disk().takeAllFreeSpace(false);
@@ -134,6 +149,7 @@ class LossRecoveryTest {
         assertThat(Ledger.read(
                         cluster, ledger.weft.reader().from(0), cluster.status().end()))
                 .containsAllEntriesOf(ledger.acknowledged);
+        return waits;
     }
 
     @Test

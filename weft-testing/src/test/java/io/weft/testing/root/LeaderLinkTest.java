@@ -1,7 +1,5 @@
 package io.weft.testing.root;
 
-import java.util.stream.IntStream;
-import io.weft.client.Weft;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
+import io.weft.client.Weft;
 import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
@@ -17,6 +16,7 @@ import io.weft.testing.sim.Traffic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What grows with the cluster stays off the leader's link. {@code -Dweft.nodes=400} runs a larger one. */
@@ -67,7 +67,9 @@ class LeaderLinkTest {
     @Test
     void clientsThatKeepAskingLeaveTheirFirstSeed() {
         cluster.start();
-        List<Weft> clients = IntStream.range(0, 20).mapToObj(i -> cluster.client("client" + i)).toList();
+        List<Weft> clients = IntStream.range(0, 20)
+                .mapToObj(i -> cluster.client("client" + i))
+                .toList();
         clients.forEach(client -> cluster.await(client.publisher().openAsync()));
         for (int second = 0; second < 8; second++) {
             clients.forEach(client -> cluster.await(client.groups().listAsync()));
