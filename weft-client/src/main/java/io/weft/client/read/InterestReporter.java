@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells the last server of a reader's ring what the reader wants and how much it gets, and keeps that server's advice. */
 final class InterestReporter {
     private static final long TIMEOUT_NS = 1_000_000_000L;
+    private static final long SURGE_BYTES = 4 << 20;
 
     private final FeedClient client;
     private final int number;
@@ -23,6 +24,7 @@ final class InterestReporter {
     private long sinceNs;
     private long bytes;
     private long batches;
+    private long reportedBytesPerS;
 
     InterestReporter(FeedClient client, Filter filter, boolean maySubscribe, Runnable onAdvice) {
         this.client = client;
@@ -44,6 +46,11 @@ final class InterestReporter {
         batches += chunk.batches();
     }
 
+    /** Whether it has got so much more than it last reported that the advice may be wrong. */
+    boolean hasSurged() {
+        return session != null && bytes > SURGE_BYTES + 8 * reportedBytesPerS;
+    }
+
     void report(List<String> ring) {
         if (ring.isEmpty()) {
             return;
@@ -60,6 +67,7 @@ final class InterestReporter {
         String server = Objects.requireNonNull(FeedSubscriber.serverFor(filter, ring, any -> true));
         Interest interest = new Interest(
                 number, filter, maySubscribe, server, (long) (bytes / seconds), (long) (batches / seconds));
+        reportedBytesPerS = interest.bytesPerS();
         sinceNs = nowNs;
         bytes = 0;
         batches = 0;

@@ -131,7 +131,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     }
 
     private void watch() {
-        if (!planning && (--watchesLeft <= 0 || stalledTicks() > STALLED_TICKS)) {
+        if (!planning && (--watchesLeft <= 0 || interest.hasSurged() || stalledTicks() > STALLED_TICKS)) {
             watchesLeft = REPLAN_WATCHES;
             plan(new PlanSelectedRead(reader));
         }
