@@ -66,13 +66,16 @@ final class Subscriptions {
 
     private final class Source implements PieceSource {
         private final Filter filter;
-        private final Inbox inbox = new Inbox(this::answer);
+        private final Inbox inbox = new Inbox(this::onSignal);
         private @Nullable Subscription subscription;
 
         /** The last that it built, of which the pull may have used only a part. */
         private @Nullable Piece piece;
 
         private @Nullable Demand waiting;
+
+        /** Chunks wait in the inbox for its signal, which the shared tail throttles. */
+        private boolean signalled;
 
         /** Since the last demand. */
         private int beats;
@@ -121,7 +124,7 @@ final class Subscriptions {
             if (waiting == null && beats >= IDLE_BEATS) {
                 close();
             }
-            answer();
+            onSignal();
             Demand unanswered = waiting;
             if (unanswered != null && beats >= Demand.MOST_BEATS) {
                 waiting = null;
@@ -130,9 +133,14 @@ final class Subscriptions {
             }
         }
 
+        private void onSignal() {
+            signalled = true;
+            answer();
+        }
+
         private void answer() {
             Demand demand = waiting;
-            if (demand == null) {
+            if (demand == null || (piece == null && !signalled)) {
                 return;
             }
             piece = piece == null ? build(demand.to()) : piece;
@@ -156,6 +164,7 @@ final class Subscriptions {
                 chunks.add(chunk);
                 bytes += chunk.bytes();
             }
+            signalled = bytes >= PIECE_BYTES;
             if (chunks.isEmpty()) {
                 return null;
             }
