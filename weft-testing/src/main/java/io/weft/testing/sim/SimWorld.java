@@ -3,7 +3,6 @@ package io.weft.testing.sim;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimWorld {
     private final long seed;
     private final SplittableRandom random;
-    private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private final EventQueue events = new EventQueue();
     private final Map<String, SimMachine> machines = new LinkedHashMap<>();
     private final SimNetwork network = new SimNetwork(this);
     private long nowNs;
@@ -73,15 +72,13 @@ public final class SimWorld {
     private void runWhile(BooleanSupplier condition, Duration limit) {
         long endNs = nowNs + limit.toNanos();
         while (condition.getAsBoolean()) {
-            Event event = events.peek();
-            if (event == null || event.atNs > endNs) {
+            if (events.firstNs() > endNs) {
                 nowNs = endNs;
                 return;
             }
-            events.remove();
-            nowNs = event.atNs;
+            nowNs = events.firstNs();
             try {
-                event.action.run();
+                events.removeFirst().run();
             } catch (RuntimeException e) {
                 throw new AssertionError(where() + e, e);
             }
@@ -93,7 +90,7 @@ public final class SimWorld {
     }
 
     void at(long atNs, Runnable action) {
-        events.add(new Event(Math.max(atNs, nowNs), eventCount++, action));
+        events.add(Math.max(atNs, nowNs), eventCount++, action);
     }
 
     /** The time as the running code sees it, which is ahead of the world's while that code waits for a disk. */
@@ -116,12 +113,5 @@ public final class SimWorld {
     long vary(long usualNs) {
         long delayNs = usualNs / 2 + random.nextLong(usualNs + 1);
         return random.nextInt(50) == 0 ? delayNs * (2 + random.nextInt(8)) : delayNs;
-    }
-
-    private record Event(long atNs, long order, Runnable action) implements Comparable<Event> {
-        @Override
-        public int compareTo(Event other) {
-            return atNs != other.atNs ? Long.compare(atNs, other.atNs) : Long.compare(order, other.order);
-        }
     }
 }
