@@ -27,7 +27,7 @@ public final class Tree {
     public static List<Member> ancestors(ClusterView view, int node) {
         List<Member> earlier = new ArrayList<>(view.members().headMap(node).values());
         List<Member> ancestors = new ArrayList<>();
-        for (int place = earlier.size() / FANOUT - 1; place >= 0; place = place / FANOUT - 1) {
+        for (int place = parentOf(earlier.size()); place >= 0; place = parentOf(place)) {
             for (int tried = 0; tried < FANOUT; tried++) {
                 int step = tried == 0 ? 0 : 1 + (earlier.size() + tried) % (FANOUT - 1);
                 Member candidate = earlier.get(place / FANOUT * FANOUT + (place + step) % FANOUT);
@@ -38,5 +38,16 @@ public final class Tree {
             }
         }
         return ancestors;
+    }
+
+    /** A level is dealt out to the one above from its end, since the first places are the voters, which have other work. */
+    private static int parentOf(int place) {
+        int first = 0;
+        int above = 1;
+        while (place >= first + above * FANOUT) {
+            above *= FANOUT;
+            first += above;
+        }
+        return first - 1 - (place - first) % above;
     }
 }

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * needs epochs, it follows no one, so what the tree carries grows with the readers and not with the cluster.
  *
  * <p>While the log is busy, the leader's node feeds only those on which a reader or a new shard waits. Other voters follow their
- * own root, which has the epochs already but hears of commits a tick later, and the rest of the tree's top follows them. In a large
- * cluster, where nearly every branch has a reader, it always does: one more hop costs less than a full link at the leader.
+ * own root, which has the epochs already but hears of commits a tick later, and the rest of the tree's top follows them. Once the tree
+ * has a second level, most branches have a reader, and it always does: one more hop costs less than a full link at the leader.
  *
  * <p>A node that wakes skips the epochs that the epoch log has, unless it is likely to need them. Many may wake at once, and
  * each would otherwise take all that its parent has cached.
@@ -40,8 +40,6 @@ final class Upstream {
 
     /** The log is busy if it grows by an epoch for each check, counted over so many. */
     private static final int BUSY_CHECKS = 20;
-
-    private static final int SMALL_CLUSTER = 64;
 
     /** How soon epochs are needed on this node or below it. */
     enum Demand {
@@ -170,7 +168,7 @@ final class Upstream {
                 }
             } else if (ancestors.isEmpty()
                     && !voters.isEmpty()
-                    && (canWait || cluster.view().members().size() > SMALL_CLUSTER)) {
+                    && (canWait || cluster.view().members().size() > Tree.FANOUT)) {
                 found.add(new Endpoint(voters.get(cluster.self().id() % voters.size()), Service.EPOCHS));
             }
             for (Member ancestor : ancestors) {
@@ -219,7 +217,13 @@ final class Upstream {
             if (session.isOpen()) {
                 patience.onLeft();
             }
-            follow((source + 1) % sources.size());
+            if (now == Demand.NONE) {
+                // Nobody here needs epochs, so it does not climb towards the leader for them.
+                awakeChecksLeft = 0;
+                fallAsleep();
+            } else {
+                follow((source + 1) % sources.size());
+            }
         } else if (session != null && source > 0 && checks > CHECKS_BEFORE_RETURN) {
             follow(0);
         }
