@@ -77,8 +77,7 @@ final class BrokerLane {
         this.ring = new Ring(
                 settings.get(BrokerSettings.RING_SLOTS),
                 settings.get(BrokerSettings.RING_BYTES),
-                settings.get(BrokerSettings.PARKED_SLOTS),
-                delay);
+                settings.get(BrokerSettings.PARKED_SLOTS));
         this.share = ring.share();
         this.consolidation = new Consolidation(loop.nowNs());
         this.writer = new SegmentWriter(host, cluster, SegmentInfo.Kind.BATCHES, number, new SegmentWriter.Listener() {
@@ -216,9 +215,10 @@ final class BrokerLane {
             long nowNs = loop.nowNs();
             metrics.endStage(slot, Slot.State.WRITING, nowNs);
             delay.onStored(nowNs - slot.admittedNs, nowNs);
-            share.onStored(nowNs - slot.admittedNs);
+            share.onStored(nowNs - slot.admittedNs, slot.storedUnits + 1);
             consolidation.onStored(nowNs - slot.admittedNs);
         }
+        slot.client().onStored(share.leastWindowUnits());
         slot.shard().send(slot);
     }
 
@@ -274,7 +274,7 @@ final class BrokerLane {
     private void onTick() {
         ticking = false;
         long nowNs = loop.nowNs();
-        share.steer(shards.onTick(nowNs), nowNs);
+        share.steer(shards.onTick(nowNs), writer.unqueuedNs(), nowNs);
         if (!share.isAtRest()) {
             keepTicking();
         }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A lane's side of one publishing connection. It gathers a turn's reports into one frame. A client that does not read
  * them is not read from either, so what waits for it is bounded by what it has in the ring and the parked table.
+ *
+ * <p>A client counts a batch against its window until it has the outcome, but the window is for bytes that are not yet
+ * stored. So it is widened by those that are. While the ordering stalls, storing then goes on, and leaves no backlog.
  */
 final class Client {
     private static final long SIGN_OF_LIFE_NS = 20_000_000L;
@@ -34,6 +37,11 @@ final class Client {
 
     /** What it has in the ring, which {@link Share} keeps count of. */
     int units;
+    /** The sum of {@link Slot#storedUnits}. */
+    int storedUnits;
+
+    private int toldStoredUnits;
+    private int headerAt;
 
     Client(Loop loop, Connection connection, Header header) {
         this.loop = loop;
@@ -69,10 +77,18 @@ final class Client {
         heardNs = nowNs;
     }
 
+    /** A batch has been stored. The next outcome may be far off, so it is told before it can run out of window. */
+    void onStored(int windowUnits) {
+        if (storedUnits - toldStoredUnits > windowUnits / 2) {
+            frame(BrokerOutcomes.UNTIMED);
+        }
+    }
+
     private ByteBuf frame(int residenceUs) {
         if (frame == null) {
             frame = connection.frame(
                     FrameType.OUTCOMES, Math.max(lastFrameBytes, BrokerOutcomes.HEADER_BYTES + BrokerOutcomes.BYTES));
+            headerAt = frame.writerIndex();
             header.write(frame, BrokerOutcomes.hasLoad(connection.peerRelease()), residenceUs, loop.nowNs());
             flush.request();
         }
@@ -82,6 +98,8 @@ final class Client {
     private void flush() {
         ByteBuf ready = Objects.requireNonNull(frame);
         frame = null;
+        BrokerOutcomes.addToWindow(ready, headerAt, storedUnits);
+        toldStoredUnits = storedUnits;
         lastFrameBytes = ready.readableBytes();
         sentNs = loop.nowNs();
         connection.send(ready);

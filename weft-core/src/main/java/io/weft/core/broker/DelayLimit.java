@@ -1,55 +1,52 @@
 package io.weft.core.broker;
 
 /**
- * The most that a connection may have in a lane, steered so that the lane's delay stays near its target. Overload then
- * waits in the clients, where quiet publishers go first, and not here, where nobody can.
+ * The most that a connection may have in a lane, steered so that the lane's queue stays short. Overload then waits in the
+ * clients, where quiet publishers go first, and not here, where nobody can.
  *
  * <p>It acts on the least delay of a period, so a burst or one slow sync closes nothing. It closes in proportion to its
- * size and opens by the square root, so lanes that share a disk or a link end up with like limits. If closing has cost
- * half of the lane's rate and the delay is still there, that is no queue: it becomes the target.
+ * size and opens by the square root, so lanes that share a disk or a link end up with like limits.
+ *
+ * <p>Only a queue can be shortened by sending less. So the target follows what a sync and a ping take now, and slow disks
+ * or long links close nothing. A disk's own queue looks like a slow sync, and is cut only once it is both long and large,
+ * since disks reach their peak only with syncs of several MiB.
  */
 final class DelayLimit {
     private static final long NONE = Long.MAX_VALUE;
     /** So many batches in a row must be late. Near capacity a few often are, and closing then would leave links idle. */
     private static final int LEAST_SAMPLES = 8;
 
-    private static final double MOST_CLOSING = 0.6;
-    /** The opening is scaled by what the lane can carry in this time, so that it suits fast and slow machines alike. */
+    /** Batches come at random, so a link that is to stay busy needs this many under way however long each takes. */
+    private static final int LEAST_BATCHES = 24;
+    /** It opens no further than this many times what is used, or an idle lane would be flooded when its clients return. */
+    private static final int HEADROOM = 3;
+
+    private static final double MOST_CLOSING = 0.25;
+    /** The opening is scaled by what a connection gets through in this time, so that it suits fast and slow machines alike. */
     private static final long STEP_NS = 800_000L;
+    /** The queue that is allowed whatever the hardware, so that the jitter of fast disks does not count as one. */
+    private static final long ALLOWED_NS = 1_000_000L;
 
-    /** A lane this fast is held up by its disks, which reach their peak only with syncs of several MiB. */
-    private static final double FAST_BYTES_PER_NS = 0.128;
-    /** So it keeps this much of its traffic queued, and a slower lane less in proportion. */
-    private static final long FAST_QUEUE_NS = 60_000_000L;
+    private static final long DISK_QUEUE_NS = 48_000_000L;
+    private static final double DISK_QUEUE_BYTES = 4 << 20;
 
-    private static final long RATE_WINDOW_NS = 200_000_000L;
-    /** Another lane's queue on a shared link drains in less. A window at a fifth of the rate counts three times. */
-    private static final int MOST_STARVED_WINDOWS = 9;
-
-    private final LaneDelay delay;
     private final int mostUnits;
     private final double leastStepUnits;
-    private final double fastUnitsPerNs;
+    private final double diskQueueUnits;
     private double units;
-    private double bestUnitsPerNs;
+    private long leastEverNs = NONE;
 
     // The current period.
     private long leastNs = NONE;
+    private double meanBatchUnits;
     private int samples;
     private int peakUnitsOfOne;
     private long periodEndNs = Long.MIN_VALUE;
 
-    // The current window over which the rate is taken, which is one or more periods.
-    private long windowStartNs;
-    private long passedUnits;
-    private boolean throttled;
-    private int starvedWindows;
-
-    DelayLimit(LaneDelay delay, int mostUnits, int unitBytes) {
-        this.delay = delay;
+    DelayLimit(int mostUnits, int unitBytes) {
         this.mostUnits = mostUnits;
         this.leastStepUnits = Math.max(1, 2048.0 / unitBytes);
-        this.fastUnitsPerNs = FAST_BYTES_PER_NS / Math.min(unitBytes, 1024);
+        this.diskQueueUnits = DISK_QUEUE_BYTES / unitBytes;
         this.units = mostUnits;
     }
 
@@ -61,55 +58,44 @@ final class DelayLimit {
         return units >= mostUnits;
     }
 
-    void onStored(long delayNs) {
+    void onStored(long delayNs, int batchUnits) {
+        meanBatchUnits += (batchUnits - meanBatchUnits) / 16;
         leastNs = Math.min(leastNs, delayNs);
+        leastEverNs = Math.min(leastEverNs, delayNs);
         samples++;
     }
 
-    void onLeft(int leftUnits) {
-        passedUnits += leftUnits;
-    }
-
-    /** Takes the most that one connection has held in the lane since the last call, and how many have held any. */
-    void steer(int heldUnitsOfOne, int connections, long nowNs) {
+    /**
+     * Takes the most that one connection and that all have held in the lane since the last call, and how many have held any.
+     *
+     * @param unqueuedNs what storing takes now, leaving out the queues of links
+     */
+    void steer(int heldUnitsOfOne, int heldUnits, int connections, long unqueuedNs, long nowNs) {
         peakUnitsOfOne = Math.max(peakUnitsOfOne, heldUnitsOfOne);
-        double fullness = samples == 0 ? 0 : (double) leastNs / delay.targetNs();
+        double fullness = samples == 0 ? 0 : fullness(heldUnits, unqueuedNs);
         boolean tooSoon = samples == 0 ? heldUnitsOfOne > 0 : fullness > 1 && samples < LEAST_SAMPLES;
         if (tooSoon || nowNs < periodEndNs) {
             return;
         }
-        throttled &= fullness > 1 && 2 * peakUnitsOfOne > units;
+        double ceiling = Math.min(mostUnits, Math.max(units, HEADROOM * peakUnitsOfOne));
         if (fullness > 1) {
-            units = Math.min(units, peakUnitsOfOne) * Math.max(MOST_CLOSING, (1 + 1 / fullness) / 2);
+            units = Math.min(units, peakUnitsOfOne) * Math.max(MOST_CLOSING, 1 / fullness);
         } else if (fullness < 0.5) {
             units *= 1.5 - fullness;
         }
-        double stepUnits = Math.max(leastStepUnits, bestUnitsPerNs * STEP_NS / Math.max(1, connections));
-        double keptUnits = bestUnitsPerNs * FAST_QUEUE_NS * Math.min(1, bestUnitsPerNs / fastUnitsPerNs);
-        units = Math.min(
-                mostUnits, Math.max(1 + keptUnits / Math.max(1, connections), units + Math.sqrt(units * stepUnits)));
-        reviewRate(fullness, nowNs);
+        double stepUnits = Math.max(leastStepUnits, (double) peakUnitsOfOne * STEP_NS / Math.max(STEP_NS, leastNs));
+        double floor = 1 + LEAST_BATCHES * meanBatchUnits / Math.max(1, connections);
+        units = Math.min(mostUnits, Math.max(floor, Math.min(ceiling, units + Math.sqrt(units * stepUnits))));
         // Clients hear of a change late, so the next one waits until this one can have had its effect.
-        periodEndNs = nowNs + (samples == 0 ? 0 : 2 * leastNs);
+        periodEndNs = nowNs + (samples == 0 ? 0 : leastNs);
         leastNs = NONE;
         samples = 0;
         peakUnitsOfOne = 0;
     }
 
-    private void reviewRate(double fullness, long nowNs) {
-        if (Math.abs(nowNs - windowStartNs) < RATE_WINDOW_NS) {
-            return;
-        }
-        double unitsPerNs = (double) passedUnits / Math.abs(nowNs - windowStartNs);
-        boolean starved = throttled && unitsPerNs < bestUnitsPerNs / 2;
-        starvedWindows = starved ? starvedWindows + (unitsPerNs < bestUnitsPerNs / 5 ? 3 : 1) : 0;
-        if (starvedWindows >= MOST_STARVED_WINDOWS) {
-            // No further than this, or it would take over what it shares with other lanes, and starve them in turn.
-            delay.raiseTarget(leastNs);
-        }
-        bestUnitsPerNs = Math.max(unitsPerNs, fullness > 1 ? bestUnitsPerNs : bestUnitsPerNs * 63 / 64);
-        windowStartNs = nowNs;
-        passedUnits = 0;
-        throttled = true;
+    /** Above 1, the queue is too long. */
+    private double fullness(int heldUnits, long unqueuedNs) {
+        double ofLinks = (double) leastNs / (2 * Math.max(leastEverNs, unqueuedNs) + ALLOWED_NS);
+        return Math.max(ofLinks, Math.min((double) leastNs / DISK_QUEUE_NS, heldUnits / diskQueueUnits));
     }
 }

@@ -5,13 +5,9 @@ package io.weft.core.broker;
  * and publishers both steer by it. It leaves out ordering, whose stalls no choice of broker would help.
  */
 final class LaneDelay {
-    /** The queue that is allowed whatever the hardware, so that the jitter of fast disks does not count as one. */
-    private static final long ALLOWED_NS = 4_000_000L;
-
     private static final long HALF_LIFE_NS = 100_000_000L;
 
     private long smoothedNs;
-    private long floorNs = Long.MAX_VALUE / 16;
     private long progressNs;
     private int writing;
 
@@ -27,22 +23,11 @@ final class LaneDelay {
         writing--;
         progressNs = nowNs;
         smoothedNs += (delayNs - smoothedNs) / (writing == 0 ? 2 : 4);
-        floorNs = Math.min(floorNs, delayNs);
     }
 
     /** What a batch would wait now. It grows while nothing gets stored, and fades while nothing waits to be. */
     long currentNs(long nowNs) {
         long sinceNs = Math.max(0, nowNs - progressNs);
         return writing > 0 ? Math.max(smoothedNs, sinceNs) : smoothedNs >> Math.min(sinceNs / HALF_LIFE_NS, 63);
-    }
-
-    /** The queue that admission aims at under overload. A shorter one leaves disks and links idle. */
-    long targetNs() {
-        return 2 * floorNs + ALLOWED_NS;
-    }
-
-    /** Accepts a delay that sending less did not shorten, until a batch shows that storing has become quicker. */
-    void raiseTarget(long delayNs) {
-        floorNs = Math.max(floorNs, delayNs / 2);
     }
 }

@@ -45,10 +45,10 @@ final class Ring {
     private int usedUnits;
     private int parked;
 
-    Ring(int capacity, long capacityBytes, int parkedCapacity, LaneDelay delay) {
+    Ring(int capacity, long capacityBytes, int parkedCapacity) {
         this.capacity = capacity;
         this.unitBytes = (int) Math.max(1, capacityBytes / capacity);
-        this.share = new Share(capacity, unitBytes, delay);
+        this.share = new Share(capacity, unitBytes);
         this.parkedCapacity = parkedCapacity;
         this.parkedForOne = Math.max(1, parkedCapacity / 32);
         this.byPublisher = new Long2LongOpenHashMap(Math.min(capacity, 4096));
@@ -182,6 +182,9 @@ final class Ring {
     private void change(Slot slot, State state, int units) {
         int unitsChange = units - slot.units;
         int parkedChange = state == State.PARKED ? 1 : slot.state == State.PARKED ? -1 : 0;
+        int storedUnits = slot.state == State.WRITING ? -unitsChange : 0;
+        slot.client().storedUnits += storedUnits - slot.storedUnits;
+        slot.storedUnits = storedUnits;
         slot.shard().count(slot, -1);
         slot.state = state;
         slot.units = units;

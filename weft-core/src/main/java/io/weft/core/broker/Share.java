@@ -23,8 +23,8 @@ final class Share {
     private int peakClients;
     private int peakUnitsOfOne;
 
-    Share(int capacity, int unitBytes, LaneDelay delay) {
-        this.limit = new DelayLimit(delay, capacity, unitBytes);
+    Share(int capacity, int unitBytes) {
+        this.limit = new DelayLimit(capacity, unitBytes);
         this.capacity = capacity;
         this.window = TARGET * capacity;
     }
@@ -36,12 +36,17 @@ final class Share {
         return stalledUnits + Math.max(1, (int) exact);
     }
 
-    boolean isAtRest() {
-        return units == 0 && window >= TARGET * capacity && limit.isOpen();
+    /** About the same, without its fraction. */
+    int leastWindowUnits() {
+        return (int) Math.min(window, limit.units());
     }
 
-    void onStored(long delayNs) {
-        limit.onStored(delayNs);
+    boolean isAtRest() {
+        return units == 0 && window >= TARGET * capacity;
+    }
+
+    void onStored(long delayNs, int batchUnits) {
+        limit.onStored(delayNs, batchUnits);
     }
 
     /** Notes a change in what a client has in the ring. */
@@ -49,14 +54,13 @@ final class Share {
         clients += Integer.signum(client.units + change) - Integer.signum(client.units);
         client.units += change;
         units += change;
-        limit.onLeft(Math.max(0, -change));
         peakUnits = Math.max(peakUnits, units);
         peakClients = Math.max(peakClients, clients);
         peakUnitsOfOne = Math.max(peakUnitsOfOne, client.units);
     }
 
-    void steer(int newStalledUnits, long nowNs) {
-        limit.steer(peakUnitsOfOne, peakClients, nowNs);
+    void steer(int newStalledUnits, long unqueuedNs, long nowNs) {
+        limit.steer(peakUnitsOfOne, peakUnits, peakClients, unqueuedNs, nowNs);
         stalledUnits = Math.min(newStalledUnits, capacity - 1);
         int room = capacity - stalledUnits;
         double error = TARGET - Math.min(1, (double) Math.max(0, peakUnits - stalledUnits) / room);

@@ -24,6 +24,8 @@ final class Slot {
     State state = State.FREE;
     /** What it takes of the ring. */
     int units;
+    /** What its bytes took, while it is stored and waits for its shard. Its sender still counts those. */
+    int storedUnits;
 
     byte kind;
     long publisher;

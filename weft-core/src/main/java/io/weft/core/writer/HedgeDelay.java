@@ -9,6 +9,7 @@ final class HedgeDelay {
     static final long MARGIN_NS = 2_000_000;
 
     private static final long OVERDUE_NS = 50_000_000;
+    private static final long SILENT_NS = 10_000_000;
     private static final long DETOUR_HALF_LIFE_NS = 1_000_000_000;
 
     private boolean timed;
@@ -36,6 +37,10 @@ final class HedgeDelay {
         detourAtNs = nowNs;
     }
 
+    long usualNs() {
+        return meanNs;
+    }
+
     /** After this, a replica that is behind another is late. */
     long lateNs(long nowNs) {
         return Math.max(meanNs + 4 * deviationNs, 2 * recentDetourNs(nowNs)) + MARGIN_NS;
@@ -44,6 +49,11 @@ final class HedgeDelay {
     /** After this, a replica is late whatever the others do. */
     static long overdueNs(long lateNs) {
         return 2 * lateNs + OVERDUE_NS;
+    }
+
+    /** After this, a replica that has not answered a probe is taken for frozen. */
+    static long silentNs(long lateNs) {
+        return 2 * lateNs + SILENT_NS;
     }
 
     private long recentDetourNs(long nowNs) {

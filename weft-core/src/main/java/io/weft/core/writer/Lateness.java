@@ -22,15 +22,25 @@ final class Lateness {
     /** The peers that were late when last judged. Their segments may have been given up since. */
     private final List<Peer> late = new ArrayList<>();
 
+    /** The quickest replica is usually the local one, so this is a disk's time alone. */
+    private long quickestNs;
+
     Lateness(List<OpenSegment> segments, Peers peers) {
         this.segments = segments;
         this.peers = peers;
+    }
+
+    long unqueuedNs() {
+        return quickestNs + probes.usualNs();
     }
 
     void onSynced(OpenSegment segment, int replica, int end, boolean detour, long nowNs) {
         long tookNs = nowNs - segment.timedSinceNs();
         int copies = segment.peers.length;
         int answers = segment.onSynced(replica, end);
+        if (answers == 1) {
+            quickestNs += (tookNs - quickestNs) / 2;
+        }
         if (answers == Math.max(1, copies - 1)) {
             patience.onUsual(tookNs);
             // One copy alone is no rival, since it may be the local one.
@@ -110,7 +120,7 @@ final class Lateness {
     /** Whether a chunk has waited so long since it was last sent that it may be hedged again. That doubles each time. */
     boolean isOverdue(Chunk chunk, long nowNs) {
         boolean silent = chunk.segment != null && chunk.segment.hasSilentReplica();
-        long overdueNs = HedgeDelay.overdueNs(silent ? 0 : patience.lateNs(nowNs));
+        long overdueNs = silent ? HedgeDelay.silentNs(0) : HedgeDelay.overdueNs(patience.lateNs(nowNs));
         return nowNs - chunk.sentNs > Backoff.pauseNs(overdueNs, HUNG_NS, Math.max(0, chunk.hedges - 1));
     }
 
@@ -128,14 +138,15 @@ final class Lateness {
         for (int i = 0; i < segments.size(); i++) {
             OpenSegment segment = segments.get(i);
             long waitNs = segment.waitNs(peer, nowNs);
-            peer.silent |=
-                    waitNs > PROBE_AFTER_NS && peer.probe.ask(probes) > HedgeDelay.overdueNs(probes.lateNs(nowNs));
+            long unansweredNs = waitNs > PROBE_AFTER_NS ? peer.probe.ask(probes) : 0;
+            peer.silent |= unansweredNs > HedgeDelay.silentNs(probes.lateNs(nowNs));
             if (peer.silent || waitNs > (segment.answers() > 0 ? lateNs : HedgeDelay.overdueNs(lateNs))) {
                 longestNs = Math.max(longestNs, waitNs);
                 if (waitNs > 0
                         && segment.detourNs > 0
                         && peer.health.isOutrun(nowNs - segment.detourSinceNs, segment.detourNs, toleranceNs(lateNs))) {
-                    avoid(peer, peer.silent || waitNs > stalledNs(nowNs), nowNs);
+                    boolean frozen = unansweredNs > HedgeDelay.overdueNs(probes.lateNs(nowNs));
+                    avoid(peer, frozen || waitNs > stalledNs(nowNs), nowNs);
                 }
             }
         }

@@ -37,7 +37,7 @@ final class Probe {
                     TIMEOUT_NS,
                     done -> {
                         long nowNs = loop.nowNs();
-                        if (nowNs - askedNs > HedgeDelay.overdueNs(answers.lateNs(nowNs))) {
+                        if (nowNs - askedNs > HedgeDelay.silentNs(answers.lateNs(nowNs))) {
                             answers.onUnavoidable((nowNs - askedNs) / 2, nowNs);
                         }
                         answers.onUsual(nowNs - askedNs);

@@ -190,6 +190,11 @@ public final class SegmentWriter {
         return backlogBytes;
     }
 
+    /** What an append takes now, leaving out the queues of links: a ping, and a sync on the quickest replica. */
+    public long unqueuedNs() {
+        return lateness.unqueuedNs();
+    }
+
     /** Whether nothing can be stored because too many disks are full. The backlog waits until there is room. */
     public boolean isFull() {
         return segments.isFull();
@@ -277,7 +282,8 @@ public final class SegmentWriter {
         if (oldest.hedges > 0 && !overdue) {
             return;
         }
-        if (segments.detourFor(oldest, segmentBytes, overdue) == null) {
+        boolean anyRacks = overdue && nowNs - oldest.sentNs > HedgeDelay.overdueNs(0);
+        if (segments.detourFor(oldest, segmentBytes, anyRacks) == null) {
             if (overdue) {
                 segments.needDetour();
             }
@@ -291,7 +297,7 @@ public final class SegmentWriter {
             return;
         }
         for (Chunk chunk : held) {
-            OpenSegment detour = segments.detourFor(chunk, segmentBytes, overdue);
+            OpenSegment detour = segments.detourFor(chunk, segmentBytes, anyRacks);
             if (detour != null) {
                 chunk.hedge(Objects.requireNonNull(chunk.segment), loop.allocator());
                 hedgedBytes.increment(chunk.length());

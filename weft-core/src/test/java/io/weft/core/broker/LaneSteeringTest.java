@@ -13,38 +13,33 @@ class LaneSteeringTest {
     private static final long MS = 1_000_000;
     private static final int MOST_UNITS = 16_384;
 
-    private final LaneDelay delay = new LaneDelay();
-    private final DelayLimit limit = new DelayLimit(delay, MOST_UNITS, 1024);
+    private final DelayLimit limit = new DelayLimit(MOST_UNITS, 1024);
     private long nowNs;
 
     @Test
     void aQueueIsHeldNearTheTargetForGood() {
-        delay.onAdmitted(0);
-        delay.onStored(MS, 0);
+        limit.onStored(MS, 4);
 
-        assertThat(overload(60_000, units -> 1 + units / 10)).isBetween(5.0, 15.0);
+        assertThat(overload(60_000, units -> 1, units -> units / 10)).isBetween(5.0, 15.0);
     }
 
     @Test
     void aFastLaneKeepsEnoughQueuedForLargeSyncs() {
-        delay.onAdmitted(0);
-        delay.onStored(MS, 0);
-
-        assertThat(overload(10_000, units -> 1 + units / 200)).isBetween(50.0, 65.0);
+        assertThat(overload(10_000, units -> 1 + units / 200, units -> 0)).isBetween(50.0, 65.0);
     }
 
     @Test
     void aDiskThatHasBecomeSlowIsNotTakenForAQueue() {
-        overload(500, units -> 1);
-        overload(2_500, units -> 30);
+        overload(500, units -> 1, units -> 0);
+        overload(1_000, units -> 30, units -> 0);
 
         assertThat(limit.isOpen()).isTrue();
     }
 
     @Test
     void oneSlowSyncClosesNothing() {
-        overload(100, units -> 1);
-        overload(3, units -> 200);
+        overload(100, units -> 1, units -> 0);
+        overload(3, units -> 200, units -> 0);
 
         assertThat(limit.isOpen()).isTrue();
     }
@@ -71,17 +66,16 @@ class LaneSteeringTest {
         }
     }
 
-    /** Keeps the limit full, and returns the last delay in milliseconds. */
-    private double overload(int ms, DoubleUnaryOperator delayMsAtUnits) {
+    /** Keeps the limit full of batches of 4 units, and returns the last delay in milliseconds. */
+    private double overload(int ms, DoubleUnaryOperator diskMsAtUnits, DoubleUnaryOperator linkMsAtUnits) {
         double delayMs = 0;
         for (int i = 0; i < ms; i++) {
             nowNs += MS;
-            delayMs = delayMsAtUnits.applyAsDouble(limit.units());
-            delay.onAdmitted(nowNs);
-            delay.onStored((long) (delayMs * MS), nowNs);
-            limit.onStored((long) (delayMs * MS));
-            limit.onLeft((int) (limit.units() / delayMs));
-            limit.steer((int) limit.units(), 1, nowNs);
+            int units = (int) limit.units();
+            double diskMs = diskMsAtUnits.applyAsDouble(units);
+            delayMs = diskMs + linkMsAtUnits.applyAsDouble(units);
+            limit.onStored((long) (delayMs * MS), 4);
+            limit.steer(units, units, 1, (long) (diskMs * MS), nowNs);
         }
         return delayMs;
     }

@@ -66,6 +66,11 @@ public final class BrokerOutcomes {
         out.writeInt(windowUnits).writeInt(unitBytes).writeInt(brokersDigest);
     }
 
+    /** Widens the window in a header that was written at an index. */
+    public static void addToWindow(ByteBuf out, int headerAt, int units) {
+        out.setInt(headerAt, out.getInt(headerAt) + units);
+    }
+
     /** The rest of the header, for a peer that knows it. */
     public static void writeLoad(ByteBuf out, int delayUs, int residenceUs, int weight) {
         out.writeInt(delayUs).writeInt(residenceUs).writeInt(weight);
