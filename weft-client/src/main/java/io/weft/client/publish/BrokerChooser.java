@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>The preferred brokers, in the order of the {@link Preference}. Each takes the part that its weight asks for.
- *   <li>The publisher's own few, in turn, and more as its unanswered batches grow. They are among the {@link #NEIGHBOURS}
- *       that follow its bucket, so a shard hears from few brokers. A late one gives its turn to the one with least delay.
+ *   <li>The publisher's own few, and more as its unanswered batches grow. They are among the {@link #NEIGHBOURS}
+ *       that follow its bucket, so a shard hears from few brokers. One is drawn, by its delay and by how many answers it owes.
  *   <li>Far brokers, when its own are unhealthy or overloaded. Neighbours keep each other's copies and fill up together,
  *       so overflow must leave the neighbourhood.
  * </ol>
@@ -32,7 +32,6 @@ final class BrokerChooser {
     private final LinkPool links;
     private final int leastSpread;
     private final boolean ownConnections;
-    private int turn;
     private @Nullable Link current;
     private long runBytes;
 
@@ -44,7 +43,7 @@ final class BrokerChooser {
     }
 
     long touch() {
-        return turn;
+        return runBytes;
     }
 
     /** Connects to a publisher's first few brokers. */
@@ -62,7 +61,7 @@ final class BrokerChooser {
         boolean mayStay = avoid == null && inFlight.size() > 1 && runBytes < RUN_BYTES;
         if (!mayStay || current == null || !current.isCrowded() || !isGood(current, nowNs)) {
             Link preferred = avoid == null && brokers.underused ? preferred(publisher, nowNs) : null;
-            current = preferred != null ? preferred : quickest(publisher, inFlight, quiet, avoid, nowNs);
+            current = preferred != null ? preferred : draw(publisher, inFlight, quiet, avoid, nowNs);
             runBytes = 0;
         }
         return current;
@@ -76,7 +75,8 @@ final class BrokerChooser {
             Link link = links.want(index, nowNs);
             if (!isGood(link, nowNs)) {
                 link.refreshDelay(nowNs);
-            } else if (brokers.loop.random().nextInt(BrokerOutcomes.FULL_WEIGHT) < link.weight()) {
+            } else if (brokers.loop.random().nextInt(BrokerOutcomes.FULL_WEIGHT)
+                    < link.weight() * link.health().share(nowNs)) {
                 return link;
             } else {
                 link.refreshWeight(nowNs);
@@ -91,54 +91,56 @@ final class BrokerChooser {
                 && link.health().delayNs(nowNs) <= brokers.latency.queuedNs();
     }
 
-    private @Nullable Link quickest(
-            long publisher, InFlight inFlight, boolean quiet, @Nullable Link avoid, long nowNs) {
+    /** Draws one of the healthy links that have room. With none, it takes the one that promises the shortest wait. */
+    private @Nullable Link draw(long publisher, InFlight inFlight, boolean quiet, @Nullable Link avoid, long nowNs) {
         int count = links.count();
         long needed = inFlight.bytes() / BYTES_FOR_A_BROKER + inFlight.size() / BATCHES_FOR_A_BROKER;
         int spread = (int) Math.min(count, leastSpread + needed);
         int limit = Math.min(count, spread + MOST_FAR);
-        turn = turn + 1 >= spread ? 0 : turn + 1;
+        Link drawn = null;
+        double chances = 0;
         Link best = null;
         long bestCost = UNUSABLE;
-        for (int i = 0, standIns = 0; i < limit && bestCost > 0; i++) {
+        boolean overloaded = true;
+        for (int i = 0, standIns = 0; i < limit; i++) {
             // Each connection has a window, so with its own a heavy publisher would get round its share this way.
-            boolean overflows = !ownConnections && best != null && bestCost > brokers.latency.queuedNs();
+            boolean overflows = !ownConnections && overloaded && (drawn != null || best != null);
             if (i >= spread + standIns + (overflows ? FAR_FOR_OVERFLOW : 0)) {
                 break;
             }
-            int index = i < spread ? brokerAt(publisher, (turn + i) % spread, count) : farBrokerAt(publisher, i, count);
+            int index = i < spread ? brokerAt(publisher, i, count) : farBrokerAt(publisher, i, count);
             Link link = links.want(index, nowNs);
             State state = link.isDown() ? State.DOWN : link.health().state(nowNs);
-            standIns += link == avoid || state != State.HEALTHY ? 1 : 0;
+            if (link == avoid || state != State.HEALTHY) {
+                standIns++;
+            } else if (link.isFree(quiet)) {
+                double share = link.health().share(nowNs);
+                if (share < 1) {
+                    link.refreshDelay(nowNs);
+                }
+                overloaded &= link.health().delayNs(nowNs) > brokers.latency.queuedNs();
+                double chance = share * link.health().idleness();
+                chances += chance;
+                drawn = drawn == null || brokers.loop.random().nextDouble() * chances < chance ? link : drawn;
+                continue;
+            }
             long cost = link.isUp() ? cost(link, state, link == avoid, quiet, nowNs) : UNUSABLE;
             if (cost < bestCost) {
                 best = link;
                 bestCost = cost;
             }
-            if (cost > 0) {
-                link.refreshDelay(nowNs);
-            }
+            link.refreshDelay(nowNs);
         }
-        return best;
+        return drawn != null ? drawn : best;
     }
 
-    /** 0 for a link that is as good as any, and otherwise about how long a batch would take through it. */
+    /** About how long a batch would take through a link that is full, or is not healthy. */
     private long cost(Link link, State state, boolean avoided, boolean quiet, long nowNs) {
         Latency latency = brokers.latency;
         long delayNs = Math.max(link.health().delayNs(nowNs), state == State.HEALTHY ? 0 : 2 * latency.queuedNs());
-        boolean free = link.isFree(quiet);
-        if (free && !avoided && keepsTurn(state, delayNs)) {
-            return 0;
-        }
-        long waitNs = free ? 0 : latency.queuedNs() + link.waitNs(delayNs + latency.usualRoundTripNs());
+        long waitNs = link.isFree(quiet) ? 0 : latency.queuedNs() + link.waitNs(delayNs + latency.usualRoundTripNs());
         long lastResort = avoided ? 1L << 62 : state.compareTo(State.STUCK) >= 0 ? 1L << 61 : 0;
-        return 1 + link.weigh(delayNs) + waitNs + lastResort;
-    }
-
-    /** All clients see a broker's delay at once, and late. If they all left it they would swamp the next, so some stay. */
-    private boolean keepsTurn(State state, long delayNs) {
-        double ratio = (double) brokers.latency.lateNs() / Math.max(1, delayNs);
-        return ratio >= 1 || (state == State.HEALTHY && brokers.loop.random().nextDouble() < ratio * ratio);
+        return link.weigh(delayNs) + waitNs + lastResort;
     }
 
     /** The index of a publisher's broker of some rank. Ranks below the number of brokers give each broker once. */

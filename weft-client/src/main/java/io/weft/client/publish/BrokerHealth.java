@@ -20,6 +20,8 @@ import java.util.function.BiConsumer;
 final class BrokerHealth {
     private static final long MS = 1_000_000L;
     private static final long STUCK_NS = 60 * MS;
+    private static final double LASTING_NS = 200 * MS;
+    private static final double FADING_NS = 4_000 * MS;
     private static final long NEVER = Long.MAX_VALUE;
 
     /** From the best choice to the worst. */
@@ -38,6 +40,10 @@ final class BrokerHealth {
     private long pathSampledNs = Long.MIN_VALUE;
     private long laneNs;
     private long provenNs;
+    /** The mean delay of its outcomes over the last {@link #LASTING_NS}, or over the last eight if they are rare. */
+    private double lastingNs;
+
+    private long lastingAtNs;
     private long pingedNs = NEVER;
     private long slowSinceNs = NEVER;
     private long quarantinedUntilNs = Long.MIN_VALUE;
@@ -62,6 +68,22 @@ final class BrokerHealth {
     /** Its delay when it last brought an outcome. A queue that moves earns patience, and one that only grows does not. */
     long provenDelayNs() {
         return provenNs;
+    }
+
+    /**
+     * The part of its batches that its delay leaves it, up to 1. All clients see a delay at once and late, so they follow it
+     * gently, or they would swing from broker to broker together. They follow a delay that lasts steeply.
+     */
+    double share(long nowNs) {
+        long lateNs = latency.lateNs();
+        long delayNs = delayNs(nowNs);
+        double share = delayNs > lateNs ? (double) lateNs / delayNs : 1;
+        return lastingNs > lateNs ? share * fourthPower(Math.min(1, lateNs / lastingNs(nowNs))) : share;
+    }
+
+    /** Falls steeply with the answers that it owes. A loop knows those at once, so they even out queues with no swinging. */
+    double idleness() {
+        return fourthPower(1.0 / (1 + owed));
     }
 
     State state(long nowNs) {
@@ -123,6 +145,11 @@ final class BrokerHealth {
     void onOutcome(long nowNs) {
         progressNs = nowNs;
         provenNs = delayNs(nowNs);
+        if (nowNs != lastingAtNs) {
+            double meanNs = lastingNs(nowNs);
+            lastingNs = meanNs + (provenNs - meanNs) * Math.min(1.0 / 8, Math.abs(nowNs - lastingAtNs) / LASTING_NS);
+            lastingAtNs = nowNs;
+        }
         missedBatch = false;
     }
 
@@ -135,6 +162,15 @@ final class BrokerHealth {
     void onDown() {
         down = true;
         pingedNs = NEVER;
+    }
+
+    /** It fades, since a broker that gets no batches cannot show that it has recovered. */
+    private double lastingNs(long nowNs) {
+        return lastingNs / (1 + Math.abs(nowNs - lastingAtNs) / FADING_NS);
+    }
+
+    private static double fourthPower(double x) {
+        return x * x * x * x;
     }
 
     private void startQuarantine(long nowNs) {

@@ -11,7 +11,7 @@ final class Latency {
     /** Differences below this are noise, whatever the hardware. */
     private static final long JITTER_NS = 2 * MS;
 
-    private static final long LEAST_SILENCE_NS = 45 * MS;
+    private static final long LEAST_SILENCE_NS = 20 * MS;
     private static final long MOST_SILENCE_NS = 150 * MS;
     private static final int MOST_FALSE_ALARMS = 4;
     private static final long FALSE_ALARM_MEMORY_NS = 2_000 * MS;
@@ -57,7 +57,7 @@ final class Latency {
         return promptNs;
     }
 
-    /** A broker with more delay than this gives its turn to a quicker one. */
+    /** A broker with more delay than this gets less than its share. */
     long lateNs() {
         return usualDelayNs + JITTER_NS;
     }

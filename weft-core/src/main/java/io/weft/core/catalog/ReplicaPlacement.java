@@ -5,6 +5,7 @@ import io.weft.core.host.NodeSettings.Role;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses replicas. The brokers stand in a ring that alternates racks and machines, and a writer takes itself and its
- * successors. So the groups are few and fixed, each broker has 2f peers, and all carry the same load. A stand-in for one of
- * those comes from a far part of the ring, another for each start, so that load can leave a neighbourhood.
+ * successors. So the groups are few and fixed, each broker has 2f peers, and all carry the same load. The first f stand-ins
+ * are the next successors, so the ring closes over a lost broker and stays even. Further ones come from a far part of the
+ * ring, another for each start, so that load can leave a neighbourhood.
  *
  * <p>Brokers that are down keep their place. Their machines still count, as do those of brokers that are stopping: copies
  * share a machine only in a cluster that has too few, never because some have failed or are being restarted.
@@ -61,14 +63,15 @@ public final class ReplicaPlacement {
     public List<Member> extend(List<Member> given, int from, Predicate<Member> usable) {
         List<Member> candidates = new ArrayList<>();
         int first = indexOf(from);
-        int far = Math.max(1, ring.size() - copies);
-        int leap = Math.floorMod(HashCommon.murmurHash3(from), far);
+        int successors = 0;
         for (int i = 0; i < ring.size(); i++) {
-            Member member = ring.get((first + (i < copies ? i : copies + (i + leap) % far)) % ring.size());
+            Member member = ring.get((first + i) % ring.size());
             if (member.up() && usable.test(member)) {
                 candidates.add(member);
+                successors += i < 2 * copies - 1 ? 1 : 0;
             }
         }
+        Collections.rotate(candidates.subList(successors, candidates.size()), HashCommon.murmurHash3(from));
         List<Member> chosen = new ArrayList<>(given);
         // Looking far for another rack would send a small rack far more than its share.
         List<Member> near = candidates.subList(0, Math.min(candidates.size(), 2 * copies));

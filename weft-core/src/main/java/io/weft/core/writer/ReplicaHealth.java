@@ -14,7 +14,7 @@ import io.weft.protocol.net.Backoff;
  * any      → FULL      its disk is full; HEALTHY once it has room
  * </pre>
  *
- * <p>Each append adds to its debt the time that it took beyond twice a rival's, and takes off what it took less. The rival
+ * <p>Each append adds to its debt the time that it took beyond 1.5 times a rival's, and takes off what it took less. The rival
  * is the slowest other replica, or a detour around it. So nobody is blamed when all are slow or the writer itself is, and
  * a slow sync now and then is soon paid off.
  */
@@ -22,7 +22,7 @@ final class ReplicaHealth {
     /** The least debt for which a replica is avoided. */
     static final long TOLERANCE_NS = 100_000_000;
 
-    private static final long FIRST_PAUSE_NS = 4_000_000_000L;
+    private static final long FIRST_PAUSE_NS = 10_000_000_000L;
     private static final long LONGEST_PAUSE_NS = 120_000_000_000L;
 
     enum State {
@@ -117,7 +117,7 @@ final class ReplicaHealth {
     }
 
     private static long excessNs(long tookNs, long rivalNs) {
-        return tookNs - 2 * rivalNs - HedgeDelay.MARGIN_NS / 4;
+        return tookNs - rivalNs * 3 / 2 - HedgeDelay.MARGIN_NS / 2;
     }
 
     private void pause(long nowNs) {

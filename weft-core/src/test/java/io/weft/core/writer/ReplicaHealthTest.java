@@ -20,15 +20,15 @@ class ReplicaHealthTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             late late prompt                  | LATE HEALTHY
-            late avoid prompt 3               | LATE AVOIDED
-            avoid 4                           | AVOIDED HEALTHY
-            avoid 4 avoid 7                   | AVOIDED HEALTHY AVOIDED
-            avoid 4 avoid 8                   | AVOIDED HEALTHY AVOIDED HEALTHY
-            avoid 4 60 avoid 4                | AVOIDED HEALTHY AVOIDED HEALTHY
+            late avoid prompt 9               | LATE AVOIDED
+            avoid 10                          | AVOIDED HEALTHY
+            avoid 10 avoid 19                 | AVOIDED HEALTHY AVOIDED
+            avoid 10 avoid 20                 | AVOIDED HEALTHY AVOIDED HEALTHY
+            avoid 10 60 avoid 10              | AVOIDED HEALTHY AVOIDED HEALTHY
             avoid pardon                      | AVOIDED HEALTHY
             refuse late avoid pardon 60       | REFUSING
-            refuse room 4                     | REFUSING AVOIDED HEALTHY
-            refuse 5 refuse room              | REFUSING HEALTHY
+            refuse room 10                    | REFUSING AVOIDED HEALTHY
+            refuse 11 refuse room             | REFUSING HEALTHY
             full pardon 60 room               | FULL HEALTHY
             refuse full                       | REFUSING FULL
             """)
@@ -53,7 +53,8 @@ class ReplicaHealthTest {
     @ParameterizedTest
     @CsvSource({
         "1, 1, 1, 0",
-        "100, 50, 1, 0",
+        "75, 50, 1, 0",
+        "100, 50, 1, 5",
         "3, 1, 1, 201",
         "30, 1, 1, 4",
         "5000, 1, 1, 3",
@@ -74,7 +75,7 @@ class ReplicaHealthTest {
         assertThat(health.isOutrun(5 * MS, MS, ReplicaHealth.TOLERANCE_NS)).isFalse();
         assertThat(health.isOutrun(105 * MS, MS, ReplicaHealth.TOLERANCE_NS)).isTrue();
         health.avoid(0);
-        health.onTick(4000 * MS);
+        health.onTick(10_000 * MS);
         assertThat(health.isOutrun(5 * MS, MS, ReplicaHealth.TOLERANCE_NS)).isTrue();
     }
 }

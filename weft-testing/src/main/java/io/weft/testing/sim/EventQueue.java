@@ -22,7 +22,9 @@ final class EventQueue {
         if (atNs >> SLOT_BITS <= nearSlot) {
             near.add(event);
         } else {
-            laterSlots.computeIfAbsent(atNs >> SLOT_BITS, slot -> new ArrayList<>()).add(event);
+            laterSlots
+                    .computeIfAbsent(atNs >> SLOT_BITS, slot -> new ArrayList<>())
+                    .add(event);
         }
     }
 

@@ -43,8 +43,7 @@ class FlowControlTest {
 
         System.out.printf(
                 "%s, seed %d: p99 %.1f ms, then %.1f (simulated)%n", slowness, seed, usualNs / 1e6, slowNs / 1e6);
-        // The aim is 1.5 for all. A starved broker is prompt now and then, and so still gets some batches.
-        assertThat(slowNs).isLessThan(slowness == Slowness.PROCESSOR ? usualNs * 5 / 2 : usualNs * 3 / 2);
+        assertThat(slowNs).isLessThan(usualNs * 3 / 2);
         Sender.assertAllOrdered(loaded.cluster, senders);
     }
 
@@ -111,7 +110,10 @@ class FlowControlTest {
     /** At the lightest load, the one that is lost carries nearly all of it. */
     static Stream<Arguments> aLostBrokerStallsNobodyFor100Ms() {
         return seeds().boxed()
-                .flatMap(seed -> Stream.of(Arguments.of(false, 0.85, seed), Arguments.of(true, 0.05, seed)));
+                .flatMap(seed -> Stream.of(
+                        Arguments.of(false, 0.85, seed),
+                        Arguments.of(true, 0.85, seed),
+                        Arguments.of(true, 0.05, seed)));
     }
 
     private static void slowDown(LoadedCluster loaded, SimMachine victim, Slowness slowness) {

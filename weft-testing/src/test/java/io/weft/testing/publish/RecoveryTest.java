@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A cluster of many small machines near its capacity loses two brokers, a shard's owner and the root's leader, two seconds
- * apart. Clients' links are nearly full too. {@code -Dweft.brokers=968} makes it 1,001 nodes, which needs a heap of 20 GB.
+ * apart. Clients' links are nearly full too. {@code -Dweft.brokers=968} makes it 1,001 nodes, which needs a heap of 25 GB.
  * {@code -Dweft.seed} picks another seed, and {@code -Dweft.share} another load with system writes. Times are simulated.
  */
 class RecoveryTest {
@@ -67,7 +67,7 @@ class RecoveryTest {
     @Test
     void soDoTheyWithSystemWritesCharged() {
         chargesSystemWrites = true;
-        survive(broker -> Double.parseDouble(System.getProperty("weft.share", "0.76")));
+        survive(broker -> Double.parseDouble(System.getProperty("weft.share", "0.85")));
     }
 
     private void survive(IntToDoubleFunction shareOfLink) {
