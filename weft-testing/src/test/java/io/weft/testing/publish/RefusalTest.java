@@ -168,12 +168,8 @@ class RefusalTest {
 
     @Test
     void aBatchThatOneBrokerTookIsNotSplitWhenAnotherRefusesIt() {
-        start(new SimCluster(6, 1));
+        Publisher publisher = startWithEveryRight();
         SimMachine app = cluster.clientMachine("app");
-        rights.keepsSecrets = false;
-        Publisher publisher = open(weft.publisher());
-        publish(publisher, "t", 100);
-        cluster.await(publisher.flushAsync());
         SimMachine[] taker = {null};
         cluster.world().network().intercept(frame -> {
             if (taker[0] == null
@@ -195,12 +191,8 @@ class RefusalTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aBatchThatOneBrokerTookReachesTheShardAfterItWasSplit(boolean beforeItsParts) {
-        start(new SimCluster(6, 1));
+        Publisher publisher = startWithEveryRight();
         SimMachine app = cluster.clientMachine("app");
-        rights.keepsSecrets = false;
-        Publisher publisher = open(weft.publisher());
-        publish(publisher, "t", 100);
-        cluster.await(publisher.flushAsync());
         SimMachine[] taker = {null};
         boolean[] split = {false};
         cluster.world().network().intercept(frame -> {
@@ -226,6 +218,15 @@ class RefusalTest {
 
         assertThat(split[0]).isTrue();
         assertOnlyLost(i -> i == 6 && !beforeItsParts, "");
+    }
+
+    private Publisher startWithEveryRight() {
+        start(new SimCluster(6, 1));
+        rights.keepsSecrets = false;
+        Publisher publisher = open(weft.publisher());
+        publish(publisher, "t", 100);
+        cluster.await(publisher.flushAsync());
+        return publisher;
     }
 
     private void start(SimCluster described) {
