@@ -91,6 +91,8 @@ public final class ReadLoop {
                 .get(0);
         home.context.drawOn(share);
         home.context.runIn(address);
+        home.refreshedNs -=
+                REFRESH_NS; // It has asked nothing yet, so its first reader need not wait to learn the servers.
         return home;
     }
 
