@@ -65,6 +65,12 @@ final class Fanout {
         }
     }
 
+    void refuse(Member member) {
+        if (members.get(member.subscription) == member) {
+            member.subscription.onLeftBehind();
+        }
+    }
+
     void remove(Subscription subscription) {
         Member member = members.remove(subscription);
         if (member != null) {

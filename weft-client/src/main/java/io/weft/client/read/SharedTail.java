@@ -40,7 +40,11 @@ final class SharedTail implements ChunkSource.Listener {
     private final BatchReader batches = new BatchReader();
     private @Nullable PlannedSource source;
     private Loop.@Nullable Timer ticker;
-    private Filter filter = Filter.ALL;
+    private volatile Filter filter = Filter.ALL;
+
+    /** The sum of the members' {@link #size}s. */
+    private volatile long wantedSize;
+
     private long position;
     private long readBytes;
     private int ticks;
@@ -54,13 +58,19 @@ final class SharedTail implements ChunkSource.Listener {
         this.reopening = new OncePerTurn(loop, this::reopen);
     }
 
-    /** Counts the readers that could join. Any thread may call it, and the next two. */
+    /** Counts the readers that could join. Any thread may call it, and the next three. */
     void count(int change) {
         candidates.addAndGet(change);
     }
 
     boolean hasCompany() {
         return candidates.get() > 1;
+    }
+
+    /** A filter passes each of its topics in each of its slots, so a wider one may pass far more than its members want. */
+    boolean suits(Filter candidate) {
+        long wanted = wantedSize;
+        return wanted == 0 || 2 * size(filter.or(candidate)) <= 3 * (wanted + size(candidate));
     }
 
     boolean isMoving() {
@@ -72,6 +82,10 @@ final class SharedTail implements ChunkSource.Listener {
         Fanout fanout = from.fanout(relays);
         Fanout.Member stay = fanout.expect(member);
         loop.execute(() -> {
+            if (!suits(member.wish().filter())) {
+                fanout.loop().execute(() -> fanout.refuse(stay));
+                return;
+            }
             if (members.isEmpty()) {
                 position = recentEnd;
                 ticker = loop.every(ChunkSource.TICK_NS, this::tick);
@@ -84,6 +98,7 @@ final class SharedTail implements ChunkSource.Listener {
                 read(wider);
             }
             members.put(member, fanout);
+            wantedSize += size(member.wish().filter());
             fanouts.merge(fanout, 1, Integer::sum);
             long admitted = position;
             fanout.loop().execute(() -> fanout.admit(stay, admitted));
@@ -97,6 +112,7 @@ final class SharedTail implements ChunkSource.Listener {
             Fanout fanout = members.remove(member);
             if (fanout != null) {
                 fanouts.computeIfPresent(fanout, (same, count) -> count == 1 ? null : count - 1);
+                wantedSize -= size(member.wish().filter());
                 shrunk = true;
                 stopIfEmpty();
             }
@@ -126,6 +142,7 @@ final class SharedTail implements ChunkSource.Listener {
     private void dismissAll() {
         fanouts.keySet().forEach(fanout -> fanout.loop().execute(fanout::dismissAll));
         members.clear();
+        wantedSize = 0;
         fanouts.clear();
         stopIfEmpty();
     }
@@ -167,6 +184,10 @@ final class SharedTail implements ChunkSource.Listener {
                 read(needed);
             }
         }
+    }
+
+    private static long size(Filter of) {
+        return (long) (of.topics().isEmpty() ? Filter.MAX_TOPICS : of.topics().size()) * of.slots().size();
     }
 
     private int largestBuffer() {

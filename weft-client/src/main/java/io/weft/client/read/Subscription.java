@@ -45,6 +45,7 @@ public final class Subscription implements ChunkSource.Listener {
     private long movingNs;
     private boolean counted;
     private boolean joined;
+    private boolean unsuited;
     private boolean closed;
 
     /** Begins a new round in the inbox. Any thread may make, open and close a subscription. */
@@ -185,7 +186,7 @@ public final class Subscription implements ChunkSource.Listener {
 
     private void readAlone() {
         if (!closed) {
-            source = new PlannedSource(home, wish, nextPosition, to, () -> tail == null || !tail.hasCompany(), this);
+            source = new PlannedSource(home, wish, nextPosition, to, () -> tail == null || !tail.hasCompany() || unsuited, this);
             lookForTailLater();
         }
     }
@@ -202,7 +203,8 @@ public final class Subscription implements ChunkSource.Listener {
         if (source != own || closed) {
             return;
         }
-        if (shared.hasCompany() && own.mayReadAll()) {
+        unsuited = !shared.suits(wish.filter());
+        if (shared.hasCompany() && own.mayReadAll() && !unsuited) {
             askBounds(bounds -> joinAt(shared, own, bounds.end(), MOST_LOOKS));
         } else {
             home.loop().schedule(PlannedSource.WATCH_NS, () -> lookForTail(shared, own));

@@ -79,6 +79,26 @@ class SharedTailTest {
     }
 
     @Test
+    void readersWhoseFiltersTogetherWouldPassMuchMoreReadAlone() {
+        Scene scene = new Scene(5, 0).valueBytes(1024).topics(batch -> "topic-" + batch % 4).start();
+        List<App> apps = IntStream.range(0, 4)
+                .mapToObj(i -> scene.sibling("app", reader -> reader.topics("topic-" + i).keyShare(i, 4)))
+                .toList();
+        scene.run(2_000);
+
+        scene.publish(4_000);
+
+        for (int i = 0; i < apps.size(); i++) {
+            int share = i;
+            scene.assertRead(
+                    apps.get(i),
+                    0,
+                    sent -> sent.topic().equals("topic-" + share) && Routing.ofKey(sent.key()) % 4 == share);
+        }
+        assertThat(apps.get(0).bytesReceived()).isLessThan(scene.end() * 1024 / 2);
+    }
+
+    @Test
     void aReaderWithoutTheRightFailsAlone() {
         Scene scene = new Scene(4, 0).start();
         scene.cluster.clientMachine("app").actAs(new Limited("topic-3", "mine"));
