@@ -19,7 +19,7 @@ and fetched from the replicas. That had three faults. Each has a test in `Limite
 That also removes the probe's exception, and the check of rights from the replicas' filter. Such a client shares no tail, so a server
 sees each reader's own filter.
 
-**Cost.** Its messages cross two links, as in release 0.1. If it names its topics, a [subscription](361-subscriptions.md) reads only those for it: in
+**Cost.** Its messages cross two links, as in release 0.1. If it names its topics, a subscription reads only those for it: in
 `SubscriptionTest` the replicas serve under an eighth of the log for two readers of a tenth of it. If it names none, stripes still read the
 whole log for it. Many readers in one such client each get their own copy.
 

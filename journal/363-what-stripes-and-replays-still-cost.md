@@ -19,7 +19,12 @@ fetched three times. A huge batch among small ones is noticed too late for the p
 
 `bench/reads --steps rare` writes a log in which one message in 10,000 has a topic of its own, restarts the cluster and replays that topic.
 
-RARE
+| The other messages are in | What the replicas read, of the log's bytes |
+| --- | --- |
+| Batches of 64 | 0.29% |
+| Batches of their own | 4.04% |
+
+That is with `--rare-rate 50000`, so 500,000 messages of 1 KiB, on tmpfs at def4ce4a.
 
 The rest is the index. A slice holds about 40 bytes for each batch, and an index server reads it all to look at the tags.
 
