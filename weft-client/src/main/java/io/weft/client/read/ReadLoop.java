@@ -91,8 +91,9 @@ public final class ReadLoop {
                 .get(0);
         home.context.drawOn(share);
         home.context.runIn(address);
-        home.refreshedNs -=
-                REFRESH_NS; // It has asked nothing yet, so its first reader need not wait to learn the servers.
+        // Its first reader need not wait to hear of the others.
+        home.servers.set(List.of(address));
+        home.refreshedNs -= REFRESH_NS;
         return home;
     }
 

@@ -187,7 +187,8 @@ final class SharedTail implements ChunkSource.Listener {
     }
 
     private static long size(Filter of) {
-        return (long) (of.topics().isEmpty() ? Filter.MAX_TOPICS : of.topics().size()) * of.slots().size();
+        return (long) (of.topics().isEmpty() ? Filter.MAX_TOPICS : of.topics().size())
+                * of.slots().size();
     }
 
     private int largestBuffer() {

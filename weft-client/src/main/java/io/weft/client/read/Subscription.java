@@ -186,7 +186,8 @@ public final class Subscription implements ChunkSource.Listener {
 
     private void readAlone() {
         if (!closed) {
-            source = new PlannedSource(home, wish, nextPosition, to, () -> tail == null || !tail.hasCompany() || unsuited, this);
+            source = new PlannedSource(
+                    home, wish, nextPosition, to, () -> tail == null || !tail.hasCompany() || unsuited, this);
             lookForTailLater();
         }
     }

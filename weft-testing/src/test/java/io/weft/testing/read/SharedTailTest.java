@@ -80,9 +80,13 @@ class SharedTailTest {
 
     @Test
     void readersWhoseFiltersTogetherWouldPassMuchMoreReadAlone() {
-        Scene scene = new Scene(5, 0).valueBytes(1024).topics(batch -> "topic-" + batch % 4).start();
+        Scene scene = new Scene(5, 0)
+                .valueBytes(1024)
+                .topics(batch -> "topic-" + batch % 4)
+                .start();
         List<App> apps = IntStream.range(0, 4)
-                .mapToObj(i -> scene.sibling("app", reader -> reader.topics("topic-" + i).keyShare(i, 4)))
+                .mapToObj(i -> scene.sibling(
+                        "app", reader -> reader.topics("topic-" + i).keyShare(i, 4)))
                 .toList();
         scene.run(2_000);
 
