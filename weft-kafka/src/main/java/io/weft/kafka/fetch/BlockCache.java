@@ -38,7 +38,6 @@ public final class BlockCache {
 
     final Interests interests;
     final Searched searched;
-    final DoubtedResets doubtedResets = new DoubtedResets();
 
     private final Weft weft;
     private final long maxBytes;

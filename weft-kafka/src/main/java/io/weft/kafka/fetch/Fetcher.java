@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.weft.client.Bounds;
 import io.weft.client.Log;
 import io.weft.kafka.common.Budget;
-import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.topic.TopicTable;
@@ -112,7 +111,8 @@ public final class Fetcher {
     }
 
     /** The response is valid only during the call of {@code encode}. */
-    public <T> CompletableFuture<T> fetch(Caller caller, FetchRequestData request, Function<ApiMessage, T> encode) {
+    public <T> CompletableFuture<T> fetch(
+            Principal principal, FetchRequestData request, Function<ApiMessage, T> encode) {
         if (request.sessionEpoch() > 0) {
             return completedFuture(
                     encode.apply(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code())));
@@ -120,33 +120,34 @@ public final class Fetcher {
         int partitions = request.topics().stream()
                 .mapToInt(topic -> topic.partitions().size())
                 .sum();
-        return context.withMemory(partitions, () -> fetchNow(caller, request, encode));
+        return context.withMemory(partitions, () -> fetchNow(principal, request, encode));
     }
 
-    private <T> CompletableFuture<T> fetchNow(Caller caller, FetchRequestData request, Function<ApiMessage, T> encode) {
+    private <T> CompletableFuture<T> fetchNow(
+            Principal principal, FetchRequestData request, Function<ApiMessage, T> encode) {
         Known recent = known;
         if (recent == null
                 || context.loop().nowNs() - recent.askedNs > REUSE_NS
                 || !goesOnReplaying(request, recent.bounds)) {
-            return fetchAfresh(caller, request, encode);
+            return fetchAfresh(principal, request, encode);
         }
         askBounds();
-        Fetch fetch = new Fetch(caller, request, recent.bounds);
+        Fetch fetch = new Fetch(principal, request, recent.bounds);
         // Errors, an empty answer and the news that a partition is at its end all need fresh bounds.
         return fetch.gather()
                 .thenApply(done -> fetch.isReplay() ? Optional.of(fetch.answer(encode)) : Optional.<T>empty())
                 .whenComplete((encoded, thrown) -> fetch.release())
                 .thenCompose(encoded -> encoded.map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> fetchAfresh(caller, request, encode)));
+                        .orElseGet(() -> fetchAfresh(principal, request, encode)));
     }
 
     private <T> CompletableFuture<T> fetchAfresh(
-            Caller caller, FetchRequestData request, Function<ApiMessage, T> encode) {
+            Principal principal, FetchRequestData request, Function<ApiMessage, T> encode) {
         return askBounds()
                 .thenCompose(bounds -> context.summaries()
-                        .refresh(passedByTrim(caller.principal(), request, bounds))
+                        .refresh(passedByTrim(principal, request, bounds))
                         .thenApply(done -> bounds))
-                .handle((bounds, thrown) -> new Fetch(caller, request, bounds))
+                .handle((bounds, thrown) -> new Fetch(principal, request, bounds))
                 .thenCompose(fetch -> fetch.gather()
                         .thenCompose(done -> fetch.awaitRoom())
                         .thenApply(done -> fetch.answer(encode))
@@ -210,7 +211,6 @@ public final class Fetcher {
     }
 
     private final class Fetch {
-        private final Caller caller;
         private final Principal principal;
         private final FetchRequestData request;
         private final FetchResponseData response = new FetchResponseData();
@@ -221,9 +221,8 @@ public final class Fetcher {
         private final long end;
         private boolean hasErrors;
 
-        Fetch(Caller caller, FetchRequestData request, @Nullable Bounds bounds) {
-            this.caller = caller;
-            this.principal = caller.principal();
+        Fetch(Principal principal, FetchRequestData request, @Nullable Bounds bounds) {
+            this.principal = principal;
             this.request = request;
             this.room = new Gathering.Room(
                     Math.max(0, Math.min(MAX_FETCH_BYTES, request.maxBytes())), context.unsent(), epochs.current());
@@ -279,16 +278,12 @@ public final class Fetcher {
             answer.setLogStartOffset(own.earliest())
                     .setHighWatermark(own.latest())
                     .setLastStableOffset(own.latest());
-            DoubtedResets resets = context.cache().doubtedResets;
             if (from < bounds.start() && contents.start() < bounds.start()) {
                 // Its summary has been dropped since it was asked for.
                 return Errors.NOT_LEADER_OR_FOLLOWER;
-            } else if (wanted.fetchOffset() > end || from < own.surelyLostEnd()) {
+            } else if (wanted.fetchOffset() > end || from < own.earliest()) {
                 return Errors.OFFSET_OUT_OF_RANGE;
-            } else if (from < own.earliest()) {
-                return resets.expect(caller, name) ? Errors.OFFSET_OUT_OF_RANGE : Errors.NOT_LEADER_OR_FOLLOWER;
             }
-            resets.onResumed(caller, name);
             Gathering partition = new Gathering(principal, topic, count, wanted, answer, room);
             partition.cursor = Math.max(from, Math.max(bounds.start(), contents.start()));
             partitions.add(partition);

@@ -84,9 +84,6 @@ public final class OffsetFinder {
                     answer.setErrorCode(error.code());
                 } else if (wanted.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
                     answer.setOffset(bounds(name).earliest());
-                } else if (wanted.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP
-                        && context.cache().doubtedResets.isExpected(caller, name)) {
-                    answer.setOffset(bounds(name).earliest());
                 } else if (wanted.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
                     PartitionBounds own = bounds(name);
                     answer.setOffset(own.latest());

@@ -8,21 +8,16 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * A partition's own bounds, as Kafka means them.
  *
- * @param surelyLostEnd one past the last record that it has surely lost
- * @param earliest one past the last record that it may have lost
+ * @param earliest one past the last record that it has surely lost. Never higher, since a reset can skip kept records
  * @param latest one past its last record, or higher unless {@code exact}
  */
-record PartitionBounds(long surelyLostEnd, long earliest, long latest, boolean exact) {
+record PartitionBounds(long earliest, long latest, boolean exact) {
     /** What the whole log shows depends on the reader's rights, and is summarized only for those who may read all. */
     static PartitionBounds of(Principal principal, TopicPartition name, Contents contents) {
         if (!name.topic().equals(TopicTable.WHOLE_LOG)) {
-            return new PartitionBounds(
-                    contents.earliest(),
-                    contents.endOfLoss(),
-                    Math.max(contents.endOfLoss(), contents.latest()),
-                    contents.isLatestExact());
+            return new PartitionBounds(contents.earliest(), contents.latest(), contents.isLatestExact());
         }
         boolean readsAll = principal.mayAll(Principal.Right.READ);
-        return new PartitionBounds(readsAll ? contents.start() : 0, contents.start(), contents.end(), readsAll);
+        return new PartitionBounds(readsAll ? contents.start() : 0, contents.end(), readsAll);
     }
 }

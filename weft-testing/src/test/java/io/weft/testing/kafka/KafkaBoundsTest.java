@@ -94,7 +94,7 @@ class KafkaBoundsTest extends OnThreeListeners {
 
     /** The name returns with fewer partitions, so that a listener which kept the old number would misplace records. */
     @Test
-    void aDeletedTopicFreesItsEntryAndItsOldConsumersAreToldAndSkipNothing() throws Exception {
+    void aDeletedTopicFreesItsEntryAndItsOldConsumersSkipNothing() throws Exception {
         TopicPartition partition = cluster.create("returns", 3).get(1);
         cluster.create("unused", 4096);
         long unread = publish(partition, "never read");
@@ -111,6 +111,13 @@ class KafkaBoundsTest extends OnThreeListeners {
 
         cluster.create("returns", 2);
         publish(new TopicPartition("returns", 3), "new");
+        TopicPartition unharmed = new TopicPartition("returns", 0);
+        long kept = publish(unharmed, "kept");
+        PartitionData answer = fetch(unharmed, 0);
+        assertThat(answer.errorCode()).as("it has lost nothing").isEqualTo(Errors.NONE.code());
+        assertThat(((MemoryRecords) answer.records()).records())
+                .extracting(record -> record.offset())
+                .containsExactly(kept);
         for (int node = 1; node <= 3; node++) {
             assertThat(metadata(node, 3, List.of(new MetadataRequestTopic().setName("returns")))
                             .topics()
@@ -124,7 +131,7 @@ class KafkaBoundsTest extends OnThreeListeners {
                 consumer.assign(List.of(partition));
                 consumer.seek(partition, unread);
             }
-            assertThatThrownBy(() -> drain(strict, partition)).isInstanceOf(OffsetOutOfRangeException.class);
+            assertThat(drain(strict, partition)).containsExactly("new");
             assertThat(drain(lenient, partition)).containsExactly("new");
         }
     }
