@@ -46,7 +46,7 @@ the start of the overload, which made writers move. A window that always stays n
 | The leader paused | 1,737, 1,158, 1,170 | 1,347, 2,012, 1,300 |
 
 **No gain shows, and we guessed wrong** that the old limit held a new cluster at 300,000 a second. With no fault, both versions had a p99 of 1 to 13 s and acknowledged 398,000 to 855,000 a second. So on that disk this rate is
-an overload and not 85% of capacity, and a publisher's "stall" is its wait behind the backlog. Readers, which show how long the order stood still, stalled for 33 to 491 ms.
+an overload and not 85% of capacity, and a publisher's "stall" is its wait behind the backlog, in the generator too once that has 512 MiB under way. Readers, which show how long the order stood still, stalled for 33 to 491 ms.
 
 ## Where a leader's failure goes
 

@@ -38,6 +38,16 @@ final class Batch {
         void wake();
     }
 
+    /** The link that has it, as it sees that. */
+    interface Carrier {
+        BrokerHealth health();
+
+        /** Frees its part of the window. */
+        void discount(Batch batch);
+
+        void remove(Batch batch);
+    }
+
     final ByteBuf bytes;
     final int messages;
     final int bufferedBytes;
@@ -73,11 +83,11 @@ final class Batch {
     long givenUpNs;
     /** The broker that had it last, which a resend avoids. */
     @Nullable
-    Link lastLink;
+    Carrier lastLink;
 
     // Set by the link that carries it, which keeps its batches in a list.
     @Nullable
-    Link link;
+    Carrier link;
 
     @Nullable
     Owner owner;
@@ -109,7 +119,7 @@ final class Batch {
         crc = Crcs.join(headerCrc, crc, bytes.readableBytes() - Batches.HEADER_BYTES);
     }
 
-    void onSend(Link carrier, long nowNs) {
+    void onSend(Carrier carrier, long nowNs) {
         state = State.SENT;
         sends++;
         sentNs = nowNs;

@@ -56,7 +56,7 @@ final class BrokerChooser {
 
     /** A link that is up: a free and quick one if possible, else the one to wait for. Null if none is up. */
     @Nullable
-    Link choose(long publisher, InFlight inFlight, boolean quiet, @Nullable Link avoid, long nowNs) {
+    Link choose(long publisher, InFlight inFlight, boolean quiet, Batch.@Nullable Carrier avoid, long nowNs) {
         runBytes += inFlight.bytes() / Math.max(1, inFlight.size());
         boolean mayStay = avoid == null && inFlight.size() > 1 && runBytes < RUN_BYTES;
         if (!mayStay || current == null || !current.isCrowded() || !isGood(current, nowNs)) {
@@ -92,7 +92,8 @@ final class BrokerChooser {
     }
 
     /** Draws one of the healthy links that have room. With none, it takes the one that promises the shortest wait. */
-    private @Nullable Link draw(long publisher, InFlight inFlight, boolean quiet, @Nullable Link avoid, long nowNs) {
+    private @Nullable Link draw(
+            long publisher, InFlight inFlight, boolean quiet, Batch.@Nullable Carrier avoid, long nowNs) {
         int count = links.count();
         long needed = inFlight.bytes() / BYTES_FOR_A_BROKER + inFlight.size() / BATCHES_FOR_A_BROKER;
         int spread = (int) Math.min(count, leastSpread + needed);

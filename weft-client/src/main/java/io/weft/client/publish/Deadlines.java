@@ -23,6 +23,7 @@ final class Deadlines {
     private final Options options;
     private final InFlight inFlight;
     private long missingSequence = -1;
+    private long pausedUntilNs = Long.MIN_VALUE;
     private long progressNs = Long.MIN_VALUE;
 
     Deadlines(Brokers brokers, Options options, InFlight inFlight) {
@@ -38,6 +39,15 @@ final class Deadlines {
     /** The shard holds later batches for want of this one. */
     void onMissing(long sequence) {
         missingSequence = Math.max(missingSequence, sequence);
+    }
+
+    /** Nothing is sent before this. */
+    long pausedUntilNs() {
+        return pausedUntilNs;
+    }
+
+    void pauseUntil(long atNs) {
+        pausedUntilNs = atNs;
     }
 
     void onRenumbered() {

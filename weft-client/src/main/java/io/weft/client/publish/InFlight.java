@@ -1,5 +1,6 @@
 package io.weft.client.publish;
 
+import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +22,8 @@ final class InFlight {
     private long bytes;
     /** No batch before this index is queued. */
     private int firstQueued;
+
+    private int reach = Outcomes.WINDOW_BATCHES;
 
     InFlight(int outcomesToKeep) {
         this.keptOutcomes = outcomesToKeep == 0 ? NO_OUTCOMES : new long[outcomesToKeep];
@@ -44,6 +47,19 @@ final class InFlight {
 
     long bytes() {
         return bytes;
+    }
+
+    /** How far from the oldest batch sending may go. It is cut when a broker or a shard has no room. */
+    int reach() {
+        return reach;
+    }
+
+    void narrowReach(int most) {
+        reach = Math.min(reach, most);
+    }
+
+    void widenReach(int more) {
+        reach = Math.min(Outcomes.WINDOW_BATCHES, reach + more);
     }
 
     long touch() {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * shards are, so a long wait for outcomes is not silence. After silence, the batches go back to their publishers and the
  * connection stays, since outcomes may still come.
  */
-final class Link implements Receiver {
+final class Link implements Receiver, Batch.Carrier {
     private static final long MS = 1_000_000L;
     private static final long CONNECT_NS = 2_000 * MS;
     private static final long WEIGHT_KEPT_NS = 500 * MS;
@@ -114,7 +114,8 @@ final class Link implements Receiver {
         return state == State.DOWN;
     }
 
-    BrokerHealth health() {
+    @Override
+    public BrokerHealth health() {
         return health;
     }
 
@@ -201,8 +202,8 @@ final class Link implements Receiver {
         Submissions.writeQuestion(frame(), kind, owner.confirmed(), owner.id(), batch.sequence, batch.messages);
     }
 
-    /** Frees a batch's part of the window. */
-    void discount(Batch batch) {
+    @Override
+    public void discount(Batch batch) {
         if (batch.units > 0) {
             health.onSettled();
             usedUnits -= batch.units;
@@ -211,7 +212,8 @@ final class Link implements Receiver {
         }
     }
 
-    void remove(Batch batch) {
+    @Override
+    public void remove(Batch batch) {
         discount(batch);
         if (batch.previous != null) {
             batch.previous.next = batch.next;

@@ -1,17 +1,12 @@
 package io.weft.client.publish;
 
-import io.weft.client.context.ClientContext;
 import io.weft.client.publish.Batch.State;
-import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.OpenPublisher.Opened;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.publish.Submissions;
-import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Failure;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,30 +26,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Only the oldest batch has a deadline. An idle publisher has no timer and is visited by nothing.
  */
 public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
-    private static final int FULL_REFUSALS = 3;
     private static final int QUIET_BATCHES = 3;
     private static final long MS = 1_000_000L;
     private static final long STRANDED_RETRY_NS = 200 * MS;
     private static final long CLOSE_TIMEOUT_NS = 2_000 * MS;
 
-    /** The loop that runs it. */
-    interface Home {
-        ClientContext context();
-
-        /** Has {@link #onWoken} called at the end of the turn. */
-        void runAfterTurn(Pipeline pipeline);
-
-        /** The same, from any thread. */
-        void call(Pipeline pipeline);
-
-        void rename(Pipeline pipeline, long newId);
-
-        void forget(Pipeline pipeline);
-
-        Records checksums();
-    }
-
-    private final Home home;
+    private final PipelineHome home;
     private final Brokers brokers;
     private final Loop loop;
     private final Options options;
@@ -63,6 +40,7 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
     private final BrokerChooser chooser;
     private final InFlight inFlight;
     private final Deadlines deadlines;
+    private final Retries retries;
     private final DeadlineTimer deadline;
     private final DeadlineTimer resume;
     private final CompletableFuture<Void> retired = new CompletableFuture<>();
@@ -73,16 +51,18 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
 
     private @Nullable Failure endedBy;
     private long nextSequence;
-    /** How far from the oldest batch sending may go. It is cut when a broker or a shard has no room. */
-    private int reach = Outcomes.WINDOW_BATCHES;
-
-    private long pausedUntilNs = Long.MIN_VALUE;
     private long takenNs;
     private boolean woken;
 
     private @Nullable Link waitsFor;
 
-    Pipeline(Home home, Brokers brokers, BufferBudget budget, Options options, Identity identity, LinkPool links) {
+    Pipeline(
+            PipelineHome home,
+            Brokers brokers,
+            BufferBudget budget,
+            Options options,
+            Identity identity,
+            LinkPool links) {
         this.home = home;
         this.brokers = brokers;
         this.loop = brokers.loop;
@@ -93,6 +73,7 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
         this.chooser = new BrokerChooser(brokers, links, options);
         this.outbox = new Outbox(loop, budget, options, () -> home.call(this));
         this.deadlines = new Deadlines(brokers, options, inFlight);
+        this.retries = new Retries(this, loop, options, inFlight, outbox, deadlines, home.checksums());
         this.deadline = new DeadlineTimer(brokers.timers, this::onDeadline);
         this.resume = new DeadlineTimer(brokers.timers, this::run);
         if (options.ownConnections()) {
@@ -190,19 +171,7 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
                 }
             }
             case Outcomes.HELD, Outcomes.STILL_HELD -> onHeld(batch, current && code == Outcomes.HELD, value);
-            case Outcomes.RESEND -> onResend(index, current, nowNs);
-            case Outcomes.RETRY, BrokerOutcomes.BUSY -> {
-                if (current) {
-                    backOff(index, nowNs);
-                }
-            }
-            default -> {
-                if (current && code == BrokerOutcomes.DISKS_FULL && ++batch.fullRefusals < FULL_REFUSALS) {
-                    backOff(index, nowNs);
-                } else if (current) {
-                    onRefused(index, link, new Refusal(code, value), nowNs);
-                }
-            }
+            default -> retries.onSentBack(index, link, new Refusal(code, value), nowNs);
         }
         wake();
     }
@@ -260,12 +229,12 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
 
     /** The oldest batch that may be sent now, which may be a new one. */
     private @Nullable Batch next(long nowNs) {
-        if (nowNs < pausedUntilNs) {
-            resume.ringBy(pausedUntilNs);
+        if (nowNs < deadlines.pausedUntilNs()) {
+            resume.ringBy(deadlines.pausedUntilNs());
             return null;
         }
         int firstQueued = inFlight.firstQueued();
-        if (reopening || endedBy != null || firstQueued >= reach) {
+        if (reopening || endedBy != null || firstQueued >= inFlight.reach()) {
             return null;
         }
         return firstQueued < inFlight.size() ? inFlight.get(firstQueued) : take(nowNs);
@@ -339,58 +308,6 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
         }
     }
 
-    private void onResend(int index, boolean isOwnAnswer, long nowNs) {
-        Batch batch = inFlight.get(index);
-        if (batch.splitFor != null && batch.givenUpFor == null) {
-            replace(index, new Splitter(loop.allocator(), options.compression(), batch, batch.splitFor).split(nowNs));
-            return;
-        }
-        Link carrier = batch.state == State.SENT ? batch.link : null;
-        if (isOwnAnswer
-                || (batch.asksSinceSend > 0
-                        && (carrier == null || deadlines.mayResend(batch, carrier.health(), nowNs)))) {
-            inFlight.requeue(index);
-        }
-    }
-
-    private void onRefused(int index, Link link, Refusal refusal, long nowNs) {
-        Batch batch = inFlight.get(index);
-        if (batch.doubtfulRefusals > 0) {
-            batch.doubtfulRefusals--;
-            inFlight.requeue(index);
-        } else if (batch.givenUpFor == null
-                && new Splitter(loop.allocator(), options.compression(), batch, refusal).helps()) {
-            batch.splitFor = refusal;
-            link.question(Submissions.ASK, this, batch);
-        } else {
-            inFlight.giveUp(index, Causes.refusal(refusal.code(), refusal.value(), batch), nowNs);
-        }
-    }
-
-    private void replace(int index, List<Batch> parts) {
-        Batch whole = inFlight.get(index);
-        long sequence = whole.sequence;
-        for (Batch part : parts) {
-            part.stamp(id(), sequence, home.checksums());
-            sequence += part.messages;
-            outbox.charge(part.bufferedBytes);
-        }
-        whole.moveTo(State.QUEUED);
-        inFlight.replace(index, parts);
-        whole.bytes.release();
-        outbox.delivered(0, whole.bufferedBytes);
-    }
-
-    /** A refused batch waits until those before it have been answered, or for a moment if it is the oldest. */
-    private void backOff(int index, long nowNs) {
-        inFlight.requeue(index);
-        reach = Math.min(reach, Math.max(1, index * 3 / 4));
-        if (index == 0) {
-            long pauseNs = Backoff.pauseNs(MS, 100 * MS, inFlight.get(0).sends);
-            pausedUntilNs = nowNs + Backoff.jitterNs(pauseNs, loop.random());
-        }
-    }
-
     private void onDeadline() {
         long nowNs = loop.nowNs();
         deliver(nowNs);
@@ -442,7 +359,7 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
         }
         if (batches > 0) {
             deadlines.onProgress(nowNs);
-            reach = Math.min(Outcomes.WINDOW_BATCHES, reach + batches);
+            inFlight.widenReach(batches);
             outbox.delivered(messages, bytes);
         }
         if (stopped) {

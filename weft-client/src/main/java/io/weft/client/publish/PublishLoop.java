@@ -18,7 +18,7 @@ import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the publishers of one loop, passes each its reports, and holds what they share: brokers, links and memory. */
-public final class PublishLoop implements Pipeline.Home {
+public final class PublishLoop implements PipelineHome {
     private static final int CALLED_IN_A_TURN = 1024;
     private static final long LONGEST_PAUSE_NS = 1_000_000L;
 
