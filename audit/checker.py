@@ -49,6 +49,8 @@ class Checker(GroupRules, KafkaRules, OperationRules):
         self.check_settings()
         self.check_new_histories()
         self.check_backup()
+        self.check_trim_warnings()
+        self.check_probes()
         for history in self.of_kind("publisher"):
             self.check_outcomes(history)
             self.check_send_order(history)
@@ -61,6 +63,10 @@ class Checker(GroupRules, KafkaRules, OperationRules):
         for history in self.of_kind("search"):
             self.check_searches(history)
             self.check_edges(history)
+        for history in self.of_kind("restarts"):
+            self.check_restarts(history)
+        for history in self.of_kind("kafka-survivor"):
+            self.check_leader_epoch(history)
         for history in self.of_kind("lag"):
             self.check_lag(history)
         for history in self.of_kind("idle-group"):
@@ -153,6 +159,9 @@ class Checker(GroupRules, KafkaRules, OperationRules):
     def span(self, partition, first, end):
         """The indexes in a partition of its messages between two positions."""
         return range(*(bisect_left(self.partition(*partition), p, key=lambda m: m.position) for p in (first, end)))
+
+    def has_holes(self, first, end):
+        return bisect_left(self.holes, first) < bisect_left(self.holes, end)
 
     def check_run(self):
         """Nothing crashed or hung, and the last reader went over all that is left of the log."""
@@ -366,7 +375,7 @@ class Checker(GroupRules, KafkaRules, OperationRules):
             given_up = self.given_up() if history.header.get("style") == "recovered" else ()
             if "partition" in history.header:
                 self.check_resets(history)
-            for kind, time, fields in history.events:
+            for kind, _, fields in history.events:
                 if kind in ("start", "seek", "trimmed"):
                     position, got = int(fields[0]), []
                 elif kind == "message":
@@ -378,9 +387,6 @@ class Checker(GroupRules, KafkaRules, OperationRules):
                            if (topics is None or m.topic in topics)
                            and (partitions == 1 or kafka_hash(m.key) % partitions == partition)
                            and (share is None or shares.get(m.key, share) == share) and m.position not in given_up]
-                    if got != due:
-                        returned = set(got)
-                        due = [p for p in due if p in returned or not self.is_untold_trim(history, p, time)]
                     if got != due or reached < position:
                         self.fail("reader", f"{history.name}, from {position} to {reached}, missed "
                                   f"{sorted(set(due) - set(got))[:5]} and got {got[:5]}...")

@@ -1,11 +1,14 @@
 """A cluster of real node processes on this machine, each in a network namespace of its own."""
 
+import http.client
 import os
 import shutil
 import signal
+import ssl
 import subprocess
 import time
 from collections import defaultdict
+from contextlib import closing
 
 PORT = 28000
 KAFKA_PORT = 28100
@@ -119,6 +122,21 @@ class Cluster:
 
     def data(self, node):
         return self.folder / f"data-{node}"
+
+    def get(self, node, path):
+        """The HTTP status of a node's answer, or 0 if it gave none."""
+        address = (self.network.ip(node), PORT + node)
+        if self.tls:
+            context = ssl.create_default_context(cafile=self.env["WEFT_CA_FILE"])
+            connection = http.client.HTTPSConnection(*address, timeout=30, context=context)
+        else:
+            connection = http.client.HTTPConnection(*address, timeout=30)
+        try:
+            with closing(connection):
+                connection.request("GET", path)
+                return connection.getresponse().status
+        except (OSError, http.client.HTTPException):
+            return 0
 
     def start(self, nodes):
         for node in nodes:

@@ -20,9 +20,9 @@ class Disasters:
         """Stops every node under a client. The body must leave them running in another history."""
         recording = self.recording
         recording.kill_clients()
-        name = recording.start_client("survivor", (), "survivor", tools=recording.tools)
+        name = recording.start_client("survivor", (), "survivor kafka-survivor", tools=recording.tools)
         deadline = time.monotonic() + recording.patience
-        while not any("\nopened" in path.read_text() for path in recording.folder.glob(f"{name}-*.history")):
+        while sum("\nopened" in path.read_text() for path in recording.folder.glob(f"{name}-*.history")) < 2:
             if time.monotonic() > deadline:
                 raise Stuck(f"{name} did not open")
             time.sleep(0.1)

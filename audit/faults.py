@@ -6,12 +6,14 @@ none, so a `flurry` of them may follow each fault without that wait, in the midd
 """
 
 import random
+import re
 import signal
 import threading
 import time
 from contextlib import contextmanager
 
 SCRUB_PAUSE_S, SCRUB_BYTES_S = 10, 16 << 20
+UNREADY_S = 10  # How long a node that is cut off may go on saying that it is ready.
 
 
 class Faults:
@@ -26,7 +28,7 @@ class Faults:
                      self.slow_node, self.wipe_beside_slow_node, self.odd_file, self.change_setting]
         if self.network.can_cut:
             self.deck += [self.partition, self.one_way_cut, self.shatter, self.forget_while_cut,
-                          self.muffle_leader]
+                          self.muffle_leader, self.probe_while_cut]
         if len(cluster.stores) > 2 * cluster.faults + 1:
             self.deck += [self.drain]
         if cluster.tls:
@@ -314,6 +316,24 @@ class Faults:
         self.split([*nodes, near], [*self.rest(nodes), far])
         self.expect_progress(f"with {nodes} cut off")
 
+    def probe_while_cut(self):
+        """Asks every node whether it is ready, as a load balancer does, during a partition and after it."""
+        nodes = self.minority()
+        self.note("probed-partition", nodes)
+        self.split(nodes, self.rest(nodes))
+        self.expect_progress(f"with {nodes} cut off")
+        self.probe(nodes, "cut-off", 503, UNREADY_S)
+        self.probe(self.rest(nodes), "connected", 200, self.recording.patience)
+        self.network.heal()
+        self.probe(self.cluster.nodes, "healed", 200, self.recording.patience)
+
+    def probe(self, nodes, state, expected, within_s):
+        deadline = time.monotonic() + within_s
+        for node in nodes:
+            while (ready := self.cluster.get(node, "/ready")) != expected and time.monotonic() < deadline:
+                time.sleep(0.1)
+            self.recording.history.event("probed", node, state, ready, self.cluster.get(node, "/health"))
+
     def one_way_cut(self):
         nodes = self.minority()
         sources, targets = self.random.sample([nodes, self.rest(nodes)], 2)
@@ -446,6 +466,12 @@ class Faults:
     def trim(self):
         position = self.status["end"] // 3
         self.note("trim", position)
+        group, commit = self.recording.leave_group(
+            "orders", max(self.status["start"], position - self.random.randrange(2000)))
+        asked = time.monotonic_ns()
         self.recording.history.event("trim", position)
-        if self.admin("trim", position).returncode == 0:
+        if (answer := self.admin("trim", position)).returncode == 0:
             self.recording.history.event("trim-done", position)
+            warning = re.search(rf"Group {group} is at \d+, and loses (\w+)|cannot tell", answer.stderr)
+            told = (warning[1] or "unknown") if warning else "none"
+            self.recording.history.event("trim-told", asked, position, "orders", commit, told)

@@ -18,8 +18,8 @@ class GroupRules:
                 latest[stream] = message.position
         offered, committed = self.collect_commits(histories)
         # A member that meets a trim has to seek, and so skips and repeats with good reason.
-        floor = max([self.base] + [int(e.fields[0]) for h in histories for e in h.all("trimmed")])
-        sought = floor > self.base
+        met = max([self.base] + [int(e.fields[0]) for h in histories for e in h.all("trimmed")])
+        floor, sought = max(met, self.beginning_of(histories)), met > self.base
         delivered = set()
         for history in histories:
             self.check_listener(history)
@@ -33,7 +33,7 @@ class GroupRules:
                 stream = self.log[position].key if header["by_key"] else None
                 before = previous[position]
                 if (before is not None and before >= floor and last.get(stream) != before
-                        and offered.get(before, NEVER) > time and not self.is_untold_trim(history, before, time)):
+                        and offered.get(before, NEVER) > time):
                     self.fail("group-skip", f"{history.name} got {position}, but had not just had "
                               f"{before}, and no member had committed that")
                 last[stream] = position
@@ -43,12 +43,19 @@ class GroupRules:
         for position, commits in committed.items():
             if len(commits) > 1 and not sought:
                 self.fail("stale-commit", f"{position} was committed by {[name for _, name in commits]}")
-        missed = [position for position in previous if position >= floor and position not in delivered
-                  and not self.is_untold_trim(histories[0], position, NEVER)]
+        missed = [position for position in previous if position >= floor and position not in delivered]
         if missed and self.finished:
             self.fail("group-skip", f"{header['group']} never got {missed[:5]}, of {len(missed)}")
         self.counts["group joins"] += len(histories)
         self.counts["groups that met a trim"] += sought
+
+    def beginning_of(self, histories):
+        """A new group begins at the log's start as it is when it is first opened. Kafka's members seek to the base."""
+        opened = min(history.time_of("poll") for history in histories)
+        if self.base or opened == NEVER or "-kafka-" in histories[0].name:
+            return self.base
+        delivered = (int(event.fields[0]) for history in histories for event in history.all("message"))
+        return min(self.start_after(opened), min(delivered, default=NEVER))
 
     def collect_commits(self, histories):
         """By position: when a commit that may have covered it began, and those that surely did."""

@@ -1,18 +1,11 @@
 """The checker's rules for what only Kafka's clients are promised."""
 
-from bisect import bisect_left
 from functools import lru_cache
 
 from histories import NEVER, SLACK_NS
 
 
 class KafkaRules:
-    def is_untold_trim(self, history, position, time):
-        """Where the listener cannot know that a trim took a record, the manual lets it go on in silence."""
-        untold = "-kafka-" in history.name and position < self.start_after(time)
-        self.counts["Kafka records trimmed untold"] += untold
-        return untold
-
     def check_repeats(self, history):
         """Without idempotence a record may be stored again, but not after a later one that was acknowledged."""
         later = None
@@ -30,9 +23,39 @@ class KafkaRules:
             if history.header.get("topics") and time > self.run.time_of("newer"):
                 offset, start = int(fields[1]), self.start_after(time)
                 self.counts["Kafka offsets out of range"] += 1
-                if (not self.span((*history.header["topics"], *history.header["partition"]), offset, start)
-                        and bisect_left(self.holes, offset) >= bisect_left(self.holes, start)):
+                if not self.may_have_lost((*history.header["topics"], *history.header["partition"]), offset, start):
                     self.fail("false-reset", f"{history.name} lost nothing from {offset} to {start}")
+
+    def may_have_lost(self, partition, offset, start):
+        return bool(self.span(partition, offset, start)) or self.has_holes(offset, start)
+
+    def check_restarts(self, history):
+        """A consumer that resumes near the trim point is told of any loss, and without one skips nothing."""
+        for _, time, (policy, topic, *numbers) in history.all("restart"):
+            index, count, offset, landed = map(int, numbers)
+            partition, start = (topic, index, count), self.start_after(time)
+            lost = self.may_have_lost(partition, offset, start)
+            skipped = self.span(partition, offset, landed)
+            about = f"{history.name}, with the policy {policy} at {offset} in {partition} and the start at {start},"
+            self.counts[f"Kafka restarts {'after a' if lost else 'with no'} loss"] += 1
+            if landed < 0 and not lost:
+                self.fail("false-reset", f"{about} lost nothing")
+            elif skipped and policy == "none":
+                self.fail("untold-loss", f"{about} passed {len(skipped)} records up to {landed}")
+            elif skipped and not lost:
+                self.fail("reset-skip", f"{about} skipped {len(skipped)} kept records up to {landed}")
+
+    def check_leader_epoch(self, history):
+        """An offset that the new history does not have is neither read from nor committed. One that it has goes on."""
+        for _, time, (offset, poll, commit) in history.all("carried"):
+            changes = [event for event in self.run.all("recovered", "restored") if event.time < time]
+            self.counts[f"Kafka offsets across histories, {poll}"] += 1
+            if int(offset) > int(changes[-1].fields[2]):
+                wrong = (poll, commit) != ("TRUNCATED", "REFUSED")
+            else:  # After a second change its history may be no ancestor of this one.
+                wrong = len(changes) == 1 and (poll, commit) != ("WENT_ON", "COMMITTED")
+            if wrong:
+                self.fail("history", f"{history.name} got {poll} and {commit} for {offset}, after {changes[-1]}")
 
     def check_edges(self, history):
         """A partition's earliest offset hides no kept record, and its latest lies after all that was seen."""

@@ -1,4 +1,4 @@
-"""The checker's rules for rights, the cluster's settings, backups and recoveries."""
+"""The checker's rules for rights, the cluster's settings, trims, probes, backups and recoveries."""
 
 import re
 
@@ -49,6 +49,26 @@ class OperationRules:
             if int(end) < self.end_before(int(began)) or int(start) > self.start_after(done):
                 self.fail("backup", f"it has {start} to {end}, not {self.start_after(done)} "
                           f"to {self.end_before(int(began))}")
+
+    def check_trim_warnings(self):
+        """A trim names a stopped group that loses unread messages, and an exact count is right."""
+        for _, time, (asked, position, topic, commit, told) in self.run.all("trim-told"):
+            first, position = max(int(commit), self.start_before(int(asked))), int(position)
+            unread = len(self.span((topic, 0, 1), first, position))
+            self.counts["warnings of a trim"] += 1
+            if told.isdigit():
+                wrong = int(told) != unread and not self.has_holes(first, position)
+            else:
+                wrong = unread and told == "none"
+            if wrong:
+                self.fail("trim-warning", f"a trim to {position} told {told} of a group that loses {unread}")
+
+    def check_probes(self):
+        """A node that is cut off from a majority comes to say that it is not ready, and later that it is."""
+        for _, _, (node, state, ready, health) in self.run.all("probed"):
+            self.counts["probes of readiness"] += 1
+            if (ready, health) != ("503" if state == "cut-off" else "200", "200"):
+                self.fail("probe", f"node {node}, {state}, answered {ready} at /ready and {health} at /health")
 
     def given_up(self):
         """The positions that a recovery said it would give up."""

@@ -154,7 +154,8 @@ class Recording:
         self.start_client("west", self.hosts[1], common + "read:topics read:share1 "
                           "group:shared:fickle group:exclusive:fickle")
         for host in self.hosts:
-            self.start_client("crowd", host, "crowd-publish:%d:%d read:spot-some" % self.crowd + " read:some" * 6)
+            self.start_client("crowd", host, "crowd-publish:%d:%d read:spot-some" % self.crowd + " read:some" * 6
+                              + " read:topics group:crowded:steady group:crowded:steady group:crowded:fickle")
         if "WEFT_CA_FILE" in self.env:
             self.start_limited_user()
         for name, host in zip(("named1", "named2"), self.hosts):
@@ -178,7 +179,7 @@ class Recording:
         # No link of this host is cut: a request that only the network holds up may land after its retry.
         clients = "switch-topics lag choosing-group:steady"
         if "AUDIT_KAFKA" in self.env:
-            clients += " kafka-search kafka-idle-groups kafka-publish:repeating"
+            clients += " kafka-search kafka-idle-groups kafka-restarts kafka-publish:repeating"
         self.start_client("asker", (), clients, tools=self.tools)
         clients = "choosing-group:fickle choosing-group:fickle"
         if settings["batch.max.bytes"] == "4MiB":
@@ -188,6 +189,8 @@ class Recording:
             env = self.create_user("picky", *(f"--publish={topic}" for topic in ("orders", "trucks", "notes")))
             self.start_client("picky", self.hosts[0], "refused-publish:rights:plain "
                               "refused-publish:rights:stopping", env, self.tools)
+            env = self.create_user("narrow", "--read=trucks", "--read=notes")
+            self.start_client("narrow", self.hosts[1], "read:topics read:spot-topics", env, self.tools)
             self.background(self.overreach, *self.create_watcher())
 
     def start_bulk(self):
@@ -252,6 +255,12 @@ class Recording:
         group = f"watched-{self.base}"
         self.attempt("may", "read", "--group", group, "--topic", "orders", "--from", "end", "--count", 1, "--follow")
         return group, self.create_user("watched", "--watch", group, "--read", "orders")
+
+    def leave_group(self, topic, position):
+        """Makes a group that reads one message from a position on, and stops. Returns its name and its commit."""
+        group = f"left-{self.base}-{next(self.numbers)}"
+        self.attempt("may", "read", "--group", group, "--topic", topic, "--from", position, "--count", 1)
+        return group, json.loads(self.attempt("may", "groups", "describe", group, "--json").stdout)["position"]
 
     def attempt(self, right, *args, env=None, text=None):
         """Repeats a command that was neither granted nor refused, while patience lasts."""
@@ -364,7 +373,10 @@ class Recording:
             self.history.event("fault", "client-kill", "file")
         add_line()
         deadline = time.monotonic() + self.patience
-        while (answer := self.weft(*command, text="".join(lines))).returncode != 0:
+        trust = ()
+        while (answer := self.weft(*command, *trust, text="".join(lines))).returncode != 0:
+            if len(self.builds) > 1 and "--trust-input" in answer.stderr:
+                trust = ("--trust-input",)  # Lines of the old build have been trimmed.
             if time.monotonic() > deadline:
                 raise Stuck(f"weft publish --resume still fails: {answer.stderr}")
         history.event("closed")

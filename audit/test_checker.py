@@ -21,6 +21,9 @@ CORRECT = {
         backup 20 13000000000
         trim 55 1
         trim-done 56 1
+        trim-told 56 55000000000 1 t 0 1
+        probed 57 1 cut-off 503 200
+        probed 58 1 healed 200 200
         bounds 61 60 1 8
         finished 70 8
         given-up 80 2 8
@@ -28,6 +31,20 @@ CORRECT = {
         restored 90 j 0 4""",
     "survivor": """{"kind": "survivor"}
         outlived 82 poll OTHER_HISTORY""",
+    "kafka-survivor": """{"kind": "kafka-survivor"}
+        carried 82 8 WENT_ON COMMITTED
+        carried 91 5 TRUNCATED REFUSED""",
+    "restarts": """{"kind": "restarts"}
+        restart 58 none t 0 1 0 -1
+        restart 58 none t 0 1 1 1
+        restart 59 latest t 0 1 0 6
+        restart 59 latest t 0 1 3 5""",
+    "late": """{"kind": "member", "group": "late", "by_key": true, "topics": ["t"]}
+        opening 57
+        poll 58
+        message 58 1 a1 t/y/2 5 -
+        message 58 2 a3 t/x/4 5 -
+        message 58 5 m0 t/y/8 5 -""",
     "recovered": """{"kind": "reader", "style": "recovered"}
         start 82 1
         message 83 1 a1 t/y/2 5 -
@@ -45,7 +62,7 @@ CORRECT = {
         trimmed 58 1 0
         message 59 1 a1 t/y/2 5 -
         at 59 2
-        seek 59 0
+        seek 59 1
         message 59 1 a1 t/y/2 5 -
         at 59 2""",
     "chooser": """{"kind": "member", "group": "c", "by_key": true, "topics": ["t"]}
@@ -218,7 +235,21 @@ PLANTED = [
     ("edges", ("search", "1 1 6", "1 1 5")),
     ("edges", ("search", "1 1 6", "1 1 9")),
     ("false-reset", ("c-kafka-consumer", "58 1 0", "58 1 1")),
-    ("reader", ("c-kafka-consumer", "seek 59 0\nmessage 59 1 a1 t/y/2 5 -", "seek 59 0")),
+    ("reader", ("c-kafka-consumer", "seek 59 1\nmessage 59 1 a1 t/y/2 5 -", "seek 59 1")),
+    ("reader", ("c-kafka-consumer", "trimmed 58 1 0\n", "")),
+    ("false-reset", ("restarts", "0 1 1 1", "0 1 1 -1")),
+    ("untold-loss", ("restarts", "0 1 0 -1", "0 1 0 1")),
+    ("reset-skip", ("restarts", "0 1 3 5", "0 1 1 6")),
+    ("history", ("kafka-survivor", "TRUNCATED", "WENT_ON")),
+    ("history", ("kafka-survivor", "REFUSED", "COMMITTED")),
+    ("history", ("kafka-survivor", "WENT_ON", "TRUNCATED")),
+    ("trim-warning", ("run", "1 t 0 1", "1 t 0 none")),
+    ("trim-warning", ("run", "1 t 0 1", "1 t 0 2")),
+    ("probe", ("run", "cut-off 503", "cut-off 200")),
+    ("probe", ("run", "healed 200", "healed 503")),
+    ("group-skip", ("late", "message 58 1 a1 t/y/2 5 -\n", "")),
+    ("group-skip", ("late", "opening 57\npoll 58", "opening 5\npoll 6")),
+    ("stale-commit", ("late", "m0 t/y/8 5 -", "m0 t/y/8 5 -\ncommitted 59\npoll 59\nmessage 59 5 m0 t/y/8 5 -\ncommitted 60")),
     ("late-retry", *REPEATING, ("final", "at 63 8", "message 63 8 a1 t/y/2 5 -\nat 63 9")),
     ("listener", ("chooser", "slots 31 1 2", "slots 31 1 3")),
     ("listener", ("chooser", "taken 33 1", "assigned 33 1")),

@@ -31,8 +31,8 @@ import org.apache.kafka.common.utils.Utils;
 final class KafkaClients {
   static final String TOPIC = "orders";
   static final String QUIET = "quiet";
-  private static final String WHOLE_LOG = "__weft_log";
-  private static final Duration POLL = Duration.ofMillis(200);
+  static final String WHOLE_LOG = "__weft_log";
+  static final Duration POLL = Duration.ofMillis(200);
   private final Recorder recorder;
   private final Random random;
 
@@ -238,7 +238,7 @@ final class KafkaClients {
 
   static KafkaConsumer<byte[], byte[]> consumer(Map<String, Object> settings) {
     settings.put("enable.auto.commit", false);
-    settings.put("auto.offset.reset", "none");
+    settings.putIfAbsent("auto.offset.reset", "none");
     settings.put("default.api.timeout.ms", 600_000);
     return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }

@@ -19,13 +19,14 @@ import java.util.stream.Stream;
  *   <li>tail: from the brokers with a small buffer. It dawdles, steps back and jumps to the end, so
  *       that bytes which were pushed ahead go unused;
  *   <li>spot: short reads of history and of the very end, with queries for the bounds;
- *   <li>spot-some: the same, with a filter;
+ *   <li>spot-some, spot-topics: the same, with a filter;
  *   <li>final: everything that is left, from the brokers, after the faults;
  *   <li>recovered, restored: the same, in a later history.
  * </ul>
  */
 final class Reading {
   private static final Duration POLL = Duration.ofMillis(200);
+  private static final List<String> TOPICS = List.of("trucks", "notes");
   private final Recorder recorder;
   private final Random random;
 
@@ -36,7 +37,12 @@ final class Reading {
 
   void run(String style) throws Exception {
     if (style.startsWith("spot")) {
-      spotCheck(style.equals("spot") ? List.of() : someTopics());
+      spotCheck(
+          switch (style) {
+            case "spot-some" -> someTopics();
+            case "spot-topics" -> TOPICS;
+            default -> List.of();
+          });
       return;
     }
     ReaderBuilder builder = recorder.weft.reader();
@@ -47,12 +53,12 @@ final class Reading {
       case "tail" -> builder.useRelays(false).bufferBytes(2 << 20);
       case "rights" -> filter = ",'topics':['orders']";
       case "topics" -> {
-        builder.topics("trucks", "notes");
-        filter = ",'topics':['trucks','notes']";
+        builder.topics(TOPICS.toArray(String[]::new));
+        filter = filterOf(TOPICS);
       }
       case "some" -> {
         List<String> topics = someTopics();
-        builder.topics(topics.toArray(String[]::new)).useRelays(random.nextBoolean());
+        choosePath(builder.topics(topics.toArray(String[]::new)));
         filter = filterOf(topics);
       }
       case "share0", "share1" -> {
@@ -78,6 +84,10 @@ final class Reading {
       reader.close();
       history.event("closed");
     }
+  }
+
+  private ReaderBuilder choosePath(ReaderBuilder builder) {
+    return random.nextInt(3) == 0 ? builder : builder.useRelays(random.nextBoolean());
   }
 
   private List<String> someTopics() {
@@ -128,7 +138,7 @@ final class Reading {
 
   private void readSomeOf(History history, List<String> topics, long start, long end)
       throws Exception {
-    ReaderBuilder builder = recorder.weft.reader().useRelays(random.nextBoolean());
+    ReaderBuilder builder = choosePath(recorder.weft.reader());
     if (!topics.isEmpty()) {
       builder.topics(topics.toArray(String[]::new));
     }

@@ -18,6 +18,8 @@ public final class NewerRecorder extends Recorder {
       case "choosing-group" -> new ChoosingMember(this, random).run("chosen", parts[1]);
       case "lag" -> new LagQuestions(this, random).run();
       case "survivor" -> new Survivor(this).run();
+      case "kafka-survivor" -> new KafkaSurvivor(this).run();
+      case "kafka-restarts" -> new KafkaRestarts(this, random).run();
       default -> super.run(client, random);
     }
   }
