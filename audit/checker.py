@@ -375,7 +375,7 @@ class Checker(GroupRules, KafkaRules, OperationRules):
             given_up = self.given_up() if history.header.get("style") == "recovered" else ()
             if "partition" in history.header:
                 self.check_resets(history)
-            for kind, _, fields in history.events:
+            for kind, time, fields in history.events:
                 if kind in ("start", "seek", "trimmed"):
                     position, got = int(fields[0]), []
                 elif kind == "message":
@@ -387,6 +387,9 @@ class Checker(GroupRules, KafkaRules, OperationRules):
                            if (topics is None or m.topic in topics)
                            and (partitions == 1 or kafka_hash(m.key) % partitions == partition)
                            and (share is None or shares.get(m.key, share) == share) and m.position not in given_up]
+                    if got != due:
+                        returned = set(got)
+                        due = [p for p in due if p in returned or not self.is_untold_trim(history, p, time)]
                     if got != due or reached < position:
                         self.fail("reader", f"{history.name}, from {position} to {reached}, missed "
                                   f"{sorted(set(due) - set(got))[:5]} and got {got[:5]}...")

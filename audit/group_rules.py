@@ -33,7 +33,7 @@ class GroupRules:
                 stream = self.log[position].key if header["by_key"] else None
                 before = previous[position]
                 if (before is not None and before >= floor and last.get(stream) != before
-                        and offered.get(before, NEVER) > time):
+                        and offered.get(before, NEVER) > time and not self.is_untold_trim(history, before, time)):
                     self.fail("group-skip", f"{history.name} got {position}, but had not just had "
                               f"{before}, and no member had committed that")
                 last[stream] = position
@@ -43,7 +43,8 @@ class GroupRules:
         for position, commits in committed.items():
             if len(commits) > 1 and not sought:
                 self.fail("stale-commit", f"{position} was committed by {[name for _, name in commits]}")
-        missed = [position for position in previous if position >= floor and position not in delivered]
+        missed = [position for position in previous if position >= floor and position not in delivered
+                  and not self.is_untold_trim(histories[0], position, NEVER)]
         if missed and self.finished:
             self.fail("group-skip", f"{header['group']} never got {missed[:5]}, of {len(missed)}")
         self.counts["group joins"] += len(histories)

@@ -309,6 +309,13 @@ def main():
     assert "outcome-order" in violations(around_a_loss, kafka), "a success overtook a loss"
     for rule, *edits in PLANTED:
         assert rule in violations(edits, kafka), f"{rule} missed {edits} from Kafka's producer"
+    passed = ("c-kafka-consumer", "trimmed 58 1 0\n", "")
+    retention, calm = ("run", "0}", '0, "may_trim": true}'), ("run", "newer 0", "newer 0\nhealthy 0")
+    later = [("a", "send 1 a0", "send 6 a0"), ("a", "ack 2 a0", "ack 7 a0")]
+    fault = ("run", "trim 55", "fault 53 kill\ntrim 55")
+    assert "reader" in violations([passed, retention, calm, *later]), "a calm cluster must tell of a loss"
+    assert "reader" not in violations([passed, retention, calm, fault, *later])
+    assert "reader" in violations([passed, fault]), "so must an admin's trim"
     harmless = violations([*REPEATING, ("final", "at 63 8", "message 63 8 a3 t/x/4 5 -\nat 63 9")])
     assert not {"late-retry", "duplicate"} & set(harmless), "the last record may be stored again"
     sources = "".join(path.read_text() for path in Path(__file__).parent.glob("*.py"))
