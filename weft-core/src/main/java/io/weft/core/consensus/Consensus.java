@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * run on the root's loop, which never waits for the disk.
  */
 public interface Consensus {
+    /** This release's recoveries lead to this era or a later one. Release 0.1 counted up from 0. */
+    int FIRST_OWN_ERA = 64;
+
     /** Whether this node leads, and has applied everything that earlier leaders committed. It may be out of date. */
     boolean isLeader();
 

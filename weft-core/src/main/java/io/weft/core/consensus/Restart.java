@@ -45,7 +45,7 @@ final class Restart {
     private static final int SPARE_TICKS = 40 * TIMEOUT_TICKS;
 
     /**
-     * A recovery may give up committed entries, so its terms start a new era: the next multiple of this. They then differ
+     * A recovery may give up committed entries, so its terms start a new era: a higher multiple of this. They then differ
      * from any term of a voter that was missing, which drops its log when it is back.
      */
     static final int ERA_TERMS = 1 << 20;
@@ -248,7 +248,7 @@ final class Restart {
         } else if (holder != self.node()) {
             copy(holder);
         } else if (seated.stream().allMatch(now -> isSameBoot(before.get(now.node()), now))) {
-            int term = Math.max(highestTerm + 1, obstacle.isEmpty() ? 0 : Math.multiplyExact(era(best) + 1, ERA_TERMS));
+            int term = Math.max(highestTerm + 1, obstacle.isEmpty() ? 0 : Math.multiplyExact(Math.max(era(best) + 1, Consensus.FIRST_OWN_ERA), ERA_TERMS));
             finish(Objects.requireNonNull(image).withTermAtLeast(term), seat);
         } else {
             loop.execute(() -> new Round().start());

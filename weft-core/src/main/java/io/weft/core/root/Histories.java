@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import io.weft.core.consensus.Consensus;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.MemberMessages.AcceptRollback;
@@ -97,6 +98,10 @@ final class Histories implements RootPart {
             set(Lineage.first(history, command.era, SERIAL_STEP + command.log % FIRST_SERIALS, machine.wallMs()));
         } else if (known == null) {
             set(Lineage.inherited(members.clusterId(), command.era));
+            if (command.era >= Consensus.FIRST_OWN_ERA) {
+                // It was recovered during the upgrade, when no history could be stored.
+                branch(command.log);
+            }
         } else if (known.era() < command.era) {
             follow(known, history, command.era, command.log);
             members.endAll();

@@ -3,6 +3,9 @@ package io.weft.testing.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.testing.cluster.SimCluster;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.weft.client.Weft;
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,6 +76,25 @@ class FormatsTest {
         SimCluster cluster = StoredCluster.restore(files);
         StoredCluster.check(cluster);
         assertThat(cluster.metric("weft.root.damaged.logs")).isOne();
+    }
+
+    /** Node 3 has not run this release yet, so the upgrade ends only when it is back. */
+    @Test
+    void aRecoveryDuringAnUpgradeBeginsItsHistoryWhenTheUpgradeEnds() throws IOException {
+        SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0.1.0.zip")));
+        List.of(1, 2).forEach(cluster::start);
+        cluster.world().run(Duration.ofSeconds(2));
+        cluster.await(cluster.client("operator").admin().recover());
+        cluster.awaitStatus("it has recovered", report -> report.rootLeader() != 0);
+        cluster.world().run(Duration.ofSeconds(2));
+        Weft early = cluster.client("early");
+        String inherited = cluster.await(early.historyAsync());
+
+        cluster.start(3);
+        cluster.world().run(Duration.ofSeconds(5));
+        assertThat(cluster.await(cluster.client("late").historyAsync())).isNotEqualTo(inherited);
+        assertThatThrownBy(() -> cluster.await(early.log().boundsAsync())).hasMessageContaining("replaced or recovered");
+        StoredCluster.check(cluster);
     }
 
     static List<Path> storedDataOpens() throws IOException {

@@ -133,6 +133,13 @@ public final class StoredCluster {
 
     /** Starts the nodes on these files. */
     public static SimCluster restore(SortedMap<String, byte[]> files) throws IOException {
+        SimCluster cluster = load(files);
+        cluster.ids().forEach(cluster::start);
+        return cluster;
+    }
+
+    /** Nodes that have these files and are not running. */
+    static SimCluster load(SortedMap<String, byte[]> files) throws IOException {
         SimCluster cluster = newCluster();
         for (Map.Entry<String, byte[]> stored : files.entrySet()) {
             String[] nodeAndPath = stored.getKey().split("/", 2);
@@ -141,7 +148,6 @@ public final class StoredCluster {
                 file.write(0, Unpooled.wrappedBuffer(stored.getValue()));
             }
         }
-        cluster.ids().forEach(cluster::start);
         return cluster;
     }
 
