@@ -1,5 +1,7 @@
 # 301. What to say when a loss to a trim cannot be known
 
+Entry 306 replaces the choice made here: the steering let consumers skip kept records.
+
 **Problem.** The summaries erred towards "nothing lost". So a real loss went untold if it lay inside a joined run, in a hole, in messages
 that were not sorted into partitions yet, or below what release 0.1 had trimmed. `KafkaBoundsTest.aBusyPartition...` fetched at a trimmed
 record of a partition with 20,000, and got no error.

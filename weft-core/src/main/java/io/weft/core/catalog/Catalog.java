@@ -73,6 +73,10 @@ public final class Catalog implements RootPart {
         this.losses = new Losses(root, closed, unclosed, copies);
     }
 
+    public Retention retention() {
+        return retention;
+    }
+
     /** Whether {@link #reference} would take a record of this segment. */
     public boolean isOpen(long segment) {
         return unclosed.contains(segment);

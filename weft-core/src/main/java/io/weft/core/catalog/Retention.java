@@ -26,8 +26,11 @@ import java.util.function.BooleanSupplier;
  * <p>Trimming by size happens in the step that closes a segment, so it cannot fall behind. Trimming by time uses no time
  * of day: the log has its own clock, which each leader advances by its monotonic clock. It stands still while there is
  * no leader, so a message may be trimmed late but never early. Both limits are the cluster's settings, and no node's.
+ *
+ * <p>If trims are prepared, the leader carries them out once they are {@link #due}, and the above happens only to those that are
+ * 30 s or an eighth of the size late.
  */
-final class Retention {
+public final class Retention {
     static final String BY_ADMIN = "an admin's request";
 
     /** The most marks that one period of retention holds. */
@@ -35,6 +38,11 @@ final class Retention {
 
     /** One command deletes no more segments than this, so that epochs are not held up. The next one goes on. */
     private static final int MAX_TRIMMED_AT_ONCE = 2048;
+
+    /** How late a trim by time may be while it is prepared. */
+    public static final long GRACE_MS = 30_000;
+
+    private static final int GRACE_SHARE_OF_BYTES = 8;
 
     private static final long NS_PER_MS = 1_000_000;
 
@@ -46,6 +54,7 @@ final class Retention {
     private Settings inForce = new Settings(Map.of());
     private final SettingsInForce.Follower settings = new SettingsInForce.Follower(inForce, now -> inForce = now);
     private Observer observer = (cause, from, to) -> {};
+    private BooleanSupplier prepared = () -> false;
     private long clockMs;
 
     /** Hears that the trim point has moved. */
@@ -68,6 +77,39 @@ final class Retention {
     void register(Requests requests) {
         requests.command(AdminMessages.Trim.class, this::trim);
         requests.command(AgeLog.class, this::age);
+    }
+
+    /** Says from the root's state alone whether the leader prepares trims. */
+    public void waitWhile(BooleanSupplier trimsArePrepared) {
+        prepared = trimsArePrepared;
+    }
+
+    /** Where the log should begin next. It is above the trim point only if a limit has been passed. */
+    public long due() {
+        boolean tooLarge = root.view().members().keySet().stream().anyMatch(node -> closed.batchBytesOn(node) > limitOf(node));
+        return Math.max(dueByTime(), tooLarge ? closed.lowestMark(Kind.BATCHES) + 1 : 0);
+    }
+
+    /** From a command: trims to a position that was due, unless a setting has changed since. */
+    public AdminMessages.Trimmed trimDue(long position) {
+        if (position <= due()) {
+            trimTo(position, position <= dueByTime() ? byTime() : "retention.bytes");
+            marks.removeIf(mark -> mark.end <= floor(Kind.BATCHES));
+        }
+        return new AdminMessages.Trimmed(floor(Kind.BATCHES));
+    }
+
+    private long dueByTime() {
+        long retentionMs = inForce().get(StoreSettings.RETENTION_TIME) / NS_PER_MS;
+        return marks.stream()
+                .takeWhile(mark -> clockMs - mark.clockMs > retentionMs)
+                .mapToLong(TimeMark::end)
+                .max()
+                .orElse(0);
+    }
+
+    private String byTime() {
+        return "retention.time, which is " + inForce().text(StoreSettings.RETENTION_TIME);
     }
 
     long floor(Kind kind) {
@@ -110,16 +152,20 @@ final class Retention {
 
     /** Trims the log until a node is within its limit. */
     void fit(int node) {
-        long limit = limitOf(node);
-        if (closed.batchBytesOn(node) > limit) {
+        if (isOverLimit(node)) {
             long before = floor(Kind.BATCHES);
-            trimWhile(() -> closed.batchBytesOn(node) > limit);
-            tell("retention.bytes, which allows node " + node + " " + limit + " bytes", before);
+            trimWhile(() -> isOverLimit(node));
+            tell("retention.bytes, which allows node " + node + " " + limitOf(node) + " bytes", before);
         }
     }
 
     boolean isOverLimit() {
-        return root.view().members().keySet().stream().anyMatch(node -> closed.batchBytesOn(node) > limitOf(node));
+        return root.view().members().keySet().stream().anyMatch(this::isOverLimit);
+    }
+
+    private boolean isOverLimit(int node) {
+        long limit = limitOf(node);
+        return closed.batchBytesOn(node) - limit > (prepared.getAsBoolean() ? limit / GRACE_SHARE_OF_BYTES : 0);
     }
 
     private long limitOf(int node) {
@@ -185,7 +231,8 @@ final class Retention {
         }
     }
 
-    private AdminMessages.Trimmed trim(AdminMessages.Trim command) {
+    /** From a command. */
+    public AdminMessages.Trimmed trim(AdminMessages.Trim command) {
         if (command.position() > root.end()) {
             throw new Refusal(
                     Failure.Code.INVALID,
@@ -206,10 +253,8 @@ final class Retention {
             marks.add(new TimeMark(clockMs, command.end));
         }
         while (!marks.isEmpty()
-                && clockMs - marks.getFirst().clockMs > retentionMs
-                && trimTo(
-                        marks.getFirst().end,
-                        "retention.time, which is " + inForce().text(StoreSettings.RETENTION_TIME))) {
+                && clockMs - marks.getFirst().clockMs > retentionMs + (prepared.getAsBoolean() ? GRACE_MS : 0)
+&& trimTo(marks.getFirst().end, byTime())) {
             marks.removeFirst();
         }
         if (upgraded) {

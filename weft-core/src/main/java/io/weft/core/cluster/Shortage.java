@@ -40,6 +40,10 @@ public record Shortage(Level level, long epochBytes) {
         return fact == null ? NONE : fact;
     }
 
+    public static boolean isIn(ClusterView view) {
+        return in(view).level != Level.NONE;
+    }
+
     /** What follows this one, if there is no room and so much waits for the archive. */
     public Shortage next(long waitingBytes) {
         if (level == Level.NONE) {

@@ -1,10 +1,10 @@
 package io.weft.core.summary;
 
 import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.Shortage;
 import io.weft.core.summary.TallyMessages.AskDoubts;
 import io.weft.core.summary.TallyMessages.Doubts;
 import io.weft.core.summary.TallyMessages.NamedEdge;
-import io.weft.core.summary.TallyMessages.SetEdges;
 import io.weft.protocol.summary.Contents;
 import io.weft.protocol.summary.SummaryMessages.Edge;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
@@ -22,10 +22,11 @@ import java.util.stream.IntStream;
 
 /**
  * Reads backwards from a coming trim point, to find each Kafka partition's last message below it where the tracks are too coarse.
- * The trim goes ahead after a second, with whatever has been found.
+ * The trim goes ahead after five seconds, or one if the brokers are out of room, with whatever has been found.
  */
 final class EdgeScan {
-    private static final long PATIENCE_NS = 1_000_000_000;
+    private static final long PATIENCE_NS = 5_000_000_000L;
+    private static final long HURRIED_NS = 1_000_000_000;
     private static final long FIRST_STEP = 1 << 10;
 
     private final Cluster cluster;
@@ -33,15 +34,15 @@ final class EdgeScan {
     private final long lowest;
     private final long to;
     private final long deadlineNs;
-    private final Runnable onDone;
+    private final Consumer<List<NamedEdge>> onDone;
     private final Map<String, long[]> ends = new TreeMap<>();
 
-    private EdgeScan(Cluster cluster, SummaryReader reader, Doubts doubts, long to, Runnable onDone) {
+    private EdgeScan(Cluster cluster, SummaryReader reader, Doubts doubts, long to, Consumer<List<NamedEdge>> onDone) {
         this.cluster = cluster;
         this.reader = reader;
         this.lowest = doubts.from();
         this.to = to;
-        this.deadlineNs = cluster.loop().nowNs() + PATIENCE_NS;
+        this.deadlineNs = cluster.loop().nowNs() + (Shortage.isIn(cluster.view()) ? HURRIED_NS : PATIENCE_NS);
         this.onDone = onDone;
         doubts.topics().forEach(topic -> ends.put(topic.topic(), new long[topic.partitions()]));
     }
@@ -73,7 +74,7 @@ final class EdgeScan {
 
     /** It fails only if the root cannot be asked. */
     static void start(
-            Cluster cluster, SummaryReader reader, long position, Runnable onDone, Consumer<Failure> onFailure) {
+            Cluster cluster, SummaryReader reader, long position, Consumer<List<NamedEdge>> onDone, Consumer<Failure> onFailure) {
         cluster.askRoot(
                 new AskDoubts(position),
                 doubts -> new EdgeScan(cluster, reader, doubts, position, onDone).readBelow(position),
@@ -112,7 +113,7 @@ final class EdgeScan {
 
     private void finish(long from) {
         if (from == to) {
-            onDone.run();
+            onDone.accept(List.of());
             return;
         }
         List<NamedEdge> edges = ends.entrySet().stream()
@@ -125,6 +126,6 @@ final class EdgeScan {
                                         .map(end -> Math.max(from, end))
                                         .toArray())))
                 .toList();
-        cluster.askRoot(new SetEdges(edges), done -> onDone.run(), failure -> onDone.run());
+        onDone.accept(edges);
     }
 }

@@ -4,6 +4,8 @@ import static io.weft.protocol.summary.SummaryMessages.MAX_GROUPS_ASKED;
 import static io.weft.protocol.summary.SummaryMessages.MAX_PARTITIONS_ASKED;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 
+import io.weft.core.summary.TallyMessages.NamedEdge;
+import io.weft.core.summary.TallyMessages.TrimAtEdges;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
@@ -106,18 +108,26 @@ public final class SummaryService {
             if (!FrontRoutes.isAdmin(reply)) {
                 return;
             }
-            Runnable trim = () -> cluster.askRoot(request, reply::send, reply::fail);
             if (cluster.view().upgraded()) {
-                execute(reader -> EdgeScan.start(
-                        joined().cluster,
-                        reader,
+                findEdges(
                         request.position(),
-                        () -> front.loop().execute(trim),
-                        failure -> front.loop().execute(() -> reply.fail(failure))));
+                        front.loop(),
+                        edges -> cluster.askRoot(new TrimAtEdges(request.position(), true, edges), reply::send, reply::fail),
+                        reply::fail);
             } else {
-                trim.run();
+                cluster.askRoot(request, reply::send, reply::fail);
             }
         });
+    }
+
+    /** From any loop. Reads what a trim would leave in doubt, and answers on the given loop. */
+    void findEdges(long position, Loop on, Consumer<List<NamedEdge>> onFound, Consumer<Failure> onFailure) {
+        execute(reader -> EdgeScan.start(
+                joined().cluster,
+                reader,
+                position,
+                edges -> on.execute(() -> onFound.accept(edges)),
+                failure -> on.execute(() -> onFailure.accept(failure))));
     }
 
     /** For the root's tracks. */

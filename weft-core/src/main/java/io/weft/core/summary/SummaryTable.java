@@ -3,6 +3,9 @@ package io.weft.core.summary;
 import static io.weft.core.summary.TallyMessages.WHOLE_TOPIC;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 
+import io.weft.core.catalog.Retention;
+import io.weft.protocol.admin.AdminMessages.Trim;
+import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Requests;
@@ -18,7 +21,7 @@ import io.weft.core.summary.TallyMessages.FillSummary;
 import io.weft.core.summary.TallyMessages.NamedTrack;
 import io.weft.core.summary.TallyMessages.PartitionTopics;
 import io.weft.core.summary.TallyMessages.RoomForPartitions;
-import io.weft.core.summary.TallyMessages.SetEdges;
+import io.weft.core.summary.TallyMessages.TrimAtEdges;
 import io.weft.core.summary.TallyMessages.StoredSummary;
 import io.weft.core.summary.TallyMessages.StoredTotals;
 import io.weft.protocol.front.Buckets;
@@ -59,6 +62,7 @@ public final class SummaryTable implements RootPart {
     private final RootState root;
     private final SummaryService service;
     private final TopicList list;
+    private final Retention retention;
     private final Map<String, TopicTracks> topics = new TreeMap<>();
     private final Holes holes = new Holes();
 
@@ -89,7 +93,9 @@ public final class SummaryTable implements RootPart {
     /** Positions that must be read from the log. */
     record Range(long from, long to) {}
 
-    public SummaryTable(RootState root, SummaryService service, TopicList list) {
+    public SummaryTable(RootState root, SummaryService service, TopicList list, Retention retention) {
+        this.retention = retention;
+        retention.waitWhile(this::hasKafkaTopics);
         this.list = list;
         this.root = root;
         this.service = service;
@@ -105,7 +111,7 @@ public final class SummaryTable implements RootPart {
         requests.command(AddSummary.class, this::add);
         requests.command(FillSummary.class, this::fill);
         requests.command(PartitionTopics.class, this::partition);
-        requests.command(SetEdges.class, this::setEdges);
+        requests.command(TrimAtEdges.class, this::trim);
         requests.query(AskRoomForPartitions.class, this::room);
         requests.query(AskDoubts.class, this::doubts);
         requests.query(AskStoredSummary.class, this::summarize);
@@ -115,6 +121,7 @@ public final class SummaryTable implements RootPart {
     @Override
     public void lead(Leadership leadership) {
         new Collector(leadership, root, this, service).start();
+        new TrimPreparer(leadership, root, this, service, retention).start();
     }
 
     @Override
@@ -173,6 +180,19 @@ public final class SummaryTable implements RootPart {
         return partitioning;
     }
 
+    /** Whether it has ever had one. */
+    boolean hasKafkaTopics() {
+        return partitioning > 0;
+    }
+
+    /** Whether every kept message below a position is in its partition's track. */
+    boolean isWholeBelow(long position) {
+        long start = root.view().start();
+        return position <= covered
+                && holes.endBelow(position) <= start
+                && topics.values().stream().allMatch(topic -> topic.unsortedEnd <= start);
+    }
+
     /** The topics that have more than one partition. */
     List<Partitioned> partitioned() {
         return topics.entrySet().stream()
@@ -187,7 +207,7 @@ public final class SummaryTable implements RootPart {
      */
     @Nullable
     Range lacking() {
-        if (!asked && partitioning == 0) {
+        if (!asked && !hasKafkaTopics()) {
             return null;
         }
         long holesEnd = holes.endBelow(Long.MAX_VALUE);
@@ -375,9 +395,13 @@ public final class SummaryTable implements RootPart {
                 topic -> to > covered ? to : topic.blindEnd(to, holes));
     }
 
-    private Done setEdges(SetEdges command) {
-        command.edges().forEach(named -> find(named.topic()).setEdge(named.edge()));
-        return new Done();
+    private Trimmed trim(TrimAtEdges command) {
+        long before = root.view().start();
+        Trimmed trimmed = command.byAdmin() ? retention.trim(new Trim(command.position())) : retention.trimDue(command.position());
+        if (root.view().start() > before) {
+            command.edges().forEach(named -> find(named.topic()).setEdge(named.edge()));
+        }
+        return trimmed;
     }
 
     private StoredTotals totals() {

@@ -1,5 +1,6 @@
 package io.weft.core.summary;
 
+import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.core.cluster.Upgrade;
 import io.weft.protocol.summary.SummaryMessages.Edge;
 import io.weft.protocol.summary.SummaryMessages.NamedCount;
@@ -61,8 +62,9 @@ final class TallyMessages {
     /** Reading the log from {@code from} on settles all that can be settled. */
     record Doubts(long from, List<Partitioned> topics) {}
 
-    @Tag(0xA27C50D9)
-    record SetEdges(List<NamedEdge> edges) implements Request<Done>, Upgrade.Required {}
+    /** Trims the log, and in the same step notes what each partition has lost. */
+    @Tag(0x5C19E7B3)
+    record TrimAtEdges(long position, boolean byAdmin, List<NamedEdge> edges) implements Request<Trimmed>, Upgrade.Required {}
 
     record NamedEdge(String topic, Edge edge) {}
 

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares summaries with what publishers were told. */
@@ -100,7 +101,7 @@ class SummaryTest {
         assertThat(cluster.metric("weft.summary.scanned")).isLessThan(2.0 * log.size());
     }
 
-    /** Retention does not wait for anything, so it may take what the summaries have only roughly, or not at all. */
+    /** Until there are partitions retention waits for nothing, so it takes what the summaries have only roughly, or not at all. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2})
     void noLossToRetentionIsHiddenThoughItTakesHolesAndUnsortedMessages(long seed) {
@@ -121,6 +122,21 @@ class SummaryTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"retention.time, 1s", "retention.bytes, 256KiB"})
+    void retentionLeavesNoDoubtAboutWhatEachPartitionLost(String key, String value) {
+        start(6);
+        setPartitions();
+        cluster.await(weft.admin().changeSettings(Map.of(key, value)));
+        int victim = cluster.status().rootLeader();
+        cluster.world().after(Duration.ofMillis(2500), cluster.machine(victim)::kill);
+        for (int round = 0; round < 40; round++) {
+            publish(150);
+            assertLossesAreKnown();
+        }
+        assertThat(summarize().get(0).contents(0).start()).isGreaterThan(log.size() / 2);
+    }
+
     @Test
     void anAdminsTrimLeavesNoDoubtAboutWhatEachPartitionLost() {
         start(4);
@@ -130,17 +146,22 @@ class SummaryTest {
         publish(1500);
         for (long position : List.of(log.lastKey() / 3, log.lastKey() / 3 + 2, log.lastKey() - 9)) {
             cluster.await(weft.admin().trim(position));
-            List<Summary> summaries = summarize();
+assertThat(summarize().get(0).contents(0).start()).isEqualTo(position);
+assertLossesAreKnown();
+}
+}
+
+private void assertLossesAreKnown() {
+List<Summary> summaries = summarize();
             for (int topic = 0; topic < TOPICS.size(); topic++) {
                 for (int partition = 0; partition < TOPICS.get(topic).partitions(); partition++) {
                     Contents contents = summaries.get(topic).contents(partition);
                     assertThat(List.of(contents.earliest(), contents.endOfLoss()))
                             .containsOnly(
-                                    positions(TOPICS.get(topic), partition).lower(position) + 1);
+                                    Objects.requireNonNullElse(positions(TOPICS.get(topic), partition).lower(contents.start()), -1L) + 1);
                 }
             }
-        }
-    }
+}
 
     @Test
     void withLittleMemoryPartitionsAreRefusedAndNotesLeftOutButNoAnswerIsWrong() {
