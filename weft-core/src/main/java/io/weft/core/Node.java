@@ -161,7 +161,7 @@ public final class Node {
         Checkpoints checkpoints = root.add(new Checkpoints(catalog));
         EpochLog log = root.add(new EpochLog(host, agent, root, catalog, checkpoints::lowestReplayEpoch));
         TopicRegistry topics = root.add(new TopicRegistry(root.state()));
-        root.add(new UserTable(host.settings()));
+        root.add(new UserTable(host.settings())).setTopics(() -> topics.names().topics());
         root.add(new NodeKeys(root.state()));
         root.add(new SettingsRegistry(root.state()));
         SummaryTable table = root.add(new SummaryTable(root.state(), summaries, topics, catalog.retention()));

@@ -13,6 +13,7 @@ import io.weft.protocol.admin.AccessMessages.RevokeUser;
 import io.weft.protocol.admin.AccessMessages.Rights;
 import io.weft.protocol.admin.AccessMessages.User;
 import io.weft.protocol.admin.AccessMessages.Users;
+import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
@@ -20,8 +21,11 @@ import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * The root's table of users, their rights and the hashes of their tokens.
@@ -46,6 +50,12 @@ public final class UserTable implements RootPart {
 
     private final String firstTokenHash;
     private final SortedMap<String, User> users = new TreeMap<>();
+    private Supplier<List<String>> topics = List::of;
+
+    /** By their read scopes, the users as of {@code scopedVersion}. */
+    private Map<Long, String> scoped = Map.of();
+
+    private long scopedVersion;
     private long version;
     private long revocations;
 
@@ -54,6 +64,10 @@ public final class UserTable implements RootPart {
 
     public UserTable(Settings settings) {
         firstTokenHash = settings.get(FIRST_TOKEN_HASH);
+    }
+
+    public void setTopics(Supplier<List<String>> listed) {
+        topics = listed;
     }
 
     @Override
@@ -67,6 +81,7 @@ public final class UserTable implements RootPart {
         requests.command(AddUser.class, this::add);
         requests.command(RevokeUser.class, this::revoke);
         requests.query(ListUsers.class, query -> list(query.knownVersion()));
+        requests.query(ReadableTopics.class, this::readable);
     }
 
     @Override
@@ -96,6 +111,25 @@ public final class UserTable implements RootPart {
 
     Users list(long knownVersion) {
         return new Users(version, revocations, knownVersion == version ? List.of() : List.copyOf(users.values()));
+    }
+
+    private ReadableTopics.Found readable(ReadableTopics query) {
+        if (scopedVersion != version) {
+            scopedVersion = version;
+            scoped = users.values().stream()
+                    .collect(Collectors.toMap(
+                            user -> new UserPrincipal(user).readScope(), User::name, (one, other) -> one));
+        }
+        User user = users.get(scoped.getOrDefault(query.readScope(), ""));
+        if (user == null) {
+            return new ReadableTopics.Found(false, List.of());
+        }
+        UserPrincipal reader = new UserPrincipal(user);
+        return new ReadableTopics.Found(
+                true,
+                topics.get().stream()
+                        .filter(topic -> reader.may(Right.READ, topic))
+                        .toList());
     }
 
     Done addFirstAdmin(AddFirstAdmin command) {

@@ -128,7 +128,7 @@ public final class TopicRegistry implements RootPart, SummaryTable.TopicList {
         return new ListTopics.Names(deleted);
     }
 
-    private ListTopics.Names names() {
+    public ListTopics.Names names() {
         return new ListTopics.Names(List.copyOf(topics));
     }
 }

@@ -86,7 +86,8 @@ public final class Retention {
 
     /** Where the log should begin next. It is above the trim point only if a limit has been passed. */
     public long due() {
-        boolean tooLarge = root.view().members().keySet().stream().anyMatch(node -> closed.batchBytesOn(node) > limitOf(node));
+        boolean tooLarge =
+                root.view().members().keySet().stream().anyMatch(node -> closed.batchBytesOn(node) > limitOf(node));
         return Math.max(dueByTime(), tooLarge ? closed.lowestMark(Kind.BATCHES) + 1 : 0);
     }
 
@@ -254,7 +255,7 @@ public final class Retention {
         }
         while (!marks.isEmpty()
                 && clockMs - marks.getFirst().clockMs > retentionMs + (prepared.getAsBoolean() ? GRACE_MS : 0)
-&& trimTo(marks.getFirst().end, byTime())) {
+                && trimTo(marks.getFirst().end, byTime())) {
             marks.removeFirst();
         }
         if (upgraded) {

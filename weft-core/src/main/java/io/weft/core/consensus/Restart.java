@@ -248,7 +248,11 @@ final class Restart {
         } else if (holder != self.node()) {
             copy(holder);
         } else if (seated.stream().allMatch(now -> isSameBoot(before.get(now.node()), now))) {
-            int term = Math.max(highestTerm + 1, obstacle.isEmpty() ? 0 : Math.multiplyExact(Math.max(era(best) + 1, Consensus.FIRST_OWN_ERA), ERA_TERMS));
+            int term = Math.max(
+                    highestTerm + 1,
+                    obstacle.isEmpty()
+                            ? 0
+                            : Math.multiplyExact(Math.max(era(best) + 1, Consensus.FIRST_OWN_ERA), ERA_TERMS));
             finish(Objects.requireNonNull(image).withTermAtLeast(term), seat);
         } else {
             loop.execute(() -> new Round().start());

@@ -69,6 +69,13 @@ public final class Coordinator implements Tenant<GroupTable> {
     @Tag(0x8372352B)
     record ListBuckets(int firstBucket, int endBucket) implements Request<GroupNames> {}
 
+    /** Describes a group for the counting of its lag. */
+    @Tag(0x6E2D41A9)
+    public record DescribeReading(String group) implements GroupRequest<Reading> {}
+
+    /** {@code readScope} is that of its latest join. */
+    public record Reading(GroupState state, long readScope) {}
+
     @Override
     public GroupTable newState() {
         return new GroupTable(upgraded);
@@ -90,6 +97,10 @@ public final class Coordinator implements Tenant<GroupTable> {
         route(routes, lane, DeleteGroup.class, this::delete);
         route(routes, lane, CommitOffsets.class, Coordinator::commitOffsets);
         route(routes, lane, DescribeGroup.class, Coordinator::describe);
+        route(routes, lane, DescribeReading.class, (bucket, describe) -> {
+            Group group = existing(bucket, describe.group());
+            return new Reading(group.state(), group.readScope());
+        });
         route(
                 routes,
                 lane,

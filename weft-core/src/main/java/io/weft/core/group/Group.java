@@ -169,6 +169,10 @@ final class Group {
         return bytes + (join ? MEMBER_BYTES + (members.isEmpty() ? TABLES_BYTES : 0) : 0);
     }
 
+    long readScope() {
+        return readScope;
+    }
+
     long generation() {
         return generation;
     }

@@ -1,10 +1,10 @@
 package io.weft.core.root;
 
-import io.weft.core.consensus.Consensus;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.MemberMessages.AcceptRollback;
 import io.weft.core.cluster.ViewChange;
+import io.weft.core.consensus.Consensus;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.protocol.net.History;
 import io.weft.protocol.wire.Done;

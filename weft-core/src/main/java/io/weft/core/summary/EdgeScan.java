@@ -74,7 +74,11 @@ final class EdgeScan {
 
     /** It fails only if the root cannot be asked. */
     static void start(
-            Cluster cluster, SummaryReader reader, long position, Consumer<List<NamedEdge>> onDone, Consumer<Failure> onFailure) {
+            Cluster cluster,
+            SummaryReader reader,
+            long position,
+            Consumer<List<NamedEdge>> onDone,
+            Consumer<Failure> onFailure) {
         cluster.askRoot(
                 new AskDoubts(position),
                 doubts -> new EdgeScan(cluster, reader, doubts, position, onDone).readBelow(position),

@@ -6,6 +6,7 @@ import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.KafkaGroups;
+import io.weft.core.access.ReadableTopics;
 import io.weft.core.summary.Backlog.Key;
 import io.weft.core.summary.Backlog.Marks;
 import io.weft.protocol.batch.Topics;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The backlogs that make up one group's lag, and its members' or partitions'. */
 final class GroupBacklog {
@@ -29,26 +31,39 @@ final class GroupBacklog {
 
     private final String name;
 
+    /** Whether it is known which topics the group reads. Otherwise all are counted. */
+    private final boolean topicsKnown;
+
+    /** Whether it has a position, or an offset for a Kafka partition. */
+    private final boolean positioned;
+
     /**
+     * @param readable what its rights allow, if they are limited and it names no topics
      * @param partitionCounts the offsets of {@link KafkaGroups#PARTITION_COUNTS}
      * @param backlogs gives equal keys the same backlog
      */
     GroupBacklog(
             String name,
             GroupState state,
+            ReadableTopics.@Nullable Found readable,
             boolean withShares,
             Map<String, Offset> partitionCounts,
             Function<Key, Backlog> backlogs) {
         this.name = name;
+        this.topicsKnown = readable == null || readable.known();
         Map<String, Offset> offsets = KafkaGroups.byName(state.offsets());
         hasMembers = state.members().length > 0 || !KafkaGroups.members(offsets).isEmpty();
         if (Arrays.stream(state.positions()).allMatch(position -> position == NO_POSITION)) {
             KafkaGroups.partitionOffsets(offsets)
                     .forEach((partition, offset) -> addPartition(partition, offset, partitionCounts, backlogs));
             shares.keySet().removeIf(any -> !withShares);
+            positioned = !whole.isEmpty();
             return;
         }
-        List<String> topics = state.topics().isEmpty() ? List.of(WHOLE_LOG) : state.topics();
+        positioned = true;
+        List<String> topics = readable != null && topicsKnown
+                ? readable.topics()
+                : state.topics().isEmpty() ? List.of(WHOLE_LOG) : state.topics();
         Function<Marks, List<Backlog>> ofTopics = marks -> topics.stream()
                 .map(topic -> backlogs.apply(new Key(new Partitioned(topic, 1), 0, marks)))
                 .toList();
@@ -63,10 +78,18 @@ final class GroupBacklog {
         }
     }
 
+    boolean hasLag() {
+        return positioned;
+    }
+
     Lag lag() {
         List<NamedCount> counts = new ArrayList<>();
         shares.forEach((share, backlogs) -> counts.add(new NamedCount(share, sum(backlogs))));
-        return new Lag(name, sum(whole), whole.stream().allMatch(Backlog::isExact), counts);
+        return new Lag(
+                name,
+                sum(whole),
+                whole.stream().allMatch(Backlog::isExact) && (topicsKnown || sum(whole) == 0),
+                counts);
     }
 
     private void addPartition(

@@ -2,10 +2,11 @@ package io.weft.core.summary;
 
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.KafkaGroups;
+import io.weft.core.access.ReadableTopics;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ShardRouter;
+import io.weft.core.group.Coordinator.DescribeReading;
 import io.weft.protocol.front.Buckets;
-import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Reply;
@@ -20,9 +21,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts groups' unread messages: it gets their positions from the shards, then their topics' summaries, and has a {@link
@@ -35,6 +37,7 @@ final class LagCounter {
     /** With its part of the summaries. */
     private static final int BACKLOG_BYTES = 512;
 
+    private final Cluster cluster;
     private final SummaryReader reader;
     private final ShardRouter shards;
     private final LagRefiner refiner;
@@ -42,6 +45,7 @@ final class LagCounter {
     private final ArrayDeque<Question> questions = new ArrayDeque<>();
 
     LagCounter(Cluster cluster, SummaryReader reader, MemoryShare memory) {
+        this.cluster = cluster;
         this.memory = memory;
         this.reader = reader;
         this.shards = new ShardRouter(cluster);
@@ -76,17 +80,29 @@ final class LagCounter {
         }
 
         void start() {
-            describe(KafkaGroups.PARTITION_COUNTS, state -> partitionCounts = KafkaGroups.byName(state.offsets()));
+            describe(
+                    KafkaGroups.PARTITION_COUNTS,
+                    (state, readable) -> partitionCounts = KafkaGroups.byName(state.offsets()));
         }
 
-        private void describe(String group, Consumer<GroupState> onState) {
+        private void describe(String group, BiConsumer<GroupState, ReadableTopics.@Nullable Found> onState) {
             describing++;
             shards.ask(
                     Buckets.ofName(group),
-                    new DescribeGroup(group),
-                    state -> {
-                        onState.accept(state);
-                        onDescribed();
+                    new DescribeReading(group),
+                    reading -> {
+                        if (reading.readScope() == 0) {
+                            onState.accept(reading.state(), null);
+                            onDescribed();
+                        } else {
+                            cluster.askRoot(
+                                    new ReadableTopics(reading.readScope()),
+                                    readable -> {
+                                        onState.accept(reading.state(), readable);
+                                        onDescribed();
+                                    },
+                                    this::fail);
+                        }
                     },
                     failure -> {
                         if (failure.code() == Failure.Code.NOT_FOUND) {
@@ -113,9 +129,10 @@ final class LagCounter {
                 String name = undescribed.remove();
                 describe(
                         name,
-                        state -> groups.add(new GroupBacklog(
+                        (state, readable) -> groups.add(new GroupBacklog(
                                 name,
                                 state,
+                                readable,
                                 withShares,
                                 partitionCounts,
                                 key -> backlogs.computeIfAbsent(key, Backlog::new))));
@@ -152,7 +169,7 @@ final class LagCounter {
         private void finish() {
             backlogs.forEach((key, backlog) -> backlog.estimate(
                     Objects.requireNonNull(summaries.get(key.topic())).contents(key.partition()), below));
-            groups.removeIf(group -> group.whole.isEmpty());
+            groups.removeIf(group -> !group.hasLag());
             refiner.refine(groups, () -> {
                 reply.send(new Lags(groups.stream().map(GroupBacklog::lag).toList()));
                 startNext();

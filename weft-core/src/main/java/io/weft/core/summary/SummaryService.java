@@ -4,8 +4,6 @@ import static io.weft.protocol.summary.SummaryMessages.MAX_GROUPS_ASKED;
 import static io.weft.protocol.summary.SummaryMessages.MAX_PARTITIONS_ASKED;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 
-import io.weft.core.summary.TallyMessages.NamedEdge;
-import io.weft.core.summary.TallyMessages.TrimAtEdges;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
@@ -14,8 +12,10 @@ import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.summary.TallyMessages.AskRoomForPartitions;
 import io.weft.core.summary.TallyMessages.AskTally;
+import io.weft.core.summary.TallyMessages.NamedEdge;
 import io.weft.core.summary.TallyMessages.PartitionTopics;
 import io.weft.core.summary.TallyMessages.Tallied;
+import io.weft.core.summary.TallyMessages.TrimAtEdges;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.group.GroupMessages;
@@ -112,7 +112,8 @@ public final class SummaryService {
                 findEdges(
                         request.position(),
                         front.loop(),
-                        edges -> cluster.askRoot(new TrimAtEdges(request.position(), true, edges), reply::send, reply::fail),
+                        edges -> cluster.askRoot(
+                                new TrimAtEdges(request.position(), true, edges), reply::send, reply::fail),
                         reply::fail);
             } else {
                 cluster.askRoot(request, reply::send, reply::fail);

@@ -3,10 +3,8 @@ package io.weft.core.summary;
 import static io.weft.core.summary.TallyMessages.WHOLE_TOPIC;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 
-import io.weft.core.catalog.Retention;
-import io.weft.protocol.admin.AdminMessages.Trim;
-import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.netty.buffer.ByteBuf;
+import io.weft.core.catalog.Retention;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
@@ -21,9 +19,11 @@ import io.weft.core.summary.TallyMessages.FillSummary;
 import io.weft.core.summary.TallyMessages.NamedTrack;
 import io.weft.core.summary.TallyMessages.PartitionTopics;
 import io.weft.core.summary.TallyMessages.RoomForPartitions;
-import io.weft.core.summary.TallyMessages.TrimAtEdges;
 import io.weft.core.summary.TallyMessages.StoredSummary;
 import io.weft.core.summary.TallyMessages.StoredTotals;
+import io.weft.core.summary.TallyMessages.TrimAtEdges;
+import io.weft.protocol.admin.AdminMessages.Trim;
+import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.summary.SummaryMessages.NamedCount;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
@@ -397,7 +397,9 @@ public final class SummaryTable implements RootPart {
 
     private Trimmed trim(TrimAtEdges command) {
         long before = root.view().start();
-        Trimmed trimmed = command.byAdmin() ? retention.trim(new Trim(command.position())) : retention.trimDue(command.position());
+        Trimmed trimmed = command.byAdmin()
+                ? retention.trim(new Trim(command.position()))
+                : retention.trimDue(command.position());
         if (root.view().start() > before) {
             command.edges().forEach(named -> find(named.topic()).setEdge(named.edge()));
         }

@@ -1,7 +1,7 @@
 package io.weft.core.summary;
 
-import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.core.cluster.Upgrade;
+import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.summary.SummaryMessages.Edge;
 import io.weft.protocol.summary.SummaryMessages.NamedCount;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
@@ -64,7 +64,8 @@ final class TallyMessages {
 
     /** Trims the log, and in the same step notes what each partition has lost. */
     @Tag(0x5C19E7B3)
-    record TrimAtEdges(long position, boolean byAdmin, List<NamedEdge> edges) implements Request<Trimmed>, Upgrade.Required {}
+    record TrimAtEdges(long position, boolean byAdmin, List<NamedEdge> edges)
+            implements Request<Trimmed>, Upgrade.Required {}
 
     record NamedEdge(String topic, Edge edge) {}
 

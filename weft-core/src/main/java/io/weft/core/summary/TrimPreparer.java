@@ -27,7 +27,12 @@ final class TrimPreparer {
 
     private boolean trimming;
 
-    TrimPreparer(Leadership leadership, RootState root, SummaryTable summaries, SummaryService service, Retention retention) {
+    TrimPreparer(
+            Leadership leadership,
+            RootState root,
+            SummaryTable summaries,
+            SummaryService service,
+            Retention retention) {
         this.leadership = leadership;
         this.root = root;
         this.summaries = summaries;

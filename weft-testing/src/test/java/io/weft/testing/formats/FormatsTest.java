@@ -1,14 +1,14 @@
 package io.weft.testing.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
-import io.weft.testing.cluster.SimCluster;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.weft.client.Weft;
-import java.time.Duration;
+import io.weft.testing.cluster.SimCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
@@ -93,7 +93,8 @@ class FormatsTest {
         cluster.start(3);
         cluster.world().run(Duration.ofSeconds(5));
         assertThat(cluster.await(cluster.client("late").historyAsync())).isNotEqualTo(inherited);
-        assertThatThrownBy(() -> cluster.await(early.log().boundsAsync())).hasMessageContaining("replaced or recovered");
+        assertThatThrownBy(() -> cluster.await(early.log().boundsAsync()))
+                .hasMessageContaining("replaced or recovered");
         StoredCluster.check(cluster);
     }
 

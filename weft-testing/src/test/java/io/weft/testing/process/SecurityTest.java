@@ -12,6 +12,7 @@ import io.weft.cli.local.Jvm;
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
 import io.weft.cli.local.LocalNode;
+import io.weft.client.Lag;
 import io.weft.client.LostException;
 import io.weft.client.Message;
 import io.weft.client.Publisher;
@@ -170,6 +171,22 @@ class SecurityTest {
         Cli shop = Cli.at(cluster.servers()).with("WEFT_CA_FILE", ca).with("WEFT_TOKEN", ordersToken);
         assertThat(shop.run("tokens create mine --admin").expect(1).err()).contains("admin right");
         assertThat(admin.run("read --topic payroll").expect(0).out()).isEqualTo("secret\n");
+    }
+
+    @Test
+    void aGroupThatNamesNoTopicsLagsOnlyByThoseThatItMayRead() throws IOException {
+        try (Weft weft = builder()
+                .token(ca, token("narrow --read narrow.* --group narrow"))
+                .connect()) {
+            weft.reader().group("narrow").open().close();
+            assertThat(weft.groups().lag("narrow").orElseThrow().messages()).isZero();
+            for (String topic : List.of("narrow.a", "wide", "narrow.b")) {
+                admin.feed("1\n2\n", "publish --topic " + topic).expect(0);
+            }
+            assertThat(weft.groups().lag("narrow")).hasValue(new Lag(4, true, Map.of()));
+            admin.run("tokens revoke narrow").expect(0);
+        }
+        assertThat(admin.run("groups describe narrow --json").expect(0).out()).contains("\"lag_is_exact\":false");
     }
 
     @Test

@@ -146,22 +146,23 @@ class SummaryTest {
         publish(1500);
         for (long position : List.of(log.lastKey() / 3, log.lastKey() / 3 + 2, log.lastKey() - 9)) {
             cluster.await(weft.admin().trim(position));
-assertThat(summarize().get(0).contents(0).start()).isEqualTo(position);
-assertLossesAreKnown();
-}
-}
+            assertThat(summarize().get(0).contents(0).start()).isEqualTo(position);
+            assertLossesAreKnown();
+        }
+    }
 
-private void assertLossesAreKnown() {
-List<Summary> summaries = summarize();
-            for (int topic = 0; topic < TOPICS.size(); topic++) {
-                for (int partition = 0; partition < TOPICS.get(topic).partitions(); partition++) {
-                    Contents contents = summaries.get(topic).contents(partition);
-                    assertThat(List.of(contents.earliest(), contents.endOfLoss()))
-                            .containsOnly(
-                                    Objects.requireNonNullElse(positions(TOPICS.get(topic), partition).lower(contents.start()), -1L) + 1);
-                }
+    private void assertLossesAreKnown() {
+        List<Summary> summaries = summarize();
+        for (int topic = 0; topic < TOPICS.size(); topic++) {
+            for (int partition = 0; partition < TOPICS.get(topic).partitions(); partition++) {
+                Contents contents = summaries.get(topic).contents(partition);
+                assertThat(List.of(contents.earliest(), contents.endOfLoss()))
+                        .containsOnly(Objects.requireNonNullElse(
+                                        positions(TOPICS.get(topic), partition).lower(contents.start()), -1L)
+                                + 1);
             }
-}
+        }
+    }
 
     @Test
     void withLittleMemoryPartitionsAreRefusedAndNotesLeftOutButNoAnswerIsWrong() {

@@ -1,0 +1,13 @@
+package io.weft.core.access;
+
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
+import java.util.List;
+
+/** Asks the root which of the listed topics a {@link Principal#readScope} stands for. */
+@Tag(0x47B8D20F)
+public record ReadableTopics(long readScope) implements Request<ReadableTopics.Found> {
+    /** {@code known} is false, and there are no topics, if no user has those rights any more. */
+    public record Found(boolean known, List<String> topics) {}
+}
