@@ -28,6 +28,8 @@ final class Brokers {
     int busyLinks;
     /** Whether the broker that was heard last has room to spare, so that fewer brokers might do. */
     boolean underused;
+    /** Whether all brokers share a machine. Its queues make a busy broker late, and would make any other as late. */
+    boolean oneMachine;
 
     private final ClientContext context;
     private final int lane;
@@ -79,6 +81,7 @@ final class Brokers {
         List<Server> servers =
                 context.topology().servers().stream().filter(Server::broker).toList();
         addresses = servers.stream().map(Server::address).toList();
+        oneMachine = Endpoint.areOnOneHost(addresses.stream());
         digest = BrokerOutcomes.digest(servers.stream().mapToInt(Server::id));
     }
 

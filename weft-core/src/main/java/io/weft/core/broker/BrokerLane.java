@@ -17,6 +17,7 @@ import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.index.Tags;
+import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Session;
@@ -25,6 +26,7 @@ import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.publish.Submissions;
 import io.weft.protocol.record.Records;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -258,9 +260,11 @@ final class BrokerLane {
         // Most changes of the view are about segments, and leave the same map of members.
         if (members != cluster.view().members()) {
             members = cluster.view().members();
-            brokersDigest = BrokerOutcomes.digest(members.values().stream()
-                    .filter(member -> member.up() && !member.draining() && member.has(Role.BROKER))
-                    .mapToInt(Member::id));
+            List<Member> brokers = members.values().stream()
+                    .filter(member -> member.takes(Role.BROKER))
+                    .toList();
+            brokersDigest = BrokerOutcomes.digest(brokers.stream().mapToInt(Member::id));
+            consolidation.setOneMachine(Endpoint.areOnOneHost(brokers.stream().map(Member::address)));
         }
     }
 

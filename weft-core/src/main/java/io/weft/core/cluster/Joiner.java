@@ -5,6 +5,7 @@ import io.weft.core.cluster.MemberMessages.Joined;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
+import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
@@ -48,7 +49,7 @@ final class Joiner {
 
     private static Member describe(Settings settings) {
         String address = NodeSettings.address(settings);
-        String hostName = address.substring(0, Math.max(0, address.lastIndexOf(':')));
+        String hostName = Endpoint.hostOf(address);
         String machine = settings.get(NodeSettings.MACHINE);
         int kafkaPort = settings.get(ClusterSettings.KAFKA_PORT);
         return new Member(

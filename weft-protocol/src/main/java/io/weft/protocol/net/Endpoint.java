@@ -1,5 +1,7 @@
 package io.weft.protocol.net;
 
+import java.util.stream.Stream;
+
 /**
  * Where a connection goes.
  *
@@ -14,5 +16,15 @@ public record Endpoint(String address, Service service, int lane, History histor
 
     public Endpoint(String address, Service service) {
         this(address, service, 0);
+    }
+
+    /** An address without its port. */
+    public static String hostOf(String address) {
+        return address.substring(0, Math.max(0, address.lastIndexOf(':')));
+    }
+
+    /** Whether nodes share one real machine. The setting {@code machine} cannot tell: a local cluster has one for each node. */
+    public static boolean areOnOneHost(Stream<String> addresses) {
+        return addresses.map(Endpoint::hostOf).distinct().limit(2).count() == 1;
     }
 }
