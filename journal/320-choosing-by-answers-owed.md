@@ -38,6 +38,7 @@ With that in place, each further change by itself:
 | Stand-ins are the next successors, not far brokers. Far ones took a whole stream more while the lost broker's successors took one less | 48: 3,000 to 7,000 ms behind on both seeds, under an earlier lot | One seed holds, and one is 1,391 ms behind |
 | A replica is left at 1.5 times its rival, not 2 | 48 holds on 2 seeds of 6, and on 1 at 1.75 | 6 of 6 |
 | It is tried again after 10 s, not 4 | 28 moves in `UnevenBrokersTest`, whose bound is 20 | 19 |
+| Each avoided replica quadruples the tolerance for the next, and does not double it | 21 moves there, after the last change of [321](321-throttling-only-queues.md) | 17 |
 | A preferred broker's weight counts only as far as it is prompt | Twelve at 85%, longest wait with no fault 58 ms | 43 ms |
 
 Silence now takes 20 ms and two delays for a publisher, and about 25 ms for a writer, down from 45 and 70. Both still double after a false alarm.
@@ -47,21 +48,23 @@ That was not measured apart. A further 6 and 5 ms less gave a mean of 73 ms agai
 
 - Not throttling a lane for a queue at one of its replicas made 48 hold with rivals at 2. Under overload it doubled the quiet publishers' p99.
 - Four or eight far brokers in place of two changed little, and made overload less even.
+- That fourfold tolerance together with a larger first one gave 15 moves, and 48 failed on 2 seeds of 4.
+- Sending new chunks to a late detour before a frozen replica changed nothing on the seeds that missed.
 - Letting the mean delay fade over 8 s in place of 4 left the starved broker's one miss as it was.
 
 ## Results
 
 | Case | Aim | Before | Now | Seeds that miss |
 | --- | --- | --- | --- | --- |
-| Paused at 85%, longest wait | 100 ms | 118 to 259 | Mean 80, worst 93 | 0 of 30 |
+| Paused at 85%, longest wait | 100 ms | 118 to 259 | Mean 81, worst 99 | 0 of 30 |
 | Killed at 85%, and paused at 5% | 100 ms | 3 of 30 missed | | 0 of 30 |
 | Slow disk, delay, loss: p99 over the usual | 1.5 | 1.28 | At most 1.12 | 0 of 90 |
 | Thin link | 1.5 | 1.92 | At most 1.36 | 0 of 30 |
 | Starved processor | 1.5 | 2.39 | Mean 1.23, worst 1.57 | **1 of 30** |
 | 968 brokers at 85%, longest wait in the last second | Twice the first seconds' | Rising at 76% | 633 to 900 ms, against 615 to 871 | 0 of 5 |
-| 968 brokers at 76% | The same | 2,415 ms | 381 to 491 ms, against 412 to 564 | 0 of 4 |
+| 968 brokers at 76% | The same | 2,415 ms | 345 to 491 ms, against 412 to 564 | 0 of 5 |
 
-The first two rows are from before the last change to the limit on delay ([321](321-throttling-only-queues.md)). The runs of 968 used a copy of the test that also
+The rows of slow brokers and of 968 are from before the last two changes: the fourfold tolerance, and a limit that is steered once in two delays. All but one run of 968 used a copy of the test that also
 counts each link, and checks its three bounds but not the positions. Each takes about 15 minutes and 25 GB, so it is **not cheap**. Its profile is flat:
 a fifth is each node applying every change of the view, and the rest is cache misses at about 40 events for a batch. A queue of events that sorts only the current millisecond
 took that queue from 14% to 8% of the samples.

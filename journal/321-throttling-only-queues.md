@@ -26,10 +26,13 @@ Simulated, at three times capacity. The aims are 0.9 of capacity, and a p99 for 
 | 20 batches | 0.73 to 0.95 | 44 to 938 |
 | That, and it opens only to three times what is used | 0.88 to 0.95 | 44 to 46 |
 | 24 batches | 25 seeds of 30 meet both aims | |
-| **That, and it closes in full proportion, once for each delay** | Median 0.96, least 0.91, on 30 seeds | Median 1.55 times, worst 1.97 |
+| That, and it closes in full proportion, once for each delay | Median 0.96, least 0.91, on 30 seeds | Median 1.55 times, worst 1.97 |
+| **The same, once in two delays** | 30 seeds of 30 meet both aims | |
 
 The collapses at 20 were a broker that had been in quarantine. Its window opened while it was idle, and then it was the only one with room. The last five misses were the flood at
 the start of the overload, which made writers move. A window that always stays near its use cured those too, but would slow every burst on a fast disk.
+
+Steering once for each delay swung at 93% load, and a pause at 85% then missed 100 ms on 3 seeds of 30.
 
 `LaneSteeringTest` now tells the limit which part of a delay is the disk's, and is back at 1 s.
 

@@ -87,7 +87,7 @@ final class DelayLimit {
         double floor = 1 + LEAST_BATCHES * meanBatchUnits / Math.max(1, connections);
         units = Math.min(mostUnits, Math.max(floor, Math.min(ceiling, units + Math.sqrt(units * stepUnits))));
         // Clients hear of a change late, so the next one waits until this one can have had its effect.
-        periodEndNs = nowNs + (samples == 0 ? 0 : leastNs);
+        periodEndNs = nowNs + (samples == 0 ? 0 : 2 * leastNs);
         leastNs = NONE;
         samples = 0;
         peakUnitsOfOne = 0;

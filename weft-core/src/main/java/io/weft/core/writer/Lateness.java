@@ -160,7 +160,7 @@ final class Lateness {
 
     /** The noisier the cluster and the more replicas are avoided already, the more it takes. So a writer cannot storm. */
     private long toleranceNs(long lateNs) {
-        return Backoff.pauseNs(ReplicaHealth.TOLERANCE_NS + 2 * lateNs, HUNG_NS, peers.avoided());
+        return Backoff.pauseNs(ReplicaHealth.TOLERANCE_NS + 2 * lateNs, HUNG_NS, 2 * peers.avoided());
     }
 
     private static long least(long tookNs, long otherOrZeroNs) {

@@ -98,6 +98,28 @@ class FlowControlTest {
         Sender.assertAllOrdered(loaded.cluster, all);
     }
 
+    /** A batch waits for up to two syncs, and one in fifty takes several times as long. Throttling would cost seconds. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void disksThatAllTurnSlowAreNotTakenForAQueue(long seed) {
+        LoadedCluster loaded = new LoadedCluster(seed);
+        List<Sender> senders = loaded.open(100, BUFFER_BYTES);
+        loaded.offer(senders, 0.7, ofSeconds(3));
+        loaded.measure(senders, 1);
+
+        loaded.brokers.forEach(broker -> broker.disk().setSyncTime(ofMillis(10)));
+        loaded.measure(senders, 1);
+        loaded.measure(senders, 1);
+
+        double used =
+                senders.stream().mapToInt(sender -> sender.latenciesNs.size()).sum() / LoadedCluster.CAPACITY_PER_S;
+        long slowNs = Sender.takeP99Ns(senders);
+        System.out.printf("seed %d: %.2f of capacity, p99 %d ms (simulated)%n", seed, used, slowNs / MS);
+        assertThat(used).isGreaterThan(0.65);
+        assertThat(slowNs).isLessThan(250 * MS);
+        Sender.assertAllOrdered(loaded.cluster, senders);
+    }
+
     static LongStream seeds() {
         return LoadedCluster.seeds();
     }
