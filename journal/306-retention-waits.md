@@ -12,7 +12,7 @@ mends that: the reset may come at any time, to any listener. A hole that retenti
 | Retention takes a hole, or unsorted messages | It waits until the summaries are whole below the position |
 | Retention cuts a run | The edge is read first, as for an admin's trim |
 | Between storing an edge and the trim, the old edge was gone | One command does both |
-| An admin's trim read for 1 s, too short on a loaded machine after an upgrade | 5 s. The client's whole patience is 10 s |
+| An admin's trim read for 1 s, too short on a loaded machine after an upgrade | 5 s, and it is refused as unavailable until the summaries are whole, unless the log is stopped or full |
 
 Entry 301 had refused to hold trims back, since trimming by size must not fall behind. It still cannot: the root trims by itself in the
 step that closes a segment, but at nine eighths of the limit, and by time 30 s late. Starting at seven eighths would keep the limit and break "never early".

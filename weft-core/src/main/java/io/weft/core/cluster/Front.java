@@ -22,6 +22,7 @@ import io.weft.protocol.wire.Request;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 
 /** The {@code FRONT} service, which every node runs from its start: a client's first stop, and the operator's. */
 public final class Front implements FrontRoutes {
@@ -59,6 +60,11 @@ public final class Front implements FrontRoutes {
 
     public void start() {
         host.serve(Service.FRONT, List.of(new Host.Lane(loop(), routes)));
+    }
+
+    @Override
+    public void askStatus(Consumer<Status.Report> onReport) {
+        status.ask(onReport);
     }
 
     @Override

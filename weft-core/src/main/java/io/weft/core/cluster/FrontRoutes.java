@@ -1,17 +1,22 @@
 package io.weft.core.cluster;
 
+import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** How a role adds to the {@code FRONT} service. Add everything while the node is wired, before the service starts. */
 public interface FrontRoutes {
     /** The loop on which all of the service's sessions live. */
     Loop loop();
+
+    /** What `weft status` would be told. */
+    void askStatus(Consumer<Status.Report> onReport);
 
     /** For notices and closed sessions. They can arrive before the node has joined. */
     Routes routes();

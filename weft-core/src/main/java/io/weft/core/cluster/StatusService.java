@@ -50,7 +50,11 @@ final class StatusService {
             reply.fail(Failure.Code.UNAVAILABLE, "too many requests for the status: try again later");
             return;
         }
-        status.ask(reply::send);
+        ask(reply::send);
+    }
+
+    void ask(Consumer<Status.Report> onReport) {
+        status.ask(onReport);
     }
 
     void inquire(Request<Status.Report> question, Consumer<Status.Report> onReport) {

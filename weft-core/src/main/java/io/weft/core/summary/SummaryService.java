@@ -12,12 +12,14 @@ import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.summary.TallyMessages.AskRoomForPartitions;
 import io.weft.core.summary.TallyMessages.AskTally;
+import io.weft.core.summary.TallyMessages.CheckSummarized;
 import io.weft.core.summary.TallyMessages.NamedEdge;
 import io.weft.core.summary.TallyMessages.PartitionTopics;
 import io.weft.core.summary.TallyMessages.Tallied;
 import io.weft.core.summary.TallyMessages.TrimAtEdges;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
+import io.weft.protocol.front.Status;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
@@ -109,16 +111,39 @@ public final class SummaryService {
                 return;
             }
             if (cluster.view().upgraded()) {
-                findEdges(
-                        request.position(),
-                        front.loop(),
-                        edges -> cluster.askRoot(
-                                new TrimAtEdges(request.position(), true, edges), reply::send, reply::fail),
-                        reply::fail);
+                trimWhenSummarized(front, cluster, request.position(), reply);
             } else {
                 cluster.askRoot(request, reply::send, reply::fail);
             }
         });
+    }
+
+    /** A log that is stopped or full cannot wait, since a trim may be its way out. */
+    private void trimWhenSummarized(FrontRoutes front, Cluster cluster, long position, Reply<Trimmed> reply) {
+        Runnable trim = () -> findEdges(
+                position,
+                front.loop(),
+                edges -> cluster.askRoot(new TrimAtEdges(position, true, edges), reply::send, reply::fail),
+                reply::fail);
+        Consumer<Status.Report> unlessReady = status -> {
+            if (status.ready()) {
+                reply.fail(
+                        Failure.Code.UNAVAILABLE,
+                        "the log is still being read to learn what Kafka's partitions would lose, as after an upgrade or a failure: trim again later");
+            } else {
+                trim.run();
+            }
+        };
+        cluster.askRoot(
+                new CheckSummarized(position),
+                summarized -> {
+                    if (summarized.all()) {
+                        trim.run();
+                    } else {
+                        front.askStatus(unlessReady);
+                    }
+                },
+                reply::fail);
     }
 
     /** From any loop. Reads what a trim would leave in doubt, and answers on the given loop. */

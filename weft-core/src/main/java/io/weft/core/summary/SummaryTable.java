@@ -14,6 +14,7 @@ import io.weft.core.summary.TallyMessages.AskDoubts;
 import io.weft.core.summary.TallyMessages.AskRoomForPartitions;
 import io.weft.core.summary.TallyMessages.AskStoredSummary;
 import io.weft.core.summary.TallyMessages.AskStoredTotals;
+import io.weft.core.summary.TallyMessages.CheckSummarized;
 import io.weft.core.summary.TallyMessages.Doubts;
 import io.weft.core.summary.TallyMessages.FillSummary;
 import io.weft.core.summary.TallyMessages.NamedTrack;
@@ -21,6 +22,7 @@ import io.weft.core.summary.TallyMessages.PartitionTopics;
 import io.weft.core.summary.TallyMessages.RoomForPartitions;
 import io.weft.core.summary.TallyMessages.StoredSummary;
 import io.weft.core.summary.TallyMessages.StoredTotals;
+import io.weft.core.summary.TallyMessages.Summarized;
 import io.weft.core.summary.TallyMessages.TrimAtEdges;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
@@ -113,6 +115,7 @@ public final class SummaryTable implements RootPart {
         requests.command(PartitionTopics.class, this::partition);
         requests.command(TrimAtEdges.class, this::trim);
         requests.query(AskRoomForPartitions.class, this::room);
+        requests.query(CheckSummarized.class, this::checkSummarized);
         requests.query(AskDoubts.class, this::doubts);
         requests.query(AskStoredSummary.class, this::summarize);
         requests.query(AskStoredTotals.class, query -> totals());
@@ -383,6 +386,15 @@ public final class SummaryTable implements RootPart {
             topic.forgottenEnd = forgottenEnds[Buckets.ofName(name)];
         }
         return topic;
+    }
+
+    /** What lies past {@code covered} is recent, and the first thing that an {@link EdgeScan} reads. */
+    private Summarized checkSummarized(CheckSummarized query) {
+        long position = query.position();
+        return new Summarized(!hasKafkaTopics()
+                || position <= root.view().start()
+                || position > root.end()
+                || isWholeBelow(Math.min(position, covered)));
     }
 
     private Doubts doubts(AskDoubts query) {

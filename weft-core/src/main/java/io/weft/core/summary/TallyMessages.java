@@ -62,6 +62,12 @@ final class TallyMessages {
     /** Reading the log from {@code from} on settles all that can be settled. */
     record Doubts(long from, List<Partitioned> topics) {}
 
+    /** Asks whether all that a trim to there would take from Kafka's topics has been summarized. */
+    @Tag(0x1B7A94E6)
+    record CheckSummarized(long position) implements Request<Summarized> {}
+
+    record Summarized(boolean all) {}
+
     /** Trims the log, and in the same step notes what each partition has lost. */
     @Tag(0x5C19E7B3)
     record TrimAtEdges(long position, boolean byAdmin, List<NamedEdge> edges)

@@ -151,6 +151,17 @@ class SummaryTest {
         }
     }
 
+    /** As after an upgrade. A read just before the trim is no substitute, since it has only a few seconds. */
+    @Test
+    void anAdminsTrimWaitsUntilWhatItTakesIsSummarized() {
+        start(7);
+        publish(1500);
+        setPartitions();
+        cluster.await(weft.admin().trim(log.lastKey() / 2));
+        assertThat(check()).as("the summaries are whole").isTrue();
+        assertLossesAreKnown();
+    }
+
     private void assertLossesAreKnown() {
         List<Summary> summaries = summarize();
         for (int topic = 0; topic < TOPICS.size(); topic++) {
