@@ -72,7 +72,7 @@ final class Brokers {
     long turn(long nowNs) {
         if (turnReadNs < nowNs - Preference.CLOCK_READ_NS) {
             turnReadNs = nowNs;
-            turn = Preference.turn(loop.wallMs());
+            turn = Preference.turn(loop.wallMs(), oneMachine);
         }
         return turn;
     }
