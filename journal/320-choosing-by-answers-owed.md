@@ -60,11 +60,11 @@ That was not measured apart. A further 6 and 5 ms less gave a mean of 73 ms agai
 | Killed at 85%, and paused at 5% | 100 ms | 3 of 30 missed | | 0 of 30 |
 | Slow disk, delay, loss: p99 over the usual | 1.5 | 1.28 | At most 1.12 | 0 of 90 |
 | Thin link | 1.5 | 1.92 | At most 1.36 | 0 of 30 |
-| Starved processor | 1.5 | 2.39 | Mean 1.23, worst 1.57 | **1 of 30** |
+| Starved processor | 1.5 | 2.39 | Mean 1.27, worst 1.49. Before the last two changes, 1.23 and **1.57** | 0 of 30, and 1 before: there is no margin |
 | 968 brokers at 85%, longest wait in the last second | Twice the first seconds' | Rising at 76% | 633 to 900 ms, against 615 to 871 | 0 of 5 |
 | 968 brokers at 76% | The same | 2,415 ms | 345 to 491 ms, against 412 to 564 | 0 of 5 |
 
-The rows of slow brokers and of 968 are from before the last two changes: the fourfold tolerance, and a limit that is steered once in two delays. All but one run of 968 used a copy of the test that also
+The rows of the slow disk, the thin link and 968 are from before the last two changes: the fourfold tolerance, and a limit that is steered once in two delays. All but one run of 968 used a copy of the test that also
 counts each link, and checks its three bounds but not the positions. Each takes about 15 minutes and 25 GB, so it is **not cheap**. Its profile is flat:
 a fifth is each node applying every change of the view, and the rest is cache misses at about 40 events for a batch. A queue of events that sorts only the current millisecond
 took that queue from 14% to 8% of the samples.
