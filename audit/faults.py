@@ -107,8 +107,13 @@ class Faults:
             self.cluster.wipe(node)
             self.damaged.discard(node)
 
-    def admin(self, *args):
+    def admin(self, *args, again_on=None):
+        """`again_on` is part of a refusal that asks for another try, which it gets while patience lasts."""
+        deadline = time.monotonic() + self.recording.patience
         answer = self.recording.weft("admin", *args)
+        while answer.returncode != 0 and again_on and again_on in answer.stderr and time.monotonic() < deadline:
+            self.recording.history.event("undecided", args, answer.stderr)
+            answer = self.recording.weft("admin", *args)
         if answer.returncode != 0:
             self.recording.history.event("error", "admin", "REFUSED", args, answer.stderr)
         return answer
@@ -470,7 +475,7 @@ class Faults:
             "orders", max(self.status["start"], position - self.random.randrange(2000)))
         asked = time.monotonic_ns()
         self.recording.history.event("trim", position)
-        if (answer := self.admin("trim", position)).returncode == 0:
+        if (answer := self.admin("trim", position, again_on="still being read")).returncode == 0:
             self.recording.history.event("trim-done", position)
             warning = re.search(rf"Group {group} is at \d+, and loses (\w+)|cannot tell", answer.stderr)
             told = (warning[1] or "unknown") if warning else "none"
