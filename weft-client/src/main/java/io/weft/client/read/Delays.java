@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 
 /**
@@ -49,6 +50,12 @@ final class Delays {
         void markSlow() {
             Arrays.fill(samplesNs, TIMEOUT_NS);
             count++;
+        }
+
+        int lateEchoes(long usualNs) {
+            return (int) Arrays.stream(samplesNs)
+                    .filter(sampleNs -> sampleNs > 2 * usualNs + MARGIN_NS)
+                    .count();
         }
 
         long latestNs() {
@@ -106,6 +113,16 @@ final class Delays {
         return lateEchoes(address) > SAMPLES / 2;
     }
 
+    /** A stricter verdict, which never falls while several servers are busy: no recent echo of any other was nearly as late. */
+    boolean isAloneSlow(String address) {
+        Server judged = servers.get(address);
+        LongSummaryStatistics others = servers.values().stream()
+                .filter(server -> server != judged)
+                .flatMapToLong(server -> Arrays.stream(server.samplesNs, 0, Math.min(SAMPLES, server.count)))
+                .summaryStatistics();
+        return judged != null && others.getCount() >= SAMPLES && judged.lateEchoes(2 * others.getMax()) > SAMPLES / 2;
+    }
+
     /** How many of its last echoes were late. */
     int lateEchoes(String address) {
         Server judged = servers.get(address);
@@ -116,9 +133,6 @@ final class Delays {
         if (judged == null || others.isEmpty()) {
             return 0;
         }
-        long usualNs = others.get((others.size() - 1) / 2).latestNs();
-        return (int) Arrays.stream(judged.samplesNs)
-                .filter(sampleNs -> sampleNs > 2 * usualNs + MARGIN_NS)
-                .count();
+        return judged.lateEchoes(others.get((others.size() - 1) / 2).latestNs());
     }
 }

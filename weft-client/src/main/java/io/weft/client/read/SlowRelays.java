@@ -99,7 +99,8 @@ final class SlowRelays {
     private boolean judge(String server) {
         Long untilNs = restingUntilNs.get(server);
         boolean mayLeave = restingUntilNs.size() < Math.max(1, ring.size() / 3) || !ring.contains(server);
-        if (untilNs == null && mayLeave && delays.isSlow(server)) {
+        // A subscriber's move is much work for the next server, so in an overload each move would cause more.
+        if (untilNs == null && mayLeave && (surveys ? delays.isSlow(server) : delays.isAloneSlow(server))) {
             Backoff rest = rests.computeIfAbsent(server, unused -> new Backoff(FIRST_REST_NS, LONGEST_REST_NS));
             restingUntilNs.put(server, loop.nowNs() + rest.nextNs());
         } else if (untilNs != null && untilNs - loop.nowNs() <= 0 && delays.lateEchoes(server) == 0) {
