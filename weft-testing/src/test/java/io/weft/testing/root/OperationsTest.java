@@ -10,7 +10,6 @@ import io.weft.protocol.admin.AdminMessages.MoveShard;
 import io.weft.protocol.admin.AdminMessages.Recover;
 import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.AdminMessages.Reshard;
-import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Principal;
@@ -177,8 +176,8 @@ class OperationsTest {
             }
         });
 
-        for (Request<?> request : List.of(
-                new Trim(0), new Drain(1, true), new Remove(1), new Reshard(2), new MoveShard(0, 1), new Recover())) {
+        for (Request<?> request :
+                List.of(new Drain(1, true), new Remove(1), new Reshard(2), new MoveShard(0, 1), new Recover())) {
             assertThat(((Failure) cluster.ask(1, request)).code()).isEqualTo(Failure.Code.DENIED);
         }
         assertThat(cluster.status(1).shards()).hasSize(4);
