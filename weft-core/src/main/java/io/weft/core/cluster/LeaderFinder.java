@@ -16,6 +16,9 @@ import java.util.stream.Stream;
  *
  * <p>A new leader tells the voters and the top of the {@link Tree}, and the news runs down the tree and along pings. Asking
  * is the fallback: a node in doubt asks a few voters and seeds at a time, less and less often.
+ *
+ * <p>Each question is a new connection, and those of hundreds of nodes can cost the voters the very leader that they ask for.
+ * So a node that may be one of hundreds asks sparingly. See journal 340.
  */
 final class LeaderFinder {
     private static final int ASKED_AT_ONCE = 3;
@@ -32,6 +35,8 @@ final class LeaderFinder {
     private int turn;
     private long nextRoundNs;
     private boolean comparing;
+    /** Until it has joined, a node cannot know how large its cluster is. */
+    private boolean sparing = true;
 
     LeaderFinder(Loop loop, List<String> seeds, long timeoutNs, Runnable onChange) {
         this.loop = loop;
@@ -47,10 +52,16 @@ final class LeaderFinder {
         return leader;
     }
 
+    void setSparing(boolean isOneOfMany) {
+        sparing = isOneOfMany;
+    }
+
     void learn(Leader other) {
         if (other.leaderTerm() > leader.leaderTerm()) {
             leader = other;
-            backoff.reset();
+            if (!sparing) {
+                backoff.reset();
+            }
             onChange.run();
         }
     }
@@ -70,9 +81,10 @@ final class LeaderFinder {
         if (sinceDueNs > 4 * timeoutNs) {
             backoff.reset();
         }
-        nextRoundNs = loop.nowNs() + backoff.nextNs(loop.random());
+        int asked = sparing && backoff.peekNs() > timeoutNs / 8 ? 1 : ASKED_AT_ONCE;
+        nextRoundNs = loop.nowNs() + (sparing ? 2 : 1) * backoff.nextNs(loop.random());
         List<String> candidates = voters(leader, seeds);
-        for (int i = Math.min(ASKED_AT_ONCE, candidates.size()); i > 0; i--) {
+        for (int i = Math.min(asked, candidates.size()); i > 0; i--) {
             compareWith(candidates.get(Math.floorMod(turn++, candidates.size())), () -> {});
         }
     }

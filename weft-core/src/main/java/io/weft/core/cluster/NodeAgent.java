@@ -66,7 +66,7 @@ public final class NodeAgent implements Agent {
             publish.request();
         });
         this.knowledge = new ClusterHandle.Knowledge(joiner.self(), views.view(), finder.leader());
-        this.own = new ClusterHandle(loop, () -> knowledge, finder::doubt);
+        this.own = new ClusterHandle(loop, () -> knowledge, this::doubtLeader);
         this.watcher = new Watcher(own, timeoutNs, finder::onPong);
         this.health = new HealthRelay(own, follower, new StatusService(settings, own), routes);
     }
@@ -166,12 +166,20 @@ public final class NodeAgent implements Agent {
     }
 
     ClusterHandle handle(Loop on) {
-        ClusterHandle handle = new ClusterHandle(on, () -> knowledge, () -> loop.execute(finder::doubt));
+        ClusterHandle handle = new ClusterHandle(on, () -> knowledge, () -> loop.execute(this::doubtLeader));
         loop.execute(() -> {
             handles.add(handle);
             handle.queueUpdate();
         });
         return handle;
+    }
+
+    /** In a large cluster a node that hears the tree will hear of a new leader there. Only a shard cannot wait for that. */
+    private void doubtLeader() {
+        int node = knowledge.self().id();
+        if (!Tree.mayBeLarge(views.view()) || !follower.hasFreshNews() || views.view().shards().stream().anyMatch(shard -> shard.node() == node)) {
+            finder.doubt();
+        }
     }
 
     private long count(Predicate<Member> condition) {
@@ -190,6 +198,7 @@ public final class NodeAgent implements Agent {
     }
 
     private void tick() {
+        finder.setSparing(Tree.mayBeLarge(views.view()));
         follower.tick();
         server.send(follower.isInTouch());
         health.tick();

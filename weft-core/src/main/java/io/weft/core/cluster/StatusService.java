@@ -96,7 +96,7 @@ final class StatusService {
                         .toList())));
     }
 
-    /** Only a broker knows whether it can store. Asking f+1 is enough, unless one of them cannot. */
+    /** Only a broker knows whether it can store. Asking f+1 is enough, and more are asked only until f+1 can. */
     private void addBarredBrokers(Status.Report report, Consumer<Status.Report> onReport) {
         if (!report.ready()) {
             addUnreplayedJournals(report, onReport);
@@ -105,15 +105,18 @@ final class StatusService {
         List<Member> brokers = cluster.view().members().values().stream()
                 .filter(member -> member.takes(Role.BROKER))
                 .toList();
-        Consumer<SortedMap<Integer, Failure>> judge = barred -> onReport.accept(
-                barred.isEmpty() || brokers.size() - barred.size() > report.faults()
-                        ? report
-                        : report.notReady(describe(barred)));
-        findBarred(brokers.subList(0, Math.min(brokers.size(), report.faults() + 1)), 0, new AskRoom(), barred -> {
-            if (barred.isEmpty()) {
-                judge.accept(barred);
+        askForRoom(brokers, report.faults() + 1, report, onReport);
+    }
+
+    private void askForRoom(List<Member> brokers, int most, Status.Report report, Consumer<Status.Report> onReport) {
+        List<Member> asked = brokers.subList(0, Math.min(brokers.size(), most));
+        findBarred(asked, 0, new AskRoom(), barred -> {
+            if (barred.isEmpty() || asked.size() - barred.size() > report.faults()) {
+                onReport.accept(report);
+            } else if (asked.size() == brokers.size()) {
+                onReport.accept(report.notReady(describe(barred)));
             } else {
-                findBarred(brokers, 0, new AskRoom(), judge);
+                askForRoom(brokers, 4 * most, report, onReport);
             }
         });
     }

@@ -15,7 +15,14 @@ public final class Tree {
     /** The children of the leader, and of each node, while all are up. */
     public static final int FANOUT = 16;
 
+    private static final int SMALL_CLUSTER = 64;
+
     private Tree() {}
+
+    /** Whether there are so many nodes that they must not all turn to one. A node without a view cannot rule that out. */
+    static boolean mayBeLarge(ClusterView view) {
+        return view.members().isEmpty() || view.members().size() > SMALL_CLUSTER;
+    }
 
     /** The node to follow, or null for the root's leader. It takes time in proportion to the number of members. */
     public static @Nullable Member parent(ClusterView view, int node) {

@@ -1,5 +1,6 @@
 package io.weft.core.cluster;
 
+import java.util.stream.Stream;
 import io.weft.core.cluster.PeerMessages.FollowView;
 import io.weft.core.cluster.PeerMessages.News;
 import io.weft.protocol.net.Endpoint;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Follows the view from the nearest ancestor in the {@link Tree} that speaks, or from the leader's node. An ancestor that
  * falls silent is shunned for a while, so news flows around a dead node before the root has declared it dead.
+ *
+ * <p>In a large cluster a node that has no ancestor left takes any node at the top. When the leader's node is late, everybody's
+ * ancestors fall silent, and if all then turned to that node it would never recover. See journal 340.
  */
 final class ViewFollower {
     /** A node stops its heartbeats only well after an election would have ended, or the whole tree would climb. */
@@ -43,6 +47,7 @@ final class ViewFollower {
     private @Nullable List<String> ancestors;
     private @Nullable Session session;
     private String source = "";
+    private String standIn = "";
     private int leader;
     private boolean leading;
     private long ticks;
@@ -80,6 +85,10 @@ final class ViewFollower {
         return session;
     }
 
+    boolean hasFreshNews() {
+        return ticksWithoutNews <= Pinger.TICKS;
+    }
+
     boolean isInTouch() {
         return leading || ticksWithoutNews < OUT_OF_TOUCH_TICKS;
     }
@@ -101,7 +110,7 @@ final class ViewFollower {
         } else if (session != null && isInTouch() && patience.silentTicks() > Pinger.TICKS) {
             leaveSource();
         }
-        if (ticksWithoutNews > Pinger.TICKS) {
+        if (!hasFreshNews()) {
             finder.doubt();
         }
         connect();
@@ -131,10 +140,27 @@ final class ViewFollower {
                 return ancestor;
             }
         }
+        if (!ancestors.isEmpty() && Tree.mayBeLarge(views.view())) {
+            standIn = standIn.isEmpty() ? anyAtTop() : standIn;
+            return standIn;
+        }
         return finder.leader().node() == node ? "" : finder.leader().address();
     }
 
+    private String anyAtTop() {
+        List<String> top = Stream.concat(
+                        views.view().members().values().stream()
+                                .limit(Tree.FANOUT)
+                                .filter(Member::up)
+                                .map(Member::address),
+                        finder.leader().voters().stream())
+                .distinct()
+                .toList();
+        return top.isEmpty() ? "" : top.get(loop.random().nextInt(top.size()));
+    }
+
     private void leaveSource() {
+        standIn = "";
         shunnedUntilTick.put(source, ticks + loop.random().nextInt(SHUNNED_TICKS / 2, SHUNNED_TICKS));
         if (session != null) {
             session.close();

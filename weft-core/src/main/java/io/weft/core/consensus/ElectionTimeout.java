@@ -7,16 +7,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * How many silent ticks a follower allows its leader: half of the election timeout while leaders are punctual, and up to
  * all of it for a while after one was late. A leader that speaks again just after it was replaced counts as late too.
+ *
+ * <p>When leaders follow each other in quick succession, replacing them is not helping, and may be what overloads the voters. So
+ * from the fourth on, each doubles that time, until one has lasted.
  */
 final class ElectionTimeout {
     private static final int LEAST_TICKS = TIMEOUT_TICKS / 2;
     private static final int MEMORY_TICKS = 40 * TIMEOUT_TICKS;
+
+    private static final int LASTING_TICKS = 20 * TIMEOUT_TICKS;
+    private static final int MOST_DOUBLINGS = 3;
 
     private final Source present = new Source();
     private final Source previous = new Source();
     private long ticks;
     private int allowedTicks = LEAST_TICKS;
     private long forgetAtTick;
+    private int quickLeaders;
+    private long electedAtTick = -LASTING_TICKS;
 
     private static final class Source {
         @Nullable
@@ -26,17 +34,22 @@ final class ElectionTimeout {
     }
 
     int allowedTicks() {
-        return allowedTicks;
+        return allowedTicks << Math.min(MOST_DOUBLINGS, Math.max(0, quickLeaders - 2));
     }
 
     void tick() {
         if (++ticks == forgetAtTick) {
             allowedTicks = LEAST_TICKS;
         }
+        if (ticks - electedAtTick >= LASTING_TICKS) {
+            quickLeaders = 0;
+        }
     }
 
     /** A leader that is elected again was not late while it did not lead. */
     void onElected(Identity leader) {
+        quickLeaders += ticks - electedAtTick < LASTING_TICKS ? 1 : 0;
+        electedAtTick = ticks;
         if (leader.equals(present.leader)) {
             present.heardAtTick = ticks;
         }

@@ -36,7 +36,10 @@ final class LeaderTerm implements Leadership {
 
     private static final Failure BUSY = new Failure(Failure.Code.UNAVAILABLE, "the root is busy: try again");
     private static final int MAX_ENTRY_BYTES = 2 << 20;
+    /** Or a quarter of those that wait, up to {@link #MAX_BACKLOG_IN_ENTRY}. Askers that wait long ask again. */
     private static final int MAX_COMMANDS_IN_ENTRY = 32;
+
+    private static final int MAX_BACKLOG_IN_ENTRY = 256;
 
     /** For slices, and for commands. Beyond it a request fails as unavailable, and its sender tries again. */
     private static final int MAX_QUEUED = 8192;
@@ -159,7 +162,7 @@ final class LeaderTerm implements Leadership {
             List<Queued> waiting = new ArrayList<>();
             int sliceBytes = board(slices, MAX_QUEUED, waiting);
             int sliceCount = waiting.size();
-            board(commands, MAX_COMMANDS_IN_ENTRY, waiting);
+            board(commands, Math.max(MAX_COMMANDS_IN_ENTRY, Math.min(MAX_BACKLOG_IN_ENTRY, commands.size() / 4)), waiting);
             List<Entry.Command> boarded = new ArrayList<>();
             for (int i = sliceCount; i < waiting.size(); i++) {
                 boarded.add(waiting.get(i).command);
