@@ -177,7 +177,9 @@ public final class NodeAgent implements Agent {
     /** In a large cluster a node that hears the tree will hear of a new leader there. Only a shard cannot wait for that. */
     private void doubtLeader() {
         int node = knowledge.self().id();
-        if (!Tree.mayBeLarge(views.view()) || !follower.hasFreshNews() || views.view().shards().stream().anyMatch(shard -> shard.node() == node)) {
+        if (!Tree.mayBeLarge(views.view())
+                || !follower.hasFreshNews()
+                || views.view().shards().stream().anyMatch(shard -> shard.node() == node)) {
             finder.doubt();
         }
     }

@@ -1,6 +1,5 @@
 package io.weft.core.cluster;
 
-import java.util.stream.Stream;
 import io.weft.core.cluster.PeerMessages.FollowView;
 import io.weft.core.cluster.PeerMessages.News;
 import io.weft.protocol.net.Endpoint;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

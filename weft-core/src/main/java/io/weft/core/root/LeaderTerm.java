@@ -162,7 +162,10 @@ final class LeaderTerm implements Leadership {
             List<Queued> waiting = new ArrayList<>();
             int sliceBytes = board(slices, MAX_QUEUED, waiting);
             int sliceCount = waiting.size();
-            board(commands, Math.max(MAX_COMMANDS_IN_ENTRY, Math.min(MAX_BACKLOG_IN_ENTRY, commands.size() / 4)), waiting);
+            board(
+                    commands,
+                    Math.max(MAX_COMMANDS_IN_ENTRY, Math.min(MAX_BACKLOG_IN_ENTRY, commands.size() / 4)),
+                    waiting);
             List<Entry.Command> boarded = new ArrayList<>();
             for (int i = sliceCount; i < waiting.size(); i++) {
                 boarded.add(waiting.get(i).command);

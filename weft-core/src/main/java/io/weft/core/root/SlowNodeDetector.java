@@ -130,9 +130,18 @@ final class SlowNodeDetector {
                 .map(Map.Entry::getKey)
                 .toList();
         boolean isReviewDue = isRoutineDue && slow.findings() > 0 && hasWaited(slow);
-        if (!measuring && (!suspects.isEmpty() || isReviewDue || isDisputeDue())) {
+        if (!measuring && (!suspects.isEmpty() || areMostVotersLate() || isReviewDue || isDisputeDue())) {
             measure(slow, suspects);
         }
+    }
+
+    /** Then the fault is likely this node's, and the request to measure must get out before its link's queue has grown. */
+    private boolean areMostVotersLate() {
+        return up(voterIds())
+                        .map(voter -> trends.get(voter.incarnation()))
+                        .filter(trend -> trend != null && trend.lateTicks > 0)
+                        .count()
+                > state.faults();
     }
 
     /** One that a round does not settle is measured less and less often. */

@@ -1,13 +1,13 @@
 package io.weft.testing.root;
 
-import io.weft.core.cluster.PeerMessages.News;
-import io.weft.protocol.wire.Wire;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.core.cluster.PeerMessages.News;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.wire.Wire;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
@@ -29,10 +29,14 @@ class CrowdingTest {
     @Test
     void theTreeDoesNotClimbToALeaderThatFeedsItLate() {
         SimMachine leader = cluster.machine(cluster.start().status().rootLeader());
-        cluster.world().network().intercept(frame ->
-                frame.from() == leader && frame.service() == Service.PEER && frame.type() == FrameType.NOTICE
-                        && frame.body().getInt(frame.body().readerIndex()) == Wire.tag(News.class)
-                        ? Verdict.delay(ofSeconds(20)) : Verdict.DELIVER);
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.from() == leader
+                                && frame.service() == Service.PEER
+                                && frame.type() == FrameType.NOTICE
+                                && frame.body().getInt(frame.body().readerIndex()) == Wire.tag(News.class)
+                        ? Verdict.delay(ofSeconds(20))
+                        : Verdict.DELIVER);
         int most = 0;
         for (int turn = 0; turn < 60; turn++) {
             cluster.world().run(ofMillis(100));
@@ -51,6 +55,8 @@ class CrowdingTest {
     }
 
     private long framesAt(List<Integer> voters) {
-        return voters.stream().mapToLong(voter -> cluster.machine(voter).traffic().frames(Service.PEER)).sum();
+        return voters.stream()
+                .mapToLong(voter -> cluster.machine(voter).traffic().frames(Service.PEER))
+                .sum();
     }
 }
