@@ -27,7 +27,8 @@ final class Collector {
 
     private static final long LEAST_STEP = 64;
     private static final long MOST_STEP = 1 << 22;
-    private static final long STEP_NS = 50_000_000;
+    /** Steps grow until one takes this long. It must be far more than it takes to begin one, or they would never grow. */
+    private static final long STEP_NS = 1_000_000_000;
 
     private static final long STEP_TIMEOUT_NS = 10_000_000_000L;
 
@@ -97,7 +98,7 @@ final class Collector {
         Consumer<Optional<List<NamedTrack>>> onRead = tracks -> {
             long tookNs = leadership.loop().nowNs() - beganNs;
             boolean quick = tracks.isPresent() && tookNs < STEP_NS;
-            step = Math.max(LEAST_STEP, Math.min(MOST_STEP, quick ? 2 * (to - from) : step / 2));
+            step = Math.max(LEAST_STEP, Math.min(MOST_STEP, quick ? Math.max(step, 2 * (to - from)) : step / 2));
             if (tracks.isPresent()) {
                 leadership.submit(
                         new FillSummary(from, to, partitioning, tracks.get()),

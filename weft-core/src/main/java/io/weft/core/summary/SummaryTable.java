@@ -253,11 +253,18 @@ public final class SummaryTable implements RootPart {
         addPartitions(
                 command.tracks(),
                 wasTallied.and(topic -> topic.unsortedEnd == to || (wasHole && topic.unsortedEnd <= from)));
-        for (TopicTracks topic : topics.values()) {
-            if (topic.unsortedEnd == to && wasTallied.test(topic)) {
-                lowerUnsortedEnd(topic, from);
-            }
-        }
+        List<TopicTracks> sorted = topics.values().stream()
+                .filter(wasTallied.and(topic -> topic.unsortedEnd == to))
+                .toList();
+        sorted.forEach(topic -> lowerUnsortedEnd(topic, from));
+        // They keep in step with the topic that is next. Otherwise each step would end at another topic's last message.
+        long next = topics.values().stream()
+                .mapToLong(topic -> topic.unsortedEnd)
+                .filter(end -> end <= from)
+                .reduce(0, Math::max);
+        sorted.stream()
+                .filter(topic -> topic.unsortedEnd > root.view().start())
+                .forEach(topic -> topic.unsortedEnd = next);
         return new Done();
     }
 

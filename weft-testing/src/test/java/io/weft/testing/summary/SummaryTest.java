@@ -162,6 +162,18 @@ class SummaryTest {
         assertLossesAreKnown();
     }
 
+    @Test
+    void aHoleIsReadInGrowingStepsThoughEachTakesLongToBegin() {
+        start(8);
+        publish(6000);
+        cluster.world().network().setDelay(Duration.ofMillis(10));
+        setPartitions();
+        long beganNs = cluster.world().nowNs();
+        cluster.await(weft.admin().trim(log.lastKey() / 2));
+        assertThat(Duration.ofNanos(cluster.world().nowNs() - beganNs)).isLessThan(Duration.ofSeconds(10));
+        assertLossesAreKnown();
+    }
+
     private void assertLossesAreKnown() {
         List<Summary> summaries = summarize();
         for (int topic = 0; topic < TOPICS.size(); topic++) {
