@@ -30,6 +30,8 @@ public final class BackgroundBudget {
     private final Map<Work, Account> accounts = new EnumMap<>(Work.class);
     private double appendedBytesPerS;
     private long appendedBytes;
+    private double publishedBytesPerS;
+    private long publishedBytes;
     private boolean started;
     private boolean delayed;
     private long paidNs;
@@ -88,10 +90,11 @@ public final class BackgroundBudget {
     }
 
     /** Returns whether background work is too little to explain a delay. The scrub never ends, so it counts as usual. */
-    private synchronized boolean onInterval(boolean overTarget, long bytes, long tookNs, long nowNs) {
+    private synchronized boolean onInterval(boolean overTarget, long bytes, long published, long tookNs, long nowNs) {
         advance(nowNs);
         lullNs = nowNs + Math.max(lullNs - nowNs, Math.min(QUIET_NS, 2 * tookNs));
         appendedBytes += bytes;
+        publishedBytes += published;
         appendedNs = nowNs;
         delayed |= overTarget;
         return accounts.values().stream()
@@ -116,11 +119,13 @@ public final class BackgroundBudget {
         long elapsedNs = nowNs - intervalNs;
         if (elapsedNs >= INTERVAL_NS) {
             appendedBytesPerS += (appendedBytes * 1e9 / elapsedNs - appendedBytesPerS) / 4;
+            publishedBytesPerS += (publishedBytes * 1e9 / elapsedNs - publishedBytesPerS) / 4;
             for (Account account : accounts.values()) {
                 account.steer(elapsedNs, nowNs - lullNs > 0, nowNs - appendedNs >= QUIET_NS);
             }
             intervalNs = nowNs;
             appendedBytes = 0;
+            publishedBytes = 0;
             delayed = false;
         }
     }
@@ -138,8 +143,10 @@ public final class BackgroundBudget {
             this.work = work;
         }
 
+        /** Readers fetch from the broker that took a batch, and a quick one takes far more than a third of what it stores. */
         double floorBytesPerS() {
-            return LEAST_BYTES_PER_S + work.floorShare * appendedBytesPerS;
+            double forReaders = work == Work.CATCHING_UP ? 1.5 * publishedBytesPerS : 0;
+            return LEAST_BYTES_PER_S + Math.max(forReaders, work.floorShare * appendedBytesPerS);
         }
 
         double urgentBytesPerS() {
@@ -182,7 +189,13 @@ public final class BackgroundBudget {
         private long sinceNs;
         private long sumNs;
         private long bytes;
+        private long published;
         private int samples;
+
+        /** This node's broker took these bytes from publishers. Call it before their {@link #onDelay}. */
+        public void onPublished(long taken) {
+            published += taken;
+        }
 
         /** An append or a commit of messages took this long. Its bytes are given where they reach this node's disk. */
         public void onDelay(long delayNs, long appended, long nowNs) {
@@ -195,7 +208,11 @@ public final class BackgroundBudget {
                 usualNs = usualNs == 0 ? meanNs : usualNs;
                 long errorNs = meanNs - usualNs;
                 boolean blameless = onInterval(
-                        errorNs > Math.max(usualNs / 4, 2 * deviationNs) + JITTER_NS, bytes, nowNs - sinceNs, nowNs);
+                        errorNs > Math.max(usualNs / 4, 2 * deviationNs) + JITTER_NS,
+                        bytes,
+                        published,
+                        nowNs - sinceNs,
+                        nowNs);
                 // What background work adds becomes usual too, but slowly. So readers that need more than is spare get
                 // it.
                 double gain = Math.min(1, (double) (nowNs - sinceNs) / MEMORY_NS);
@@ -203,6 +220,7 @@ public final class BackgroundBudget {
                 deviationNs += blameless ? (long) ((Math.min(Math.abs(errorNs), usualNs) - deviationNs) * gain) : 0;
                 sumNs = 0;
                 bytes = 0;
+                published = 0;
                 samples = 0;
             }
         }

@@ -370,6 +370,7 @@ public final class SegmentWriter {
             backlog.removeFirst();
             backlogBytes -= chunk.length();
             if (batches) {
+                delays.onPublished(chunk.length());
                 delays.onDelay(nowNs - chunk.sentNs, 0, nowNs);
             }
             if (chunk.hedges > 0 && segment == chunk.segment) {

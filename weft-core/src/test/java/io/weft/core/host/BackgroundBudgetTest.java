@@ -90,4 +90,22 @@ class BackgroundBudgetTest {
         }
         return totalMb / 8;
     }
+
+    @Test
+    void readersGainOnABrokerThatPublishesMostOfWhatItStores() {
+        BackgroundBudget busy = new BackgroundBudget();
+        BackgroundBudget.Signal delays = busy.signal();
+        long read = 0;
+        for (long ms = 0; ms < 6_000; ms++) {
+            long atNs = ms * 1_000_000;
+            delays.onPublished(80_000);
+            // The delay keeps rising, which holds readers at their floor.
+            delays.onDelay(1_000_000 + Math.max(0, ms - 1_000) * 100_000, 100_000, atNs);
+            while (ms >= 1_000 && busy.waitNs(BackgroundBudget.Work.CATCHING_UP, atNs) == 0) {
+                busy.spend(BackgroundBudget.Work.CATCHING_UP, 64 << 10, atNs);
+                read += ms >= 4_000 ? 64 << 10 : 0;
+            }
+        }
+        assertThat(read).isGreaterThan(2_000 * 80_000L * 5 / 4);
+    }
 }
