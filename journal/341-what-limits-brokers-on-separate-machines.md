@@ -40,8 +40,9 @@ The [patch](alternatives/fewer-packets-and-cubic.patch) has all three.
 | As it is | 19 / 37 | 26 / 82 | 838,000 |
 | The last two | 23 / 52 | 34 / 110 | 815,000 |
 | All three | 21 / 45 | 32 / 98 | 797,000 |
+| As it is | 24 / 56 | 35 / 86 | 711,000 |
 
-The machines got quicker by a third during these ten minutes, and no trial beat the unchanged runs on both sides of it. We first took the fifth row for a gain, since it had `lanes=1`, which is the default on four cores.
+The unchanged runs differ by more than any trial differs from them. Slice pacing and CUBIC may gain a little, but no trial beat the unchanged runs on both sides of it. We first took the fifth row for a gain, since it had `lanes=1`, which is the default on four cores.
 
 ## 4. The idle acknowledgement is four round trips
 
@@ -64,7 +65,7 @@ divided by the servers' round trip alone, which was shorter than the client's. U
 ## 5. The leader's link
 
 With readers on every branch, the leader sent each epoch to 4 followers and 15 nodes of the tree's top: 670 to 800 bytes for each batch. Also, all brokers answered its poll for summaries at once.
-Beyond 64 nodes the top of the tree now follows the other voters, and the poll asks 64 brokers at a time.
+The top of the tree now follows the other voters, at first beyond 64 nodes and then [beyond 16](322-even-tree.md), and the poll asks 64 brokers at a time.
 
 `LeaderLinkTest -Dweft.nodes=400`, simulated, with 10,000 batches a second, 30 readers and 20 MB/s for the leader:
 
@@ -83,4 +84,4 @@ its 0.5, and 7% of its packets even with 72 groups. A client now moves to a rand
 
 `weft check` took 14 minutes for 2.5 billion messages. It compared every group with every topic. And its tables were pages of a few thousand positions, so with 48 clocks and 300 groups nearly every batch had pages of its own.
 Sets of positions are now sorted runs, a clock's pages are 512 times as wide, and pages are found by hashing. A made-up history of that shape with 512 million messages took 131 s and 5.1 GB at 1f2f79e7, and takes 18 s and 2.1 GB.
-Only its sorts use several threads.
+Only its sorts use several threads. A real history of 1.4 billion messages then took about 70 s on four cores.
