@@ -1,8 +1,8 @@
 # 361. Three hundred clients of single messages
 
 **Problem.** [180](filtered-reads.md#180-filtered-reads-at-the-cost-of-the-bytes-that-are-wanted) was measured with all groups in one client. Kestrel's
-are separate processes. With `--reader-clients 300` on twelve nodes, 00088c86 left messages unacknowledged and gave no result at 100,000 single
-messages a second. With relays, readers that divide the log also made the servers send it twice.
+are separate processes. With `--reader-clients 300` on twelve nodes, 00088c86 left messages unacknowledged, and gave no result for 100,000 single
+messages a second within the time allowed. With relays, readers that divide the log also made the servers send it twice.
 
 All real runs here are `bench/point --nodes 12 --workload groups --reader-clients 300` unless they say otherwise, on one machine with 32 cores and one disk,
 with JDK 25. Every delivery was checked.
@@ -58,4 +58,41 @@ reader waits about 200 ms. A reader that is behind cannot subscribe until it has
 
 ## Results
 
-RESULTS
+The new code is 226befe2. Each figure is a window of 3 s, and those in one row follow each other on one cluster, so they are not independent runs.
+The figures of 2a076a4 with 300 clients are from separate clusters, about 20 minutes earlier. No run here broke a promise. Times are p50 / p99 in ms, and cores are the
+servers' plus the load's.
+
+| Single messages, twelve nodes | Rate | Ack | Delivery | Cores |
+| --- | --- | --- | --- | --- |
+| One plain reader | 200,000 | 5.9 / 22.2, 5.3 / 21.4 | 6.5 / 24.1, 5.7 / 21.9 | 10.9, 9.8 |
+| 300 topic groups in one client | 200,000 | 6.1 / 16.0, 6.7 / 15.2 | 7.5 / 17.5, 8.1 / 16.5 | 18.0, 18.1 |
+| 300 topic groups in 300 clients | 100,000 | 25.6 / 232 | 26.7 / 199 | 23.3 |
+| The same | 150,000 | 29.3 / 618 | 29.2 / 601 | 23.7 |
+| The same | 200,000 | 28.7 / 104, 20.6 / 61 | 26.8 / 108, 20.3 / 61 | 23.8, 23.3 |
+| The same at 2a076a4 | 20,000 | 17.2 / 64, 13.7 / 25, 12.7 / 28 | 46 / 153, 34 / 60, 30 / 58 | 17.6 to 18.9 |
+| 300 key-sharing groups, 1,860 members in 300 clients | 30,000 | 563 / 2,074, 52 / 288 | 760 / 2,511, 86 / 302 | 24.6, 21.9 |
+| The same at 2a076a4. A third run gave no result | 10,000 | 19.6 / 313, 12.8 / 71 | 269 / 621, 4,510 / 4,624 | 19.4 in the first |
+
+| Batches of 64, five nodes, one window each | Rate | Ack | Delivery | Cores |
+| --- | --- | --- | --- | --- |
+| One plain reader | 300,000 | 4.3 / 13.8 | 4.5 / 15.1 | 5.5 |
+| The same at 2a076a4 | 300,000 | 5.7 / 22.3 | 6.0 / 22.8 | 8.3 |
+| One plain reader at the peak, and at 2a076a4 | 907,000 and 945,000 | | | |
+| 300 topic groups in 300 clients | 300,000 | 7.0 / 15.9 | 7.1 / 15.6 | 14.4 |
+| The same | 500,000 | 19.3 / 65.1 | 18.9 / 65.1 | 19.5 |
+| 30 exclusive groups that read everything | 200,000 | 5.9 / 19.9 | 7.7 / 44.5 | 16.2 |
+| 30 groups of four that share the keys | 160,000 | 8.9 / 28.0 | 4,178 / 6,611, and they did not catch up | 19.2 |
+
+Three hundred clients now get 200,000 single messages a second, where 2a076a4 misses the bound at 20,000. But the bound of 20 ms is met only if the groups share a client.
+
+| Still missed | What is known |
+| --- | --- |
+| 300 clients of single messages | They add 13 cores where the roofline has 6, and the serving loops alone take 4.6. The rows are in the order of time, and improve as the compilers fall from 3.2 cores to 0.8, so the cluster was not warm after a minute. Readers also fell behind during the unreported load at the start |
+| Key-sharing groups of single messages | A member gets 75 messages a second, so each delivery is a frame whatever the design. Members' heartbeats and commits take over a core more. The compilers took 6.2 and 2.2 cores |
+| Key-sharing groups that read everything | They were behind, where pushes do not help: the replicas' disk threads took 5.3 cores. Each member that is behind has the replica read and check every batch for a quarter of it. Readers that catch up are also paced. The next step is to select once for those too |
+| Delivery within 1 ms of the acknowledgement | It trails by 1.4 ms in one client at 200,000 a second, and by 0.1 for batches. For 300 clients of single messages the medians are as close, but on a saturated machine |
+
+Not built: a client whose application reads its own socket, which would save one wake-up of two, and fewer serving nodes at a moderate load.
+
+One run of key-sharing groups in overload, on a draft, reported a broken promise, and its record was not kept. The likely cause is in the benchmark, which called a group
+finished while keys were between two members. e5f85d8c closed that. It has not recurred, but the cause was never confirmed.
