@@ -189,7 +189,7 @@ public final class Assembler implements ChunkSource {
             start(window, worker);
         }
         allCut = !hasWork();
-        needsRoom = closed || heldBytes > aheadBytes / 2 || memory.isHalfSpent();
+        needsRoom = closed || !allCut || heldBytes > aheadBytes / 2 || memory.isHalfSpent();
         if (needsRoom && !released.isEmpty()) {
             cutting.request();
         }
