@@ -67,7 +67,7 @@ public final class Repairer {
         this.checker = checker;
         this.managerDisk = managerDisk;
         this.bulkDisk = bulkDisk;
-        this.fetcher = new Fetcher(loop, cluster::askRoot);
+        this.fetcher = new Fetcher(loop, cluster::askRoot).forRepair();
         this.budget = host.background();
         this.bytesPerSecond = host.settings().get(StoreSettings.REPAIR_RATE);
         this.repairedBytes = host.metrics().counter("weft.store.repaired.bytes");

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds back one session's fetches of old batches until the node's {@link BackgroundBudget} allows them. Short ones are always
- * served at the budget's least rate, so that no number of readers can starve a repair. Other fetches pass them.
+ * served at the budget's least rate, so that every reader gets on. Other fetches pass them, and so do those of a repair.
  */
 final class CatchUpQueue {
     /** A reader is behind once it reads a segment that was last written this long ago, which no failover takes. */
@@ -63,15 +63,18 @@ final class CatchUpQueue {
             return null;
         }
         long nowNs = loop.nowNs();
-        long waitNs = budget.waitNs(Work.CATCHING_UP, nowNs);
-        waitNs = held.getFirst().bytes > SHORT_BYTES ? waitNs : Math.min(waitNs, owedNs - nowNs);
+        long budgetNs = budget.waitNs(Work.CATCHING_UP, nowNs);
+        long waitNs = held.getFirst().bytes > SHORT_BYTES ? budgetNs : Math.min(budgetNs, owedNs - nowNs);
         if (waitNs > 0) {
             waiting = true;
             loop.schedule(waitNs, onDue);
             return null;
         }
         Held next = held.removeFirst();
-        budget.spend(Work.CATCHING_UP, next.bytes, nowNs);
+        // One that the budget did not allow is not charged, or many such would keep the long ones waiting for good.
+        if (budgetNs == 0) {
+            budget.spend(Work.CATCHING_UP, next.bytes, nowNs);
+        }
         owedNs = nowNs + next.bytes * 1_000_000_000L / BackgroundBudget.LEAST_BYTES_PER_S;
         return next.fetch;
     }

@@ -199,7 +199,7 @@ public final class FetchLane {
                 sendNotHere(fetch);
                 return;
             }
-            if (mayWait && catchingUp.isBehind(copy, fetch.end)) {
+            if (mayWait && !fetch.isForRepair() && catchingUp.isBehind(copy, fetch.end)) {
                 localCopies.unpin(copy);
                 catchingUp.add(() -> serve(fetch, filter, false), fetch.length);
                 return;

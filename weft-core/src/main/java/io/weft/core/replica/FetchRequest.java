@@ -60,6 +60,11 @@ final class FetchRequest {
         return number >= 0 && number < FetchMessages.FILTERS;
     }
 
+    /** A repair is paced where its copy is made. */
+    boolean isForRepair() {
+        return id < 0;
+    }
+
     long fileOffset(int range) {
         return (long) SegmentFiles.HEADER_BYTES + offsets[range];
     }

@@ -55,6 +55,7 @@ public final class Fetcher {
     private long usualWaitNs;
     private long nextSweepNs;
     private boolean ticking;
+    private boolean forRepair;
     private boolean closed;
 
     /** Answers {@link Locate}, through an index server or the root. Exactly one of the callbacks must follow, later. */
@@ -98,6 +99,12 @@ public final class Fetcher {
             long segment, int offset, int length, int end, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
         return start(
                 new Fetch(segment, offset, Math.min(length, end - offset), end, null, NO_RANGES, onBytes, onFailure));
+    }
+
+    /** Marks its fetches as those of a repair, which replicas do not hold behind readers that are catching up. */
+    public Fetcher forRepair() {
+        forRepair = true;
+        return this;
     }
 
     /** Passes over a node for a while, where there is a choice, because the caller has found it silent. */
@@ -331,7 +338,7 @@ public final class Fetcher {
             if (attempts.isEmpty()) {
                 heardNs = nowNs;
             }
-            int id = nextId++;
+            int id = forRepair ? nextId++ | Integer.MIN_VALUE : nextId++ & Integer.MAX_VALUE;
             int bytes = length;
             for (int i = 1; i < fetch.further.length; i += 2) {
                 bytes += fetch.further[i];
