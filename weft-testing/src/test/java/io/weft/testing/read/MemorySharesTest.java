@@ -177,6 +177,20 @@ class MemorySharesTest {
 
     /** With two relays, one pulls each stripe from the other. Every batch is larger than a pull's credit. */
     @Test
+    void aRelayThatIsRefusedSpareMemoryGoesOnThoughTheLogIsIdle() {
+        cluster.addNode("relay");
+        cluster.set("relay.stripe.positions", "64");
+        limit(MemoryUse.FEED_READS, 4 << 20);
+        scene.valueBytes(1_000).start().publish(500);
+        // Under half is spent with one window, and over half with two.
+        shares(MemoryUse.FEED_READS).forEach(share -> share.take((2 << 20) - (14 << 10)));
+        App slow = scene.app("slow", reader -> reader.bufferBytes(1024)).polling(false);
+        scene.run(500);
+
+        scene.assertRead(slow.polling(true), 0, sent -> true);
+    }
+
+    @Test
     void aRelayDropsWhatItPulledAheadBeyondItsShare() {
         cluster.addNode("relay");
         cluster.addNode("relay");
