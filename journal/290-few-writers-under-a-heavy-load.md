@@ -88,3 +88,13 @@ It costs a one-machine cluster some retention, since `retention.bytes` is reache
 
 At 700,000/s the bytes alone keep the disk busy for most of the time, and its speed moves between 0.5 and 3 GB/s with the host and with the size of all files. With 10 GB of files it fell for seconds
 at a time far more often than with 5. No layout holds 20 ms through that.
+
+We then took apart every spell in which acknowledgements were over 20 ms, in six runs of 30 s at 600,000/s. The ceilings took turns, and the last column is how long the virtual CPUs waited for the host.
+
+| Ceiling | Ack p50 / p99 ms | Wait, s |
+| --- | --- | --- |
+| 380 MB/s, so two writers | 7.8 / 42.5, 7.9 / 26.0, 6.2 / 13.5 | 24.6, 10.7, 0.3 |
+| 250, so three | 9.2 / 24.5, 8.7 / 22.4, 7.1 / 19.9 | 13.5, 4.4, 0.5 |
+
+Nearly every large spell had a sync of the root's log of 7 to 32 ms in it, where one usually takes 1 to 2. Few had a collection. Spilling to idle brokers and hedges followed in many, but switching off either or both every 1.5 s
+changed nothing that we could see. Three writers may have the steadier tail and two have the lower median. Three runs cannot tell, so the ceiling stays.
