@@ -52,7 +52,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 
 | Question | Answer |
 | --- | --- |
-| [What limits the main job?](main-job.md) | On one shared disk, that disk's queue sets the p99. On tmpfs, the kernel's copies set the rate |
+| [What limits the main job?](main-job.md) | On one shared disk, that disk's queue sets the p99, so few brokers write. On tmpfs, the kernel's copies set the rate |
 | [What does one acknowledgement cost, in time and in cores?](commit-latency.md) | Mostly wake-ups and rounds. So shards run on the leader's thread, rounds are paced, and a light load uses few writers |
 | [What does a batch cost the client and the broker?](small-batches.md) | Mostly cache misses, with no single hot spot |
 | [How much can one shard order?](shard-speed.md) | Between two and three million batches a second, limited by cache misses. The aim of five million is missed |
@@ -64,7 +64,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | Question | Answer |
 | --- | --- |
 | [How does a reader put the order back together quickly?](reading-the-log.md) | It fetches ranges from the brokers, which push the tail ahead of its order, and it leaves slow sources |
-| [How are hundreds of groups and filtered readers served?](filtered-reads.md) | Tags in the index and filters on the replicas, with relays where many clients want the same bytes |
+| [How are hundreds of groups and filtered readers served?](filtered-reads.md) | Tags in the index and filters on the replicas, with subscriptions or relays where many clients want the same bytes |
 | [How do a group's members share keys and skip nothing?](groups.md) | By 256 slots with fenced commits, kept in a shard. Lag counts the group's own messages |
 
 ## Kafka's clients
@@ -93,7 +93,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How are the promises tested?](fault-tests.md) | By a seeded simulator of the production classes, faults on real processes, fuzzing and an audit that shares no code |
 | [What did reading the code and trying awkward input find?](reviews.md) | Faults that no random test had met |
 | [How is speed measured without flattering it?](benchmark.md) | Open loop, with every byte checked, and one generator for Weft and its peers |
-| [What breaks on hundreds of machines?](many-machines.md) | Uneven brokers, cold code and resends after a failure, and next the leader's link |
+| [What breaks on hundreds of machines?](many-machines.md) | Uneven brokers, cold code, resends after a failure, and nodes that crowd the root |
 
 ## Entries by number
 

@@ -310,3 +310,160 @@ syncs again. At 400,000/s nothing changed. So a fast lane now keeps up to 60 ms 
 A single message cost a wake-up of the loop and a write of its own. While calls come quickly, the loop now collects them every eighth of a round trip.
 With [170](commit-latency.md#170-as-few-writers-as-the-load-needs), the benchmark's process went from 5.5, 6.4 and 6.0 cores to 4.0, 3.9 and 4.2 at 100,000 single messages a second, its
 generator, reader and checker included. The two were not measured apart.
+
+## 320. 320. Choosing brokers near capacity
+
+All figures are simulated. "Twelve" is `FlowControlTest`'s cluster, and "48" is `RecoveryTest`'s at 85% with system writes charged.
+
+### The problem
+
+A pause at 60% missed 100 ms on 19 seeds of 30, and 48 brokers fell behind at 85%. A trace of each link's queue and intake, every 10 ms, split
+a pause at 85% (165 ms) into three parts:
+
+| Part | Cost |
+| --- | --- |
+| Publishers, and the writers that copy to it, find the broker silent | 65 to 75 ms |
+| The resent batches and hedged chunks get through | 25 to 90 ms |
+| Eleven brokers carry 93% | Waits of 80 to 200 ms, which went on rising |
+
+The third was the root of both misses. A broker's intake swung between 1 and 32 where 9 was its share. All clients followed a delay that
+was itself one delay old, and when every candidate was late they all took the least late.
+
+### Options
+
+Twelve at 93% with no fault and no limit on delay, the p99 in ms on two seeds:
+
+| A broker is chosen | p99 |
+| --- | --- |
+| In turn, unless it is quarantined | 432, 482 |
+| By lot, inversely to its delay | 508, 593 |
+| That, and inversely to the square of its mean delay | 529, 579 |
+| By lot with the answers that it owes, but in turn while the first is prompt | 241, 345 |
+| **Always by lot, inversely to the fourth power of the answers that it owes** | 42 (one seed, and a later second) |
+
+What a loop is owed is known at once, so it cannot swing. It does not suffice alone: among 968 brokers a loop is owed nothing by most, and a starved
+broker is prompt now and then. So the lot also follows the delay to the first power, and its mean over 0.2 s to the fourth.
+
+With that in place, each further change by itself:
+
+| Change | Before | After |
+| --- | --- | --- |
+| Stand-ins are the next successors, not far brokers. Far ones took a whole stream more while the lost broker's successors took one less | 48: 3,000 to 7,000 ms behind on both seeds, under an earlier lot | One seed holds, and one is 1,391 ms behind |
+| A replica is left at 1.5 times its rival, not 2 | 48 holds on 2 seeds of 6, and on 1 at 1.75 | 6 of 6 |
+| It is tried again after 10 s, not 4 | 28 moves in `UnevenBrokersTest`, whose bound is 20 | 19 |
+| Each avoided replica quadruples the tolerance for the next, and does not double it | 21 moves there, after the last change of [321](flow-control.md#321-321-throttling-only-queues) | 17 |
+| A preferred broker's weight counts only as far as it is prompt | Twelve at 85%, longest wait with no fault 58 ms | 43 ms |
+
+Silence now takes 20 ms and two delays for a publisher, and about 25 ms for a writer, down from 45 and 70. Both still double after a false alarm.
+That was not measured apart. A further 6 and 5 ms less gave a mean of 73 ms against 78, and was left.
+
+### What failed
+
+- Not throttling a lane for a queue at one of its replicas made 48 hold with rivals at 2. Under overload it doubled the quiet publishers' p99.
+- Four or eight far brokers in place of two changed little, and made overload less even.
+- That fourfold tolerance together with a larger first one gave 15 moves, and 48 failed on 2 seeds of 4.
+- Sending new chunks to a late detour before a frozen replica changed nothing on the seeds that missed.
+- Letting the mean delay fade over 8 s in place of 4 left the starved broker's one miss as it was.
+
+### Results
+
+| Case | Aim | Before | Now | Seeds that miss |
+| --- | --- | --- | --- | --- |
+| Paused at 85%, longest wait | 100 ms | 118 to 259 | Mean 81, worst 99 | 0 of 30 |
+| Killed at 85%, and paused at 5% | 100 ms | 3 of 30 missed | | 0 of 30 |
+| Slow disk, delay, loss: p99 over the usual | 1.5 | 1.28 | At most 1.12 | 0 of 90 |
+| Thin link | 1.5 | 1.92 | At most 1.36 | 0 of 30 |
+| Starved processor | 1.5 | 2.39 | Mean 1.27, worst 1.49. Before the last two changes, 1.23 and **1.57** | 0 of 30, and 1 before: there is no margin |
+| 968 brokers at 85%, longest wait in the last second | Twice the first seconds' | Rising at 76% | 633 to 900 ms, against 615 to 871 | 0 of 5 |
+| 968 brokers at 76% | The same | 2,415 ms | 345 to 491 ms, against 412 to 564 | 0 of 5 |
+
+The rows of the slow disk, the thin link and 968 are from before the last two changes: the fourfold tolerance, and a limit that is steered once in two delays. All but one run of 968 used a copy of the test that also
+counts each link, and checks its three bounds but not the positions. Each takes about 15 minutes and 25 GB, so it is **not cheap**. Its profile is flat:
+a fifth is each node applying every change of the view, and the rest is cache misses at about 40 events for a batch. A queue of events that sorts only the current millisecond
+took that queue from 14% to 8% of the samples.
+
+The bound for a pause is the silence (about 35 ms), one more round trip (25 ms at this load) and the drain of a quarter of the cluster's traffic of that time (10 ms): 70 ms.
+
+### On separate machines
+
+`bench/machines` on 17 machines of two cores: 5 voters, 3 sequencers, 6 brokers and 2 clients, at 145,000 messages a second, which is 70% of the peak. Each kind of fault had
+its own 17 machines, one run, and 10 s. The figures are the median of the seconds' ack p99, in ms, before the fault and from its third second on. Single seconds vary by a factor of two with no fault.
+
+| Fault | Broker | 0.1 | Shard's owner | 0.1 | Leader | 0.1 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 50 disk operations a second | 150, 177 | 328, 864 | 163, 162 | 494, 313 | 162, 135 | 223, 301 |
+| 30 ms of delay | 85, **138** | 387, 401 | 88, 83 | 291, 383 | 75, 110 | 220, 348 |
+| 2% loss | 177, 117 | 338, 461 | 112, 99 | 342, 255 | 112, 131 | 334, 459 |
+| A link of 200, 1 and 4 Mbit/s | 125, **240** | 287, 4,260 | 114, 98 | 315, 183 | 128, 157 | 162, 254 |
+| 16 busy loops | 68, 90 | 373, 412 | 70, 80 | 293, 213 | 80, 84 | 136, 177 |
+
+13 of 15 are within 1.5 times, but not from one second in: a slow leader cost up to 938 ms in its second and third seconds. An earlier run gave 1.52 and 0.93 times for the two that miss. Release 0.1
+was near its own peak at this rate, and its readers were seconds behind. With six brokers, going round one puts the other five at 84%, which by itself raises the p99.
+
+## 321. 321. Throttling only queues
+
+### The problem
+
+A lane closed its window when its delay passed twice the least that it had ever seen. It could not tell a slow disk from a queue, so it had three more rules: a
+queue kept for fast lanes, a best rate, and a count of starved windows after which it raised its target. That took 2.5 s. The window also counted batches that were
+stored and only waited for their order, so storing stopped whenever ordering did. When ordering came back the windows had opened, and the backlog made queues of 450 ms.
+
+### Options
+
+| Option | Result |
+| --- | --- |
+| Halve the window, and see whether the delay follows | Not built. On a disk it settles at half of the peak |
+| All lanes vary their windows in step, by the time of day | Not built. It needs many periods, and the aim is one second |
+| **Measure the base: a sync on the quickest replica, which is the local one, and a ping** | Chosen. It fails towards throughput, and replaces the three rules |
+
+A disk's own queue then counts as base. It is cut only beyond 48 ms and 4 MiB, so on overloaded disks quiet publishers still wait about that long.
+
+Simulated, at three times capacity. The aims are 0.9 of capacity, and a p99 for quiet publishers within twice its usual 24 to 30 ms.
+
+| Version | Acknowledged | Quiet p99, ms |
+| --- | --- | --- |
+| The new base, and a window for unstored bytes | 0.86 to 0.92 | 52 to 55 |
+| No closing while the lane has under 16 batches | 0.97 | 85 to 87 |
+| In its place, a window of at least 16 batches, and 1 ms allowed in place of 4 | 0.91 to 0.94 | 44 to 46 |
+| 20 batches | 0.73 to 0.95 | 44 to 938 |
+| That, and it opens only to three times what is used | 0.88 to 0.95 | 44 to 46 |
+| 24 batches | 25 seeds of 30 meet both aims | |
+| That, and it closes in full proportion, once for each delay | Median 0.96, least 0.91, on 30 seeds | Median 1.55 times, worst 1.97 |
+| **The same, once in two delays** | 30 seeds of 30 meet both aims | |
+
+The collapses at 20 were a broker that had been in quarantine. Its window opened while it was idle, and then it was the only one with room. The last five misses were the flood at
+the start of the overload, which made writers move. A window that always stays near its use cured those too, but would slow every burst on a fast disk.
+
+Steering once for each delay swung at 93% load, and a pause at 85% then missed 100 ms on 3 seeds of 30.
+
+`LaneSteeringTest` now tells the limit which part of a delay is the disk's, and is back at 1 s.
+
+### On real processes
+
+`bench/failover --retention 2GiB --rate 700000 --trials 1 --repairs 0 --seconds 2 --targets broker,root`, six nodes on one disk of an idle 32-core machine, JDK 25, three runs of each in turn.
+
+| Longest stall of a publisher, ms | 4a474fc0 | 65e61bea |
+| --- | --- | --- |
+| No fault | 606, 641, 1,409 | 939, 1,195, 555 |
+| A broker killed | 91, 1,165, 1,594 | 1,121, 1,752, 745 |
+| A broker paused | 640, 839, 498 | 259, 133, 928 |
+| The leader killed | 1,063, 1,206, 338 | 349, 1,103, 1,227 |
+| The leader paused | 1,737, 1,158, 1,170 | 1,347, 2,012, 1,300 |
+
+**No gain shows, and we guessed wrong** that the old limit held a new cluster at 300,000 a second. With no fault, both versions had a p99 of 1 to 13 s and acknowledged 398,000 to 855,000 a second. So on that disk this rate is
+an overload and not 85% of capacity, and a publisher's "stall" is its wait behind the backlog, in the generator too once that has 512 MiB under way. Readers, which show how long the order stood still, stalled for 33 to 491 ms.
+
+### Where a leader's failure goes
+
+From the nodes' logs of those runs, and of others on tmpfs and 8 cores. Times are in ms.
+
+| Step, when the leader is paused | 700,000/s, first time | 40,000/s, first time | 40,000/s, third time |
+| --- | --- | --- | --- |
+| Silence and the election | 152 to 276 | 150 | 128 |
+| Until the shards' move has committed | 33 to 65 | 59 | 4 |
+| Until the last standby has taken over | 12 to 46 | 97 | 16 |
+| Until the last publisher is answered | The backlog | 127 | 7 |
+
+The bound is the last column, 155 ms, of which 125 is the election's timeout. The rest is code that runs for the first time: in its first 450 ms a new leader linked 164 lambdas, and
+each new owner about 30. Neither a fixed, touched heap nor the quick compiler alone removed it. On 8 cores the compilers took 38% of all processor time, and collections paused nodes for up to 68 ms.
+[Cold code](cold-code.md) has the cures that were tried. **The aim of 250 ms is missed for a node's first failover.**

@@ -142,3 +142,178 @@ an audit's reader got 9 to 37 fetches a second, and about 100 without the load.
 Committed records never change, so an old end matters only to an answer that reaches it. Such an answer, an empty one and any error
 are made again with fresh bounds. A replay can hear of a trim up to 250 ms late, and gets the trimmed records meanwhile, without a gap.
 A fetch that also has a partition at the log's end still waits for the barrier. The gain has not been measured.
+
+## 292. 292. Old messages were summarized a few dozen at a time
+
+**Problem.** After an upgrade under load, the audit's `admin trim` was refused for over 100 s, since a log of 200,000 messages was "still being read".
+
+Our first guess was that a step never grew, because beginning one took longer than the 50 ms that it was allowed. That was so, but a test with 10 ms links still failed once a step could take a second.
+Printing the steps showed ranges of 1 to 128 positions. Each topic skipped down to its own last message, and a step may not cross another topic's mark, so two topics leapfrogged through the whole log. A short range also reset the step.
+
+Topics now keep in step with the next one, and a short range leaves the step alone. `SummaryTest.aHoleIsReadInGrowingSteps...` failed before.
+
+## 300. 300. Telling Kafka's consumers of a new history
+
+**Problem.** A consumer with no group went on at its offset after a restore. In `KafkaHistoryTest.row21AConsumerWithNoGroup...` it had
+read three records, the restored log got `a b c` from offset 1, and it was given only `c`.
+
+**What the clients do**, from their sources (Java's `Metadata` and `SubscriptionState`, librdkafka's `rdkafka_topic.c`, `rdkafka_offset.c`
+and `rdkafka_fetcher.c`):
+
+| Means | Java | librdkafka | Use |
+| --- | --- | --- | --- |
+| Cluster id | Logs it | Not acted on | Changed too, but tells nobody enough |
+| Topic id | Forgets the last epoch | Changes the number of partitions. No reset, by its own comment | Needed only so that a lower epoch or fewer partitions are taken |
+| A higher leader epoch | Asks where the old one ended | The same | Chosen |
+| A lower leader epoch | Ignores the metadata | The same | Must not happen, or must fail |
+
+**Choices.**
+- An epoch is the history's starting time in seconds, and at least one above its parent's. A count of recoveries would start again
+  in a new cluster, where no client would look. A random number is lower half of the time, and is then ignored.
+- The epoch does not change when a partition moves. Both clients take an equal epoch with a new leader, and listeners have no agreed count of moves.
+- A batch carries the epoch in which it is fetched, not the one in which it was written. So the log stores nothing, and an epoch's
+  end is just the length of the prefix that its history shares with this one.
+- A foreign epoch ends at 0. Kafka's "undefined" applies the reset policy, and the default, `latest`, would skip the new cluster's records.
+- A client that is ahead gets `UNKNOWN_LEADER_EPOCH`, which both retry for ever without a word. After 3 s it gets an error that they report.
+- A commit is checked against its epoch too. Otherwise a consumer that commits without joining would hand its stale offset to the group.
+
+**Result.** The test passes for a restore and for a new cluster, and `weft-kafka/interop/run history` does with librdkafka 2.13.2.
+
+**What it cannot do.** A bare offset looks the same in every history. Only offsets that are never given out twice would cover clients
+without epochs. A restore could skip positions, but a new cluster cannot know that it replaces one, and an offset is promised to be the position.
+
+**Found on the way.** After a recovery of segments, a listener's cache still served the records that were given up. Blocks now belong to an epoch.
+
+## 301. 301. What to say when a loss to a trim cannot be known
+
+Entry 306 replaces the choice made here: the steering let consumers skip kept records.
+
+**Problem.** The summaries erred towards "nothing lost". So a real loss went untold if it lay inside a joined run, in a hole, in messages
+that were not sorted into partitions yet, or below what release 0.1 had trimmed. `KafkaBoundsTest.aBusyPartition...` fetched at a trimmed
+record of a partition with 20,000, and got no error.
+
+**Options**, weighed and not built, apart from the last two:
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep every position | Unbounded state in the root |
+| Hold trims back until the summaries are exact there | Retention by size must act in the step that closes a segment, and a trim is the way out of a full disk |
+| Read before every trim | A busy log is trimmed many times a second, and a quiet partition's last record can be far back |
+| Say "out of range" in doubt | With `latest`, every client's default, the consumer then skips kept records: the fault of entry 140 again |
+| A fetch error other than that | Java throws from every poll, and no policy gets past it |
+| Read before an admin's trim | Chosen. Such a trim point stays, so its doubt would too. Retention soon turns a doubt into a loss |
+| Say "out of range", and steer the reset | Chosen for the rest |
+
+**The steering.** A client that was told in doubt asks for the earliest or the latest offset. Until it fetches again it gets the earliest
+for both. So it logs its reset or throws, by its policy, and reads every record that is kept. It is known by user, host and client id and
+not by connection, since a client need not ask where it fetched.
+
+**Cost.** A consumer with no reset policy can be stopped though it lost nothing, only where nobody can tell. For up to 30 s another
+consumer with the same id on that host can get a latest offset that is too low, which repeats records and skips none. An admin's trim takes up to a second longer.
+
+**Evidence.** `SummaryTest` now holds both bounds against the truth through kills and one second of retention, and finds them equal after
+an admin's trims. `weft-kafka/interop/run deleted` shows Java 4.4, librdkafka 2.13.2 and kafkajs, all with `latest`, resuming at the first kept record.
+
+## 302. 302. Which listener leads a partition
+
+**Problem.** Leaders were taken modulo the live listeners. When one of three died, 4 of 12 partitions moved between the two that lived
+(`KafkaLateRequestsTest.onlyAFailedListenersPartitionsMove`). A move costs a producer with `acks=0` its records.
+
+The figures are from a model of the three functions, with listeners numbered from 1 and 300 random topics for each row.
+
+| Listeners, partitions | Function | Busiest listener over the mean | Moved needlessly by a failure | Moved by one more listener |
+| --- | --- | --- | --- | --- |
+| 3, 12 | Modulo | 1.00 | 33% | 75% |
+| | Rendezvous hashing | 1.45 | 0 | 25% |
+| | Ring | 1.14 | 0 | 19% |
+| 5, 12 | Modulo | 1.25 | 60% | 83% |
+| | Rendezvous hashing | 1.84 | 0 | 17% |
+| | Ring | 1.25 | 0 | 12% |
+| 12, 96 | Modulo | 1.00 | 83% | 92% |
+| | Rendezvous hashing | 1.62 | 0 | 8% |
+| | Ring | 1.46 | 0 | 7% |
+
+**Choice.** The ring is rendezvous hashing with a score that is not random: partitions lie evenly, listeners at their id times the
+golden ratio, and the nearest wins. It moves as little, and spreads one topic better. A failed listener's partitions go to its two
+neighbours only. Taking the modulo over all members, dead ones too, would have kept the even spread, but moves most partitions when a
+failed node is removed or replaced.
+
+Listeners must agree, so the modulo stays until an upgrade has ended. Most partitions move once then.
+
+## 303. 303. Deleting a topic that Kafka's clients have used
+
+**Problem.** Its entry in `__weft_partitions` could never change, which let listeners cache it for good. So 10,000 short-lived topics
+used up the limit for ever, and their partitions' summaries stayed too.
+
+**What can go wrong if the entry just goes.** A record that arrives after the check for emptiness was acknowledged in partition 1 of 3.
+If the name then comes back with one partition, a group that had read further in partition 0 skips that record. And a listener that kept the old
+number sorts new records into the wrong partitions.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the entry, and only stop counting it | It still fills the group's bucket |
+| Move the table into the root | It needs a migration, and listeners' caches go stale just the same |
+| Tell listeners through the view | Nothing bounds how late a view is |
+| A lease on the cache, and two steps | Chosen |
+
+The first step marks the entry, and the second removes it 6 s later if the topic is still empty and still has that mark. Listeners renew a
+5 s lease each second by asking for the group's fence. Whoever needs a marked topic takes the mark off, with the old number.
+The cost is that Kafka's requests wait if that one shard is away for more than 4 s.
+
+Old offsets stay valid, since positions only rise. Whether their consumers lost something is kept in 1,024 numbers, by a hash of the name,
+and is told as in entry 301.
+
+**Found on the way.** A tally that was under way during a deletion would have named partitions that no longer exist, in a command of the root.
+A deleted Kafka group left a fence for good: 30 more groups in one bucket took 3,420 more bytes on three nodes, and now none. A topic whose entry a recovery gave up got the
+default number of partitions, and now gets that of its summaries.
+
+## 305. 305. Does a listener read only what it needs?
+
+`weft-kafka/interop/run rare`, three nodes: 200,000 messages of 1,000 bytes, and 20 of a rare topic between them, read by kcat.
+
+| Percent of the log's bytes | Read from copies | Sent by brokers |
+| --- | --- | --- |
+| Following the rare topic at the tail | 0.001 | 0.007 |
+| A cold replay of it | 0.001 | 0.001 |
+| A search by time | under 0.001 | under 0.001 |
+
+**A fault.** Run straight after a check whose topic was most of the log, the tail's figures were 10% and 25%. A scan stops naming its topics when
+they have half of the positions, and looked again only after 16,384 more, whatever their size. Worse, a topic of many tiny messages kept it
+unfiltered for good: `KafkaBoundsTest.aTopicWithMostOfThePositions...` had 72 MB sent for 100,000 messages of one byte.
+
+| Fix | Nodes' processor time for a warm replay of a log that is one topic, 400,000 of 1,000 bytes |
+| --- | --- |
+| Decide by positions, as before | 1.6 to 2.8 s, median 2.1 |
+| [Always name the topics](alternatives/kafka-always-filter.patch) | 1.6 to 3.3 s, median 2.5 |
+
+Those are eight replays each, by kcat, on a machine with a load of 50. At the tail the two could not be told apart. So the unfiltered read stays, but ends
+once other topics' bytes are 256 KiB ahead, and is then tried half as often.
+
+**Lag** was right: 7 for a stopped Kafka group behind 1.5 million messages of another topic, in the command, the metrics and
+the page. The shipped alert, in a real Prometheus, fired after its ten minutes for a Kafka group that was 1.5 million behind, and for neither of
+two groups of the small topic. But the page called such a group exclusive, and it and the command said that it read all topics.
+
+**Left as it is.** Each listener reads all partitions of a topic. A replay of the common topic, with six partitions on three listeners, had 4.4 times its bytes sent.
+
+## 306. 306. Never out of range on a doubt, and retention waits to remove the doubt
+
+**Problem.** Entry 301 told a consumer in doubt "out of range" and steered its reset to the first kept record. The audit showed that to be
+wrong with no fault at all. A default Java consumer stood one position below the trim point on four partitions, of which three had lost nothing.
+It worked for 35 s between two polls, the listener had forgotten it after 30, and it skipped 1,123, 1,171 and 830 kept records. No longer memory
+mends that: the reset may come at any time, to any listener. A hole that retention took also reset 11 consumers that had caught up.
+
+**Choice.** Out of range means a certain loss. In doubt the fetch serves the first kept record, and the doubt itself is made rare.
+
+| Source of doubt | Now |
+| --- | --- |
+| Retention takes a hole, or unsorted messages | It waits until the summaries are whole below the position |
+| Retention cuts a run | The edge is read first, as for an admin's trim |
+| Between storing an edge and the trim, the old edge was gone | One command does both |
+| An admin's trim read for 1 s, too short on a loaded machine after an upgrade | 5 s, and it is refused as unavailable until the summaries are whole, unless the log is stopped or full |
+
+Entry 301 had refused to hold trims back, since trimming by size must not fall behind. It still cannot: the root trims by itself in the
+step that closes a segment, but at nine eighths of the limit, and by time 30 s late. Starting at seven eighths would keep the limit and break "never early".
+A cluster that has never had a Kafka topic trims as before.
+
+**Evidence.** `SummaryTest.retentionLeavesNoDoubt...` compares both bounds with the truth every 150 ms, by time and by size, through a kill of the leader.
+Both cases failed before. The cost to speed was not measured: one query, a short read and a command for each trim.

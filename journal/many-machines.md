@@ -569,3 +569,278 @@ These rules are worked out from the figures above. Let B be the bytes published 
 | Relays for filtered readers | Together they receive B, and send what the readers want. Keep them under 45% of their links: at 60% simulated readers fell behind | 46 at 200 MB/s, worked out and not run |
 | Full readers | Each takes in B, so beyond one link use a group that shares the keys | 20 or more of the machines with two cores for each |
 | Open files | Three for each publishing process, spread over the brokers | 2,700 for each of 48 brokers |
+
+## 340. 340. Why 725 nodes did not form
+
+**Problem.** 725 nodes that started together had 97 leaders in 95 s and never formed, where release 0.1 formed 919 in 8 s ([260](many-machines.md#725-nodes-did-not-form)).
+
+There were three causes, and each hid the next.
+
+### 1. Probes
+
+Each `/ready` took a report on every member from the root's leader, about 60 bytes a member, and opened a connection to each of five voters and three brokers. A node did so
+even before it had joined. `bench/machines` asked every node 2.5 times a second, as an orchestrator's probes would, only faster. For 725 nodes that comes to 80 MB/s from the root's loop and
+9,000 new connections a second at the voters. The leader's beats waited behind that. `/metrics` did the same, and asked about every group as well.
+
+**The fix** has three parts.
+
+- Probes and scrapes take a report that lists only the voters. A node asks the node from which it follows the view, on that connection, once for all who ask within 100 ms. Only the leader's node
+  asks the root. A node that has not joined asks nobody.
+- The leader gives full reports 20 µs a member apart, which is about 3 MB/s at any size, and refuses those that would wait for over half a second.
+- Beyond 64 nodes, only voters report groups and topics in `/metrics`.
+
+A shared answer can be older than the process that gets it, and would then call a restarted voter ready before it votes. So a voter is ready only by a report that lists its present incarnation.
+
+**Measured** with `bench/machines --set shards=20`: five voters with four cores, and 544 nodes on 272 machines with one core, which also start two JVMs each. One run each, on the same machines.
+
+| Commit | Leaders until the load began | Ready |
+| --- | --- | --- |
+| 1f2f79e7 | 43 in the whole run | 457 of 549, after 77 s |
+| 3eee9855's change | 1 | All, after 20 s. All had first joined 3 s after the election |
+
+A tunnel's first packet took 23 to 37 ms. `PollingTest` counts what reaches the root. We took this for the whole cause, which was wrong.
+
+**A wrong try.** To save machines we first ran 32 nodes on each of 22 machines. Those were 97% busy with JVMs alone, so nodes were declared dead all the time and neither commit formed. It showed nothing.
+
+**Not built.** Pushing the verdict down the tree with the heartbeats is simpler, but an idle cluster would then commit a probe for every shard twice a second for ever.
+
+**Also found.** When many nodes failed together, the leader declared each dead up to 14 times. Each verdict that was applied made it rebuild its list of live members, and forget the verdicts still in its queue. It now remembers them.
+In the run above, 95 nodes were declared dead once while their machines were busy starting. All had joined again 7 s after the election.
+
+### 2. Asking for the leader
+
+On 1,000 machines at d1e0ff19, 890 nodes had 92 leaders in two minutes. 665 were ready at some time, and no client could open a publisher. A commit took 115 to 155 ms, though a sync took 2.
+
+A node in doubt asked three voters for the leader, each on a new connection, two to thirty times a second, and every new leader made it start again at the quickest pace. For 890 nodes that is over 5,000 connections a second, through tunnels
+that cost a voter's processor for each packet. Commits slowed, requests timed out, and each timeout was a new doubt and a second copy of the command in the leader's queue. This is inferred from those times and the code, and was not profiled.
+
+- A node with no view, or with over 64 members, asks one voter at a time after its first round, half as often, and does not start again for each leader. One that hears the tree does not ask at all, unless it owns a shard.
+- An entry carries up to 256 commands while many wait.
+- From the fourth leader in quick succession, each doubles the followers' patience, up to eightfold.
+
+These were tried together, on the same machines. All 890 then joined within 20 s, most within 10, and the second leader lasted 35 s. **Yet none became ready.**
+
+### 3. The tree climbed to the leader
+
+Three leaders in turn ran out of their 20,000 files, about 20 s after they were elected, and two of them stopped. The first had also been declared dead by its watchers, so the loop that answers pings and feeds the view was not keeping up.
+
+When the leader's node is late for two seconds, all nodes stop their heartbeats, so every node leaves its ancestors. The last resort of each was the leader's node. With 890 children it cannot recover, and each that hears nothing
+connects again. The logs do not say whose the sockets were, so this too is inferred. The status could add to it: if one of three brokers was still starting, it asked all 869.
+
+Beyond 64 nodes, the last resort is now any node at the top of the tree. The status asks four times as many brokers in each step, until f+1 can store. `CrowdingTest` covers the tree and the asking.
+
+**Measured.** The budget for 1,000 machines was spent, so this is 924 nodes on 77 machines with four cores, and five voters on machines of their own. One run each, the second while 63 other machines started.
+
+| Commit | Leaders while it formed | Ready |
+| --- | --- | --- |
+| 60345d7a's change, with 2 and 3 | 4 | All 929, after 26 s |
+| Its parent | 14 | 775 after 90 s, when it was stopped |
+
+The first then took 10,000 messages a second. Its leader was killed, the slowest acknowledgement took 479 ms, and there was no violation. Live nodes were declared dead 472 times, on machines that started 12 JVMs each.
+**It has not been run on 890 separate machines since.**
+
+**A test that this upset.** With the random numbers shifted, one case of `SlowNodeTest` had a capped leader hand over just after its bound of a second. Its request to measure had waited in the very queue that it asked about.
+The leader now starts measuring after one late tick, in place of two, when most voters are late at once. Twelve seeds of that case pass.
+
+## 341. 341. What limits brokers on separate machines
+
+**Problem.** 48 brokers reached 67% of their links, and 1.1 M messages a second within a p99 of 100 ms. A broker's process took 15 CPU seconds for each GB, and an idle acknowledgement 5.4 to 7.6 round trips
+([260](many-machines.md#260-large-runs-with-readers-and-failures)).
+
+These runs had 12 brokers, 8 clients, 2 sequencers and 5 voters, with four cores each, at 3eee9855's change: `bench/machines --publishers 10000 --groups 72`. The bottlenecks are in the order found.
+
+### 1. The slowest client set the p99
+
+Every client was given the same rate, and their links differ by a factor of four. At 2.2 M a second on 48 brokers each needed 90 MB/s, and one had 74. The median was 82 ms and the p99 6 s, of which 3.3 s
+was that client's lag in sending. `bench/machines` now shares the rate in proportion to the measured links. That changes the load and not Weft, so release 0.1 was measured again with it.
+
+### 2. The roofline
+
+A probe sent to three neighbours from each of the 12 brokers, and stored what it got or not. The sums are of what arrived, in MB/s.
+
+| Nothing stored | With CUBIC in place of BBR | Synced in writes of 1 MiB | Of 128 KiB |
+| --- | --- | --- | --- |
+| 3,182 | 3,254 | 3,151 | 2,757 |
+
+So the links allow 1,036,000 messages a second, and 897,000 with small syncs, since the disk and the network share the machine. Weft's peak was 678,000 to 838,000 in four runs of the same settings, or 65% to 81%
+of the first and up to 93% of the second. The run with 838,000 took 600,000 at 26 / 82 ms.
+
+A broker that was 57% busy spent 0.6 of its four cores in Weft, and the rest in the tunnels and the kernel. Weft's own cost is mostly fixed, for each turn and each sync: 21 CPU seconds for each GB at 25,000 messages a second
+a broker, 16 at 37,500 and 12.6 at 60,000. Each GB is received three times, written three times and sent three times in that.
+
+### 3. Three trials that lost
+
+The leader sent 5,500 packets a second and got 2,100 proposals for 300 commits, and a writer holds small batches back while a sync is under way. Cells are the ack p50 / p99 in ms, in the order of running.
+The [patch](alternatives/fewer-packets-and-cubic.patch) has all three.
+
+| Run | 400,000/s | 600,000/s | Peak |
+| --- | --- | --- | --- |
+| As it is | 30 / 74 | | 678,000 |
+| CUBIC on every socket | 29 / 52 | | 724,000 |
+| Slices paced 2 ms apart, which took 43% of them away | 28 / 55 | | 757,000 |
+| A writer sends at 16 KiB in place of 128 | 27 / 77 | | 732,000 |
+| As it is | 26 / 56 | | 814,000 |
+| All three | 21 / 42 | 33 / 96 | 827,000 |
+| As it is | 19 / 37 | 26 / 82 | 838,000 |
+| The last two | 23 / 52 | 34 / 110 | 815,000 |
+| All three | 21 / 45 | 32 / 98 | 797,000 |
+| As it is | 24 / 56 | 35 / 86 | 711,000 |
+
+The unchanged runs differ by more than any trial differs from them. Slice pacing and CUBIC may gain a little, but no trial beat the unchanged runs on both sides of it. We first took the fifth row for a gain, since it had `lanes=1`, which is the default on four cores.
+
+### 4. The idle acknowledgement is four round trips
+
+Three clusters of five nodes with all roles, at 200 single messages a second:
+
+| Round trip, ms: client, servers | Four trips and two syncs | Ack p50 |
+| --- | --- | --- |
+| 4.3, 2.6 | 12.9 | 13.9 |
+| 4.2, 3.2 | 14.6 | 17.6 |
+| 3.3, 3.6 | 14.6 | 14.9 |
+
+The trips are from the client to a broker, from there to its replicas, from there to the shards on the leader, and from the leader to its followers. Nothing else is paid but 0.3 to 3 ms of wake-ups. The earlier count
+divided by the servers' round trip alone, which was shorter than the client's. Unsynced Kafka has one replicated step where Weft has two, so it **cannot be matched** by tuning. Two designs would save a part, and neither was built.
+
+| Design | Saves | Why not |
+| --- | --- | --- |
+| Under a light load, clients prefer the leader's node as their broker | One trip of four | Only where the leader is a broker. It puts payload syncs on the disk and the link that every commit needs, and clients would have to follow the lead |
+| Replicas tell the shard that they have synced | Half a trip | Three times the descriptors, and a second place that decides which copy of a hedged record counts |
+
+### 5. The leader's link
+
+With readers on every branch, the leader sent each epoch to 4 followers and 15 nodes of the tree's top: 670 to 800 bytes for each batch. Also, all brokers answered its poll for summaries at once.
+The top of the tree now follows the other voters, at first beyond 64 nodes and then [beyond 16](epoch-log.md#322-322-who-feeds-epochs-at-25-and-50-nodes), and the poll asks 64 brokers at a time.
+
+`LeaderLinkTest -Dweft.nodes=400`, simulated, with 10,000 batches a second, 30 readers and 20 MB/s for the leader:
+
+| | Epochs sent in 2 s, MB | Its log, MB | Ack p50 / p99, ms |
+| --- | --- | --- | --- |
+| Before | 12.7 | 7.0 | 18.2 / 44.8 |
+| The top follows the voters | 4.4 | 7.3 | 16.9 / 45.6 |
+| And 64 brokers at a time | 4.5 | 7.4 | 16.7 / 30.7 |
+
+The first costs readers under those 11 nodes one more hop. The second makes a question about summaries take a round trip for each 64 brokers.
+
+Clients added to it. One that commits for a group is never idle, so it stayed with its first seed for good, and that voter passed on the commits of all 300 groups. This took 0.11 cores of
+its 0.5, and 7% of its packets even with 72 groups. A client now moves to a random node after 5 s.
+
+### 6. The checker
+
+`weft check` took 14 minutes for 2.5 billion messages. It compared every group with every topic. And its tables were pages of a few thousand positions, so with 48 clocks and 300 groups nearly every batch had pages of its own.
+Sets of positions are now sorted runs, a clock's pages are 512 times as wide, and pages are found by hashing. A made-up history of that shape with 512 million messages took 131 s and 5.1 GB at 1f2f79e7, and takes 18 s and 2.1 GB.
+Only its sorts use several threads. A real history of 1.4 billion messages then took about 70 s on four cores.
+
+## 344. 344. The large runs again
+
+These repeat [260](many-machines.md#260-large-runs-with-readers-and-failures) with its settings and terms. Each is one run of `bench/machines`. Cells are p50 / p99 in ms. "The fix" is 60345d7a's change on 7e8436d3.
+Links were a third to a half faster than in 260, and clients share the rate by their links ([341](many-machines.md#341-341-what-limits-brokers-on-separate-machines)), so **do not compare with 260**.
+
+### 48 brokers
+
+`--roots 1-5 --sequencers 6-9 --clients 10-34 --brokers 35-82 --publishers 40000 --seconds 7 --warmup 2`. The first two ran in turn on the same machines, whose links allowed 4.37 and 4.55 M messages a second.
+The third ran among 1,000 machines, on links that allowed 4.17 M, and was stopped before its histories were checked together.
+
+| Run | Offered | Ack | Delivery | Stalls: publisher, reader |
+| --- | --- | --- | --- | --- |
+| 2a076a4 | 960,000, warming | 33 / 101 | 100 / 1,126 | 290, 1,178 |
+| | The peak: 2,205,000 | 1,194 / 7,324 | 1,460 / 7,455 | 4,256, 346 |
+| | 720,000 | 22 / 51 | 59 / 127 | 98, 192 |
+| | 960,000 | 25 / 59 | 68 / 157 | 202, 197 |
+| | 1,200,000 | 28 / 74 | 80 / 220 | 175, 281 |
+| The fix | 1,152,000, warming | 35 / 92 | 37 / 94 | 237, 168 |
+| | The peak: 2,829,000 | 895 / 7,004 | 897 / 7,004 | 2,466, 259 |
+| | 1,440,000 | 31 / 68 | 33 / 71 | 132, 97 |
+| | 1,920,000 | 35 / 72 | 39 / 76 | 195, 84 |
+| | 2,400,000 | 43 / 110 | 46 / 116 | 256, 109 |
+| d1e0ff19 | 1,152,000, warming | 33 / 95 | 36 / 102 | 268, 213 |
+| | The peak: 2,949,000 | 988 / 4,829 | 990 / 4,829 | 2,811, 298 |
+| | 960,000 | 22 / 45 | 25 / 47 | 96, 81 |
+| | 1,296,000 | 24 / 48 | 26 / 52 | 132, 91 |
+| | 1,632,000 | 25 / 55 | 28 / 56 | 152, 88 |
+| | 1,968,000 | 27 / 61 | 31 / 64 | 192, 78 |
+| | 2,304,000 | 32 / 91 | 35 / 94 | 223, 111 |
+
+The first two had 0 violations in 73,087,552 and 108,816,960 messages, all of them read.
+
+Within both bounds, of 100 ms for an ack and 130 for delivery, the rates are 1.92 M and 720,000, which is 2.7 times. **By the ack alone twice is not shown.** The old code's steps ended at 1.2 M, still inside the bound, so the gain there is 1.6 times at most.
+
+**The peak is 62% and 71% of the links, against an aim of 85%.** The probe has three large flows and no disk. With small synced writes it loses 13% ([341](many-machines.md#341-341-what-limits-brokers-on-separate-machines)). At the peak brokers were 72% busy, of which Weft had a third.
+The busiest took in 292 MB/s and the median 162, on links from 117 to 394. A quick broker can be no fuller than its two neighbours on the ring allow, so choosing replicas by speed is the design to try next. It was not built.
+
+### 4 M messages a second
+
+With the fix, on 96 brokers and 40 clients: `--publishers 40000 --rates 2000000:15,4000000:12,4000000:330`. The links allow 8.76 M, so the load is 46% of them. The last step was cut from 600 s to fit the budget for machines.
+
+| Step | Acknowledged, delivered | Ack | Delivery | Stalls |
+| --- | --- | --- | --- | --- |
+| 2,000,000, cold | All | 32 / 87 | 37 / 90 | 252, 101 |
+| 4,000,000 for 12 s | All | 36 / 102 | 43 / 113 | 223, 169 |
+| 4,000,000 for 330 s | 3,999,970, 3,959,106 | 30 / 144 | **628 / 16,220** | 1,220, 10,722 |
+
+| Second | Fault | Slowest ack, ms |
+| --- | --- | --- |
+| 70 | Two neighbouring brokers cut off for 30 s | 397, and 234 when they came back |
+| 140 | None | **1,376** |
+| 142 | A shard's machine without power, for good | 356 |
+| 190 | The leader paused for 5 s | **987** |
+| 242 | A broker's disk capped at 30 MiB/s until the end | **925**, with readers behind throughout |
+
+Until second 139 no ack or delivery took over 500 ms. The cause of the stall at 140 is not known. One sequencer had been found slow three times in the minute before. From then on most readers were behind, up to the 11 s that the log kept, and their
+fetches lengthened the acks. [342](reading-the-log.md#342-342-a-reader-that-is-behind-many-brokers) has the likely cause and its fix. There were 0 violations in 1,427,999,936 messages, and none lost or unknown. **12,518,784 were trimmed before they were read.**
+
+A broker cost 14.3 CPU seconds for each GB, a client 5.9, the voters together 0.4 and the sequencers 0.3. The leader sent 21 MB/s, or 340 bytes for each batch, where it had sent 670.
+
+### Hundreds of brokers
+
+Brokers have one core, and links of about 110 MB/s. There are 20 racks in the larger runs.
+
+| Brokers | Commit | Messages/s each | Ack | Delivery |
+| --- | --- | --- | --- | --- |
+| 48 | d1e0ff19 | 6,000, cold | 683 / 14,746 | 657 / 14,647 |
+| | | 6,000 | 107 / 337 | 105 / 311 |
+| | | 9,000 | 476 / 2,224 | 462 / 2,179 |
+| | | 12,000, of which 10,200 got through | 1,250 / 8,278 | 1,248 / 8,270 |
+| 272 | 9bb06a3e's change | 3,750, cold | 93 / 912 | 98 / 1,933 |
+| | | 5,000 | 81 / 316 | 89 / 2,196 |
+| | | 4,000, with the faults | 68 / 315 | 71 / 381 |
+
+So 272 brokers carried 83% of what 48 carry steadily, at 0.94 times the ack p99. The commits and the machines differ. A cold JVM on one core is overloaded by what it carries once warm. With the first compiler alone, on 48 others, the cold step
+gave 175 / 8,446 and the next 82 / 319, with the same peak. That is one run, and the default is unchanged.
+
+The run of 272 had 300 machines: `--roots 1-5 --sequencers 6-10 --clients 11-27 --brokers 28-299 --set shards=8 --publishers 12240 --groups 68`. It formed in 13.5 s, and took the place of a rehearsal at 100.
+
+| Killed | Slowest ack, ms | Slowest delivery | Back to normal after |
+| --- | --- | --- | --- |
+| Two brokers | 786 | **1,431**, five seconds later | 2 s |
+| Two more | 578 | 632 | At once |
+| A shard's owner | 436 | **1,597**, eight seconds later | At once |
+| The leader | 528 | 700 | At once |
+| A rack of 14, with a voter | 655 | 925 | At once |
+
+There were 0 violations in 129,132,224 messages, all of them read. The two late deliveries were not traced.
+
+**On 1,000 machines no load ran.** Its 890 nodes failed to form twice, for two more reasons ([340](many-machines.md#340-340-why-725-nodes-did-not-form)). Starting those machines and copying files to them took nearly half of the budget, and the third try had to be on fewer.
+
+### Three zones
+
+With the fix, and 260's layout: `--publishers 10000 --groups 72 --rates 200000:22,200000:45`. The zone that was cut off for 20 s had the leader, another voter, two shards and four brokers.
+
+| Step | Ack | Delivery | Stalls: publisher, reader | Bytes across zones for each byte, and those to clients |
+| --- | --- | --- | --- | --- |
+| Warming | 38 / 72 | 40 / 72 | 135, 115 | 2.65, 0.54 |
+| A zone cut off | 31 / 524 | 32 / 640 | **1,207**, 1,212 | |
+
+There were 0 violations in 14,600,000 messages, all of them read. A new leader came after about 0.5 s, and the shards were back 0.27 s later. Two brokers were declared dead 0.5 s after the other two. A node needs two witnesses, and those two
+probably had their watchers in the lost zone, so only the leader's longer wait was left. Having the leader watch a whole rack when several of its nodes fall silent might save that half second. It was not built.
+
+### The bottlenecks, in the order found
+
+1. Probes of readiness, at the leader ([340](many-machines.md#340-340-why-725-nodes-did-not-form)).
+2. The slowest client's machine ([341](many-machines.md#341-341-what-limits-brokers-on-separate-machines)).
+3. The checker's pages.
+4. A reader's one window at a time ([342](reading-the-log.md#342-342-a-reader-that-is-behind-many-brokers)).
+5. Epochs, tallies and clients' requests on the leader's link.
+6. The archive's period, in a takeover ([343](shard-takeover.md#343-343-a-shards-new-owner-waited-for-the-archive)).
+7. Nodes that ask for the leader.
+8. The view's tree, which climbed to the leader.
+9. The floor for readers that catch up.

@@ -265,3 +265,63 @@ accuses nobody. Following two index servers at once would measure the whole path
 | Forgetting a relay that has left the plan | A capped relay stalled its readers for 1.2 s: it left the plan while they still had pulls there |
 | Probing a suspect every 50 to 100 ms | With the connection of its own, `FeedTest`'s slow relay stalled a reader for 533 ms, against a bound of 500. An undecided suspect is now probed twice as often |
 | Moving only the entries | Stalls of 30 to 40 ms remained. Questions about places still went to the starved server, which answered just within their 40 ms |
+
+## 293. 293. A lost wake-up, and a starved repair
+
+The audit of 61151253 failed four of its eight runs as stuck. Nothing was lost. Both causes were unreleased.
+
+**Readers behind a relay stood still on an idle log, with no error.** To save wake-ups, an assembler let a small window's release wait for its next cut, unless memory was half spent.
+But spare memory is refused when the *next* window would pass the half. A range that had all its entries then never cut again, and it did not count as stalled either. We first suspected the share for
+reads from the disk and the index's cache, since the readers stopped at the same position and a restart cured it. A heap dump of the relay showed 18 assemblers, each with a window that had not started.
+A release now wakes it whenever something is uncut. `MemorySharesTest.aRelayThatIsRefused...` fails without that. It did so only once the stripes were shorter than the log.
+
+**Repair made no progress under load.** Fetches of up to 128 KiB are served whatever the budget says, and were charged to it. Enough readers thus kept it in debt for good, and longer fetches never had a turn.
+Repair's steps had grown past that size when its floor was raised. Such short fetches are no longer charged, and a repair's fetches, which are paced where the copy is made, pass the queue.
+This was found by reading, and only the audit tests it.
+
+**Not fixed.** A new test starved all of four relays a little and asked that none of eight subscribers move. It passed when it was written, and one subscriber moves on the later code. It is not in the suite.
+
+## 342. 342. A reader that is behind many brokers
+
+**Problem.** On 115 brokers, the readers of one client fell behind and never caught up, though its machine was 65% busy and its link had three times what they needed
+([260](many-machines.md#4-m-messages-a-second)). Their lag grew by 0.13 to 0.27 s each second, so they read 62 to 74 MB/s of the 85 that they needed.
+
+**Cause.** At the tail the bytes are pushed, and no round trip limits them. A reader that is behind fetches in windows of 8 MiB, and a loop takes no more once it has 8 MiB under way. A window counted in full until
+its last fetch ended, and a client with four cores has one loop. So it read one or two windows in the time that the slowest of 115 loaded brokers took to answer, which is over 100 ms. Any client that stumbled once would have stayed behind.
+This was worked out from the code and the lag's slope.
+
+**Fix.** A window counts for what is still to come. The reader's buffer of 64 MiB is now the bound.
+
+`ManyBrokersTest`, simulated, has one loop, 12 brokers, and one answer in 20 late by 80 ms. It read 181 MB/s before and reads 327.
+
+A larger limit for each loop would do the same here, but 24 MiB in flight was [slower on one machine](reading-the-log.md), where nothing is late.
+
+### That was not enough
+
+On 96 brokers with that fix, a stall of 1.4 s put readers behind again, and this time most of them ([344](many-machines.md#344-344-the-large-runs-again)). The worst lag grew by 0.33 s each second.
+
+A broker holds fetches of old batches to a budget, whose floor was half of what it appends. That is 1.5 times the tail's rate if it takes a third of what it stores from publishers, since readers fetch from the broker that took a batch.
+But publishers favour quick brokers. Seven of the 96 took over half, and one 83%. At its floor that one served 60% of what was published through it, and a reader needs every broker. That predicts a lag that grows by 0.4 s each second.
+It may have been a cause on 115 brokers too.
+
+The floor is now at least 1.5 times what the broker takes from publishers (215c746c). In `BackgroundBudgetTest`, with 80 MB/s taken of 100 stored, readers got 51 MB/s before and get over 100. An even cluster's floor is as it was.
+**This has not been run on separate machines.**
+
+## 362. 362. A relay that loses packets
+
+**Problem.** Readers stayed with a relay that lost 2% of its packets. A loss with no packet behind it waits 200 ms for TCP's timeout, and
+holds up the reader's whole order. A reader sends ten echoes a second, of which one in 25 is lost, so it seldom saw that.
+
+`SlowSourceTest` asks that the delivery p99 from 1 s to 5 s after the fault be within 1.5 times its usual 13 ms. It ran on seeds 1 to 30.
+
+| Design | Seeds that pass | Cost |
+| --- | --- | --- |
+| A reader sends 150 echoes in a row once a relay has held it up ([patch](alternatives/loss-test-by-readers.patch)) | 17. The others had a p99 of 32 to 162 ms | Little while all is well |
+| Every reader sends a hundred echoes a second to every relay | Not built | 30,000 a second at each relay, for 300 readers |
+| The relay sends a hundred a second to each of three nodes, and refuses its readers' echoes if two are late | 30 | 300 echoes a second for a relay that has readers, however many |
+
+The first needs a stall before it looks, and the first stall can come after any time. The third was chosen. It needs two late peers, so that one
+peer's pause or loss does not count. A wrong verdict moves readers for a few seconds, and they still leave at most a third of a ring.
+
+Brokers that stand in for relays do not test themselves. A subscription is one steady stream, in which the next packet reveals a loss, and
+`SubscriptionTest` has that case.

@@ -103,3 +103,72 @@ cluster. It copies 16 at once.
 **A restore must not find the cluster that it came from.** The snapshot names every node's address, and a new leader tells those that
 it leads. So the restored log's first entry forgets them, and its voters have none. It starts in the next era, which begins a new
 history with no further step.
+
+## 307. 307. A recovery of voters during an upgrade
+
+**Problem.** Nodes of release 0.1 cannot store a history, so such a recovery began none, though the command said that it did.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse | A cluster without a root cannot end its upgrade, so it would be stranded |
+| Begin a history at the upgrade's end if the log was ever recovered | It would end all clients in the rolling upgrade of a cluster that 0.1 recovered long ago |
+| The same, only if this release recovered it | Chosen |
+
+The one thing that both releases store is the term. Release 0.1 counts eras up from 0, and this one jumps to 64 or more. Until the upgrade
+ends, clients are as unprotected as under 0.1, and the command says so. Kafka's consumers are told of no truncation, since the position of the
+recovery was not stored. `FormatsTest.aRecoveryDuringAnUpgrade...` failed before.
+
+## 310. 310. Telling readers of release 0.1 of a new history
+
+**Problem.** A reader of 0.1 names no history. After its cluster was replaced, restored or recovered, it waited until the new log reached
+its position and went on there. A member of a group was told that it was fenced, joined again, and got other messages at positions that
+it had seen.
+
+**What such a reader sends.** Only a value that a server chose, and that the reader repeats, can carry a history.
+
+| It sends | Chosen by | Use |
+| --- | --- | --- |
+| `HELLO` | It alone. The address that it dialed is not in it | None |
+| `PlanRead`, every 3 s | It draws the number. The first and a repeat are the same bytes | None |
+| `FollowEntries`, `OpenPull`: a position | The log | One past the end cannot be of this history. **Built** |
+| `KeepMember`, `CommitSlots`: a generation | The server | Its upper half now carries 31 bits of the history. **Built** |
+| `OpenPull`: the end of a stripe | The plan's stripe size | See below |
+
+Both checks answer `DENIED`, the one code at which that reader stops and shows the message. Pulls of whole stripes lie ahead of the log
+in any history, so only a pull of the rest of a stripe is judged, which misses a reader that stands exactly on a stripe's edge.
+
+**Why the rest cannot be done.** Take a reader with no group, at position p of a cluster of 0.1, that is paused until the new log has
+passed p. It wakes, asks for a plan, and follows from p. Now take a new program that opens a reader at p in the new cluster. It asks
+for the bounds, asks for a plan, and follows from p. The bounds are asked on a connection that the whole client shares, and a program may
+ask for them at any time. So there are two runs in which the servers receive the same bytes, and one must be served. The old
+cluster cannot have prepared the reader, since it ran 0.1.
+
+| Option for the rest | Why not |
+| --- | --- |
+| Refuse all readers of 0.1 in a history that 0.1 did not begin | Complete, but no program of 0.1 could read a new cluster |
+| Give each history a huge stripe size of its own, which the end of every pull then repeats | It needs the old cluster to run this release, fails for a reader with an end, and sends each reader's whole log through one cache |
+| Begin a new history at a position far ahead | Positions are dense from 0 |
+
+`HistoryTest.row21ReadersThatNameNoHistoryFailWithTheCause` stages both checks.
+
+## 311. 311. A trim that restarts a stopped log
+
+**Problem.** The first release advised a trim after a loss beyond f, so a trim at the end of a stopped log must restart it. It did so by
+a recovery that nobody had confirmed. With the checkpoints gone, that emptied buckets: a name then resumed from 0 and repeated its
+messages, and a group that starts at the end skipped some.
+
+| Option | Why not |
+| --- | --- |
+| Always ask for `--accept-data-loss` | Breaks the advice of the first release, also where there never was a group or a name |
+| Go on if the plan lists no group and no name | With every disk gone the plan lists none, since no record of them is left |
+| Have the root remember which buckets ever had one | A command on the way of every first join and open, and no answer for data of 0.1 |
+| **Refuse if the plan lists any. Otherwise go on, and refuse the groups and names of damaged buckets until the loss is confirmed** | Chosen. No client acts on a lost state that the operator has not been shown |
+
+It costs one fact in the view, and one search of an empty array for a request about a group. What stays: a disk that is brought back
+after the trim no longer restores those buckets.
+
+The root's log line no longer advises a recovery. It cannot tell a lost copy from one that waits in a journal, which `weft status` can.
+
+Relays kept delivering given-up messages from their caches, so two readers could see different logs
+(`LossRecoveryTest.relaysDeliverNothingThatWasGivenUp` failed). A cache is now emptied at a recovery. It refills the positions from before
+it from the brokers, since another relay may not have heard yet.
