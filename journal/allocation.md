@@ -109,7 +109,7 @@ The last run tracks every buffer too, without those traces, and no shard took mo
 The detector only magnified work that grew with the square of the slices in those 512 KiB. So an index server now looks at most
 32 such epochs ahead. The run that had stuck then passed under `paranoid`, with no leak, and no shard took more than 1.1 s.
 
-## 291. 291. The collector's pauses under single messages
+## 291. The collector's pauses under single messages
 
 **Problem.** With 300,000 single messages a second, the nodes together paused for 1% to 6% of the time, and for up to 110 ms at once. The main job's pauses are 3 to 9 ms, and 0.3% of the time.
 

@@ -176,7 +176,7 @@ with it. The follower now drops it after 500 ms, and the leader writes alone dur
 
 A node opens a connection to the leader when its first reader comes or it is given a shard, and a standby is up to 50 ms further behind.
 
-## 322. 322. Who feeds epochs at 25 and 50 nodes
+## 322. Who feeds epochs at 25 and 50 nodes
 
 `ScaleTest` found the busiest node's bytes of epochs growing 3 to 4 times from 25 to 50 nodes, against a bound of 3. A count of each link, simulated, showed three causes.
 

@@ -221,7 +221,7 @@ it falls back to the trim point, and has 930,000 records to read when the load e
 55 ms, as it may on a link that other readers fill. `audit/pace` now shows whether a reader was slow or had stopped. Skipping the
 barrier for a fetch that is far behind was not tried.
 
-## 380. 380. Auditing what happens at the trim point
+## 380. Auditing what happens at the trim point
 
 **A false alarm.** An upgrade under `retention.time` reported `group-skip` 301 times. The group was first opened after the upgrade, when
 the log's start was between 5,884 and 8,367. It got 8,367 first and missed nothing from there on. The rule had taken every group to

@@ -287,7 +287,7 @@ was served and relayed, over what was published.
 The reader of very large batches now makes brokers serve 452 MB of a 452 MB log. Through relays, and for clients of 2a076a4, a
 batch is still fetched once for each stripe that it crosses.
 
-## 360. 360. What a reader with limited rights may learn
+## 360. What a reader with limited rights may learn
 
 **Problem.** After [180](filtered-reads.md#180-filtered-reads-at-the-cost-of-the-bytes-that-are-wanted), such a reader followed the index
 and fetched from the replicas. That had three faults. Each has a test in `LimitedRightsTest`, which failed before 00088c86.
@@ -315,7 +315,7 @@ whole log for it. Many readers in one such client each get their own copy.
 The hand-over to and from a shared tail now has a model, `spec/sharing.pml`. It holds over 113,211 states, and fails without each of
 five guards. `MissingCodecTest` shows that a node which cannot load zstd fails the read and carries on. Neither found a fault.
 
-## 361. 361. Three hundred clients of single messages
+## 361. Three hundred clients of single messages
 
 **Problem.** [180](filtered-reads.md#180-filtered-reads-at-the-cost-of-the-bytes-that-are-wanted) was measured with all groups in one client. Kestrel's
 are separate processes. With `--reader-clients 300` on twelve nodes, 00088c86 left messages unacknowledged, and gave no result for 100,000 single
@@ -414,7 +414,7 @@ Not built: a client whose application reads its own socket, which would save one
 One run of key-sharing groups in overload, on a draft, reported a broken promise, and its record was not kept. The likely cause is in the benchmark, which called a group
 finished while keys were between two members. e5f85d8c closed that. It has not recurred, but the cause was never confirmed.
 
-## 363. 363. Huge batches in stripes, and replays of a rare topic
+## 363. Huge batches in stripes, and replays of a rare topic
 
 ### Huge batches
 

@@ -311,7 +311,7 @@ A single message cost a wake-up of the loop and a write of its own. While calls 
 With [170](commit-latency.md#170-as-few-writers-as-the-load-needs), the benchmark's process went from 5.5, 6.4 and 6.0 cores to 4.0, 3.9 and 4.2 at 100,000 single messages a second, its
 generator, reader and checker included. The two were not measured apart.
 
-## 320. 320. Choosing brokers near capacity
+## 320. Choosing brokers near capacity
 
 All figures are simulated. "Twelve" is `FlowControlTest`'s cluster, and "48" is `RecoveryTest`'s at 85% with system writes charged.
 
@@ -351,7 +351,7 @@ With that in place, each further change by itself:
 | Stand-ins are the next successors, not far brokers. Far ones took a whole stream more while the lost broker's successors took one less | 48: 3,000 to 7,000 ms behind on both seeds, under an earlier lot | One seed holds, and one is 1,391 ms behind |
 | A replica is left at 1.5 times its rival, not 2 | 48 holds on 2 seeds of 6, and on 1 at 1.75 | 6 of 6 |
 | It is tried again after 10 s, not 4 | 28 moves in `UnevenBrokersTest`, whose bound is 20 | 19 |
-| Each avoided replica quadruples the tolerance for the next, and does not double it | 21 moves there, after the last change of [321](flow-control.md#321-321-throttling-only-queues) | 17 |
+| Each avoided replica quadruples the tolerance for the next, and does not double it | 21 moves there, after the last change of [321](flow-control.md#321-throttling-only-queues) | 17 |
 | A preferred broker's weight counts only as far as it is prompt | Twelve at 85%, longest wait with no fault 58 ms | 43 ms |
 
 Silence now takes 20 ms and two delays for a publisher, and about 25 ms for a writer, down from 45 and 70. Both still double after a false alarm.
@@ -400,7 +400,7 @@ its own 17 machines, one run, and 10 s. The figures are the median of the second
 13 of 15 are within 1.5 times, but not from one second in: a slow leader cost up to 938 ms in its second and third seconds. An earlier run gave 1.52 and 0.93 times for the two that miss. Release 0.1
 was near its own peak at this rate, and its readers were seconds behind. With six brokers, going round one puts the other five at 84%, which by itself raises the p99.
 
-## 321. 321. Throttling only queues
+## 321. Throttling only queues
 
 ### The problem
 

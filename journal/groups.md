@@ -162,7 +162,7 @@ A search by time used two caches of what the listener had read, both lost at eac
 A scan now names the topics that are fetched. It reads unfiltered while those are more than half of the log, because a filtered read
 then went through a feed, which copies every byte twice more. That threshold is reasoned, not measured.
 
-## 308. 308. The lag of a group with limited rights
+## 308. The lag of a group with limited rights
 
 **Problem.** A group that names no topics reads what its members may read, but its lag counted the whole log.
 

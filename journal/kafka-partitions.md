@@ -143,7 +143,7 @@ Committed records never change, so an old end matters only to an answer that rea
 are made again with fresh bounds. A replay can hear of a trim up to 250 ms late, and gets the trimmed records meanwhile, without a gap.
 A fetch that also has a partition at the log's end still waits for the barrier. The gain has not been measured.
 
-## 292. 292. Old messages were summarized a few dozen at a time
+## 292. Old messages were summarized a few dozen at a time
 
 **Problem.** After an upgrade under load, the audit's `admin trim` was refused for over 100 s, since a log of 200,000 messages was "still being read".
 
@@ -152,7 +152,7 @@ Printing the steps showed ranges of 1 to 128 positions. Each topic skipped down 
 
 Topics now keep in step with the next one, and a short range leaves the step alone. `SummaryTest.aHoleIsReadInGrowingSteps...` failed before.
 
-## 300. 300. Telling Kafka's consumers of a new history
+## 300. Telling Kafka's consumers of a new history
 
 **Problem.** A consumer with no group went on at its offset after a restore. In `KafkaHistoryTest.row21AConsumerWithNoGroup...` it had
 read three records, the restored log got `a b c` from offset 1, and it was given only `c`.
@@ -184,7 +184,7 @@ without epochs. A restore could skip positions, but a new cluster cannot know th
 
 **Found on the way.** After a recovery of segments, a listener's cache still served the records that were given up. Blocks now belong to an epoch.
 
-## 301. 301. What to say when a loss to a trim cannot be known
+## 301. What to say when a loss to a trim cannot be known
 
 Entry 306 replaces the choice made here: the steering let consumers skip kept records.
 
@@ -214,7 +214,7 @@ consumer with the same id on that host can get a latest offset that is too low, 
 **Evidence.** `SummaryTest` now holds both bounds against the truth through kills and one second of retention, and finds them equal after
 an admin's trims. `weft-kafka/interop/run deleted` shows Java 4.4, librdkafka 2.13.2 and kafkajs, all with `latest`, resuming at the first kept record.
 
-## 302. 302. Which listener leads a partition
+## 302. Which listener leads a partition
 
 **Problem.** Leaders were taken modulo the live listeners. When one of three died, 4 of 12 partitions moved between the two that lived
 (`KafkaLateRequestsTest.onlyAFailedListenersPartitionsMove`). A move costs a producer with `acks=0` its records.
@@ -240,7 +240,7 @@ failed node is removed or replaced.
 
 Listeners must agree, so the modulo stays until an upgrade has ended. Most partitions move once then.
 
-## 303. 303. Deleting a topic that Kafka's clients have used
+## 303. Deleting a topic that Kafka's clients have used
 
 **Problem.** Its entry in `__weft_partitions` could never change, which let listeners cache it for good. So 10,000 short-lived topics
 used up the limit for ever, and their partitions' summaries stayed too.
@@ -267,7 +267,7 @@ and is told as in entry 301.
 A deleted Kafka group left a fence for good: 30 more groups in one bucket took 3,420 more bytes on three nodes, and now none. A topic whose entry a recovery gave up got the
 default number of partitions, and now gets that of its summaries.
 
-## 305. 305. Does a listener read only what it needs?
+## 305. Does a listener read only what it needs?
 
 `weft-kafka/interop/run rare`, three nodes: 200,000 messages of 1,000 bytes, and 20 of a rare topic between them, read by kcat.
 
@@ -295,7 +295,7 @@ two groups of the small topic. But the page called such a group exclusive, and i
 
 **Left as it is.** Each listener reads all partitions of a topic. A replay of the common topic, with six partitions on three listeners, had 4.4 times its bytes sent.
 
-## 306. 306. Never out of range on a doubt, and retention waits to remove the doubt
+## 306. Never out of range on a doubt, and retention waits to remove the doubt
 
 **Problem.** Entry 301 told a consumer in doubt "out of range" and steered its reset to the first kept record. The audit showed that to be
 wrong with no fault at all. A default Java consumer stood one position below the trim point on four partitions, of which three had lost nothing.

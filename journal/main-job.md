@@ -598,7 +598,7 @@ leader pause  637 143                 596 148             952 372
 Spread shards gave a slightly lower p99 at 600,000/s, but three short runs are too few to change the default. Readers stalled far less than
 publishers, so the long stalls may be some publishers waiting behind a backlog, and not the time to detect a fault. That was not traced.
 
-## 290. 290. Few writers under a heavy load, on one machine
+## 290. Few writers under a heavy load, on one machine
 
 ### The problem
 

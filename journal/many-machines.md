@@ -570,7 +570,7 @@ These rules are worked out from the figures above. Let B be the bytes published 
 | Full readers | Each takes in B, so beyond one link use a group that shares the keys | 20 or more of the machines with two cores for each |
 | Open files | Three for each publishing process, spread over the brokers | 2,700 for each of 48 brokers |
 
-## 340. 340. Why 725 nodes did not form
+## 340. Why 725 nodes did not form
 
 **Problem.** 725 nodes that started together had 97 leaders in 95 s and never formed, where release 0.1 formed 919 in 8 s ([260](many-machines.md#725-nodes-did-not-form)).
 
@@ -642,7 +642,7 @@ The first then took 10,000 messages a second. Its leader was killed, the slowest
 **A test that this upset.** With the random numbers shifted, one case of `SlowNodeTest` had a capped leader hand over just after its bound of a second. Its request to measure had waited in the very queue that it asked about.
 The leader now starts measuring after one late tick, in place of two, when most voters are late at once. Twelve seeds of that case pass.
 
-## 341. 341. What limits brokers on separate machines
+## 341. What limits brokers on separate machines
 
 **Problem.** 48 brokers reached 67% of their links, and 1.1 M messages a second within a p99 of 100 ms. A broker's process took 15 CPU seconds for each GB, and an idle acknowledgement 5.4 to 7.6 round trips
 ([260](many-machines.md#260-large-runs-with-readers-and-failures)).
@@ -709,7 +709,7 @@ divided by the servers' round trip alone, which was shorter than the client's. U
 ### 5. The leader's link
 
 With readers on every branch, the leader sent each epoch to 4 followers and 15 nodes of the tree's top: 670 to 800 bytes for each batch. Also, all brokers answered its poll for summaries at once.
-The top of the tree now follows the other voters, at first beyond 64 nodes and then [beyond 16](epoch-log.md#322-322-who-feeds-epochs-at-25-and-50-nodes), and the poll asks 64 brokers at a time.
+The top of the tree now follows the other voters, at first beyond 64 nodes and then [beyond 16](epoch-log.md#322-who-feeds-epochs-at-25-and-50-nodes), and the poll asks 64 brokers at a time.
 
 `LeaderLinkTest -Dweft.nodes=400`, simulated, with 10,000 batches a second, 30 readers and 20 MB/s for the leader:
 
@@ -730,10 +730,10 @@ its 0.5, and 7% of its packets even with 72 groups. A client now moves to a rand
 Sets of positions are now sorted runs, a clock's pages are 512 times as wide, and pages are found by hashing. A made-up history of that shape with 512 million messages took 131 s and 5.1 GB at 1f2f79e7, and takes 18 s and 2.1 GB.
 Only its sorts use several threads. A real history of 1.4 billion messages then took about 70 s on four cores.
 
-## 344. 344. The large runs again
+## 344. The large runs again
 
 These repeat [260](many-machines.md#260-large-runs-with-readers-and-failures) with its settings and terms. Each is one run of `bench/machines`. Cells are p50 / p99 in ms. "The fix" is 60345d7a's change on 7e8436d3.
-Links were a third to a half faster than in 260, and clients share the rate by their links ([341](many-machines.md#341-341-what-limits-brokers-on-separate-machines)), so **do not compare with 260**.
+Links were a third to a half faster than in 260, and clients share the rate by their links ([341](many-machines.md#341-what-limits-brokers-on-separate-machines)), so **do not compare with 260**.
 
 ### 48 brokers
 
@@ -764,7 +764,7 @@ The first two had 0 violations in 73,087,552 and 108,816,960 messages, all of th
 
 Within both bounds, of 100 ms for an ack and 130 for delivery, the rates are 1.92 M and 720,000, which is 2.7 times. **By the ack alone twice is not shown.** The old code's steps ended at 1.2 M, still inside the bound, so the gain there is 1.6 times at most.
 
-**The peak is 62% and 71% of the links, against an aim of 85%.** The probe has three large flows and no disk. With small synced writes it loses 13% ([341](many-machines.md#341-341-what-limits-brokers-on-separate-machines)). At the peak brokers were 72% busy, of which Weft had a third.
+**The peak is 62% and 71% of the links, against an aim of 85%.** The probe has three large flows and no disk. With small synced writes it loses 13% ([341](many-machines.md#341-what-limits-brokers-on-separate-machines)). At the peak brokers were 72% busy, of which Weft had a third.
 The busiest took in 292 MB/s and the median 162, on links from 117 to 394. A quick broker can be no fuller than its two neighbours on the ring allow, so choosing replicas by speed is the design to try next. It was not built.
 
 ### 4 M messages a second
@@ -786,7 +786,7 @@ With the fix, on 96 brokers and 40 clients: `--publishers 40000 --rates 2000000:
 | 242 | A broker's disk capped at 30 MiB/s until the end | **925**, with readers behind throughout |
 
 Until second 139 no ack or delivery took over 500 ms. The cause of the stall at 140 is not known. One sequencer had been found slow three times in the minute before. From then on most readers were behind, up to the 11 s that the log kept, and their
-fetches lengthened the acks. [342](reading-the-log.md#342-342-a-reader-that-is-behind-many-brokers) has the likely cause and its fix. There were 0 violations in 1,427,999,936 messages, and none lost or unknown. **12,518,784 were trimmed before they were read.**
+fetches lengthened the acks. [342](reading-the-log.md#342-a-reader-that-is-behind-many-brokers) has the likely cause and its fix. There were 0 violations in 1,427,999,936 messages, and none lost or unknown. **12,518,784 were trimmed before they were read.**
 
 A broker cost 14.3 CPU seconds for each GB, a client 5.9, the voters together 0.4 and the sequencers 0.3. The leader sent 21 MB/s, or 340 bytes for each batch, where it had sent 670.
 
@@ -819,7 +819,7 @@ The run of 272 had 300 machines: `--roots 1-5 --sequencers 6-10 --clients 11-27 
 
 There were 0 violations in 129,132,224 messages, all of them read. The two late deliveries were not traced.
 
-**On 1,000 machines no load ran.** Its 890 nodes failed to form twice, for two more reasons ([340](many-machines.md#340-340-why-725-nodes-did-not-form)). Starting those machines and copying files to them took nearly half of the budget, and the third try had to be on fewer.
+**On 1,000 machines no load ran.** Its 890 nodes failed to form twice, for two more reasons ([340](many-machines.md#340-why-725-nodes-did-not-form)). Starting those machines and copying files to them took nearly half of the budget, and the third try had to be on fewer.
 
 ### Three zones
 
@@ -835,12 +835,12 @@ probably had their watchers in the lost zone, so only the leader's longer wait w
 
 ### The bottlenecks, in the order found
 
-1. Probes of readiness, at the leader ([340](many-machines.md#340-340-why-725-nodes-did-not-form)).
-2. The slowest client's machine ([341](many-machines.md#341-341-what-limits-brokers-on-separate-machines)).
+1. Probes of readiness, at the leader ([340](many-machines.md#340-why-725-nodes-did-not-form)).
+2. The slowest client's machine ([341](many-machines.md#341-what-limits-brokers-on-separate-machines)).
 3. The checker's pages.
-4. A reader's one window at a time ([342](reading-the-log.md#342-342-a-reader-that-is-behind-many-brokers)).
+4. A reader's one window at a time ([342](reading-the-log.md#342-a-reader-that-is-behind-many-brokers)).
 5. Epochs, tallies and clients' requests on the leader's link.
-6. The archive's period, in a takeover ([343](shard-takeover.md#343-343-a-shards-new-owner-waited-for-the-archive)).
+6. The archive's period, in a takeover ([343](shard-takeover.md#343-a-shards-new-owner-waited-for-the-archive)).
 7. Nodes that ask for the leader.
 8. The view's tree, which climbed to the leader.
 9. The floor for readers that catch up.

@@ -126,7 +126,7 @@ two stripes each.
 A draw is one atomic operation for a frame or a window. At 200,000 messages a second on three nodes, 6 of 605 samples of Java
 code in a flight recording were in the budget. Native code is not among those samples. No run with and without it was compared.
 
-## 304. 304. The memory of summaries and of the Kafka listener's tables
+## 304. The memory of summaries and of the Kafka listener's tables
 
 **Problem.** Each had a limit, but not one that fits 1 GiB. These sizes are worked out from the limits, and were not all provoked.
 
@@ -149,7 +149,7 @@ which costs records with `acks=0`. A closed writer now leaves two numbers, under
 
 **Cost.** The six new shares make the other shares of the heap a fifth smaller on a node with every role.
 
-## 313. 313. What was still outside the memory budget
+## 313. What was still outside the memory budget
 
 Six things could outgrow a node of 1 GiB. They were found by reading, and none had stopped a node in a run.
 

@@ -130,33 +130,33 @@
 | 276 | [Looking for what lengthened the main job's tail](main-job.md#276-looking-for-what-lengthened-the-main-jobs-tail) | main-job |
 | 277 | [One switch for an upgrade, and tags that outlive names](upgrades.md#277-one-switch-for-an-upgrade-and-tags-that-outlive-names) | upgrades |
 | 278 | [Noise held repair at its floor](background-work.md#278-noise-held-repair-at-its-floor) | background-work |
-| 290 | [290. Few writers under a heavy load, on one machine](main-job.md#290-290-few-writers-under-a-heavy-load-on-one-machine) | main-job |
-| 291 | [291. The collector's pauses under single messages](allocation.md#291-291-the-collectors-pauses-under-single-messages) | allocation |
-| 292 | [292. Old messages were summarized a few dozen at a time](kafka-partitions.md#292-292-old-messages-were-summarized-a-few-dozen-at-a-time) | kafka-partitions |
-| 293 | [293. A lost wake-up, and a starved repair](reading-the-log.md#293-293-a-lost-wake-up-and-a-starved-repair) | reading-the-log |
-| 300 | [300. Telling Kafka's consumers of a new history](kafka-partitions.md#300-300-telling-kafkas-consumers-of-a-new-history) | kafka-partitions |
-| 301 | [301. What to say when a loss to a trim cannot be known](kafka-partitions.md#301-301-what-to-say-when-a-loss-to-a-trim-cannot-be-known) | kafka-partitions |
-| 302 | [302. Which listener leads a partition](kafka-partitions.md#302-302-which-listener-leads-a-partition) | kafka-partitions |
-| 303 | [303. Deleting a topic that Kafka's clients have used](kafka-partitions.md#303-303-deleting-a-topic-that-kafkas-clients-have-used) | kafka-partitions |
-| 304 | [304. The memory of summaries and of the Kafka listener's tables](memory.md#304-304-the-memory-of-summaries-and-of-the-kafka-listeners-tables) | memory |
-| 305 | [305. Does a listener read only what it needs?](kafka-partitions.md#305-305-does-a-listener-read-only-what-it-needs) | kafka-partitions |
-| 306 | [306. Never out of range on a doubt, and retention waits to remove the doubt](kafka-partitions.md#306-306-never-out-of-range-on-a-doubt-and-retention-waits-to-remove-the-doubt) | kafka-partitions |
-| 307 | [307. A recovery of voters during an upgrade](recovery.md#307-307-a-recovery-of-voters-during-an-upgrade) | recovery |
-| 308 | [308. The lag of a group with limited rights](groups.md#308-308-the-lag-of-a-group-with-limited-rights) | groups |
-| 310 | [310. Telling readers of release 0.1 of a new history](recovery.md#310-310-telling-readers-of-release-01-of-a-new-history) | recovery |
-| 311 | [311. A trim that restarts a stopped log](recovery.md#311-311-a-trim-that-restarts-a-stopped-log) | recovery |
-| 312 | [312. A batch that is ordered after it was split, and lines that cannot be checked](refusals-and-resuming.md#312-312-a-batch-that-is-ordered-after-it-was-split-and-lines-that-cannot-be-checked) | refusals-and-resuming |
-| 313 | [313. What was still outside the memory budget](memory.md#313-313-what-was-still-outside-the-memory-budget) | memory |
-| 320 | [320. Choosing brokers near capacity](flow-control.md#320-320-choosing-brokers-near-capacity) | flow-control |
-| 321 | [321. Throttling only queues](flow-control.md#321-321-throttling-only-queues) | flow-control |
-| 322 | [322. Who feeds epochs at 25 and 50 nodes](epoch-log.md#322-322-who-feeds-epochs-at-25-and-50-nodes) | epoch-log |
-| 340 | [340. Why 725 nodes did not form](many-machines.md#340-340-why-725-nodes-did-not-form) | many-machines |
-| 341 | [341. What limits brokers on separate machines](many-machines.md#341-341-what-limits-brokers-on-separate-machines) | many-machines |
-| 342 | [342. A reader that is behind many brokers](reading-the-log.md#342-342-a-reader-that-is-behind-many-brokers) | reading-the-log |
-| 343 | [343. A shard's new owner waited for the archive](shard-takeover.md#343-343-a-shards-new-owner-waited-for-the-archive) | shard-takeover |
-| 344 | [344. The large runs again](many-machines.md#344-344-the-large-runs-again) | many-machines |
-| 360 | [360. What a reader with limited rights may learn](filtered-reads.md#360-360-what-a-reader-with-limited-rights-may-learn) | filtered-reads |
-| 361 | [361. Three hundred clients of single messages](filtered-reads.md#361-361-three-hundred-clients-of-single-messages) | filtered-reads |
-| 362 | [362. A relay that loses packets](reading-the-log.md#362-362-a-relay-that-loses-packets) | reading-the-log |
-| 363 | [363. Huge batches in stripes, and replays of a rare topic](filtered-reads.md#363-363-huge-batches-in-stripes-and-replays-of-a-rare-topic) | filtered-reads |
-| 380 | [380. Auditing what happens at the trim point](fault-tests.md#380-380-auditing-what-happens-at-the-trim-point) | fault-tests |
+| 290 | [Few writers under a heavy load, on one machine](main-job.md#290-few-writers-under-a-heavy-load-on-one-machine) | main-job |
+| 291 | [The collector's pauses under single messages](allocation.md#291-the-collectors-pauses-under-single-messages) | allocation |
+| 292 | [Old messages were summarized a few dozen at a time](kafka-partitions.md#292-old-messages-were-summarized-a-few-dozen-at-a-time) | kafka-partitions |
+| 293 | [A lost wake-up, and a starved repair](reading-the-log.md#293-a-lost-wake-up-and-a-starved-repair) | reading-the-log |
+| 300 | [Telling Kafka's consumers of a new history](kafka-partitions.md#300-telling-kafkas-consumers-of-a-new-history) | kafka-partitions |
+| 301 | [What to say when a loss to a trim cannot be known](kafka-partitions.md#301-what-to-say-when-a-loss-to-a-trim-cannot-be-known) | kafka-partitions |
+| 302 | [Which listener leads a partition](kafka-partitions.md#302-which-listener-leads-a-partition) | kafka-partitions |
+| 303 | [Deleting a topic that Kafka's clients have used](kafka-partitions.md#303-deleting-a-topic-that-kafkas-clients-have-used) | kafka-partitions |
+| 304 | [The memory of summaries and of the Kafka listener's tables](memory.md#304-the-memory-of-summaries-and-of-the-kafka-listeners-tables) | memory |
+| 305 | [Does a listener read only what it needs?](kafka-partitions.md#305-does-a-listener-read-only-what-it-needs) | kafka-partitions |
+| 306 | [Never out of range on a doubt, and retention waits to remove the doubt](kafka-partitions.md#306-never-out-of-range-on-a-doubt-and-retention-waits-to-remove-the-doubt) | kafka-partitions |
+| 307 | [A recovery of voters during an upgrade](recovery.md#307-a-recovery-of-voters-during-an-upgrade) | recovery |
+| 308 | [The lag of a group with limited rights](groups.md#308-the-lag-of-a-group-with-limited-rights) | groups |
+| 310 | [Telling readers of release 0.1 of a new history](recovery.md#310-telling-readers-of-release-01-of-a-new-history) | recovery |
+| 311 | [A trim that restarts a stopped log](recovery.md#311-a-trim-that-restarts-a-stopped-log) | recovery |
+| 312 | [A batch that is ordered after it was split, and lines that cannot be checked](refusals-and-resuming.md#312-a-batch-that-is-ordered-after-it-was-split-and-lines-that-cannot-be-checked) | refusals-and-resuming |
+| 313 | [What was still outside the memory budget](memory.md#313-what-was-still-outside-the-memory-budget) | memory |
+| 320 | [Choosing brokers near capacity](flow-control.md#320-choosing-brokers-near-capacity) | flow-control |
+| 321 | [Throttling only queues](flow-control.md#321-throttling-only-queues) | flow-control |
+| 322 | [Who feeds epochs at 25 and 50 nodes](epoch-log.md#322-who-feeds-epochs-at-25-and-50-nodes) | epoch-log |
+| 340 | [Why 725 nodes did not form](many-machines.md#340-why-725-nodes-did-not-form) | many-machines |
+| 341 | [What limits brokers on separate machines](many-machines.md#341-what-limits-brokers-on-separate-machines) | many-machines |
+| 342 | [A reader that is behind many brokers](reading-the-log.md#342-a-reader-that-is-behind-many-brokers) | reading-the-log |
+| 343 | [A shard's new owner waited for the archive](shard-takeover.md#343-a-shards-new-owner-waited-for-the-archive) | shard-takeover |
+| 344 | [The large runs again](many-machines.md#344-the-large-runs-again) | many-machines |
+| 360 | [What a reader with limited rights may learn](filtered-reads.md#360-what-a-reader-with-limited-rights-may-learn) | filtered-reads |
+| 361 | [Three hundred clients of single messages](filtered-reads.md#361-three-hundred-clients-of-single-messages) | filtered-reads |
+| 362 | [A relay that loses packets](reading-the-log.md#362-a-relay-that-loses-packets) | reading-the-log |
+| 363 | [Huge batches in stripes, and replays of a rare topic](filtered-reads.md#363-huge-batches-in-stripes-and-replays-of-a-rare-topic) | filtered-reads |
+| 380 | [Auditing what happens at the trim point](fault-tests.md#380-auditing-what-happens-at-the-trim-point) | fault-tests |

@@ -266,7 +266,7 @@ accuses nobody. Following two index servers at once would measure the whole path
 | Probing a suspect every 50 to 100 ms | With the connection of its own, `FeedTest`'s slow relay stalled a reader for 533 ms, against a bound of 500. An undecided suspect is now probed twice as often |
 | Moving only the entries | Stalls of 30 to 40 ms remained. Questions about places still went to the starved server, which answered just within their 40 ms |
 
-## 293. 293. A lost wake-up, and a starved repair
+## 293. A lost wake-up, and a starved repair
 
 The audit of 61151253 failed four of its eight runs as stuck. Nothing was lost. Both causes were unreleased.
 
@@ -281,7 +281,7 @@ This was found by reading, and only the audit tests it.
 
 **Not fixed.** A new test starved all of four relays a little and asked that none of eight subscribers move. It passed when it was written, and one subscriber moves on the later code. It is not in the suite.
 
-## 342. 342. A reader that is behind many brokers
+## 342. A reader that is behind many brokers
 
 **Problem.** On 115 brokers, the readers of one client fell behind and never caught up, though its machine was 65% busy and its link had three times what they needed
 ([260](many-machines.md#4-m-messages-a-second)). Their lag grew by 0.13 to 0.27 s each second, so they read 62 to 74 MB/s of the 85 that they needed.
@@ -298,7 +298,7 @@ A larger limit for each loop would do the same here, but 24 MiB in flight was [s
 
 ### That was not enough
 
-On 96 brokers with that fix, a stall of 1.4 s put readers behind again, and this time most of them ([344](many-machines.md#344-344-the-large-runs-again)). The worst lag grew by 0.33 s each second.
+On 96 brokers with that fix, a stall of 1.4 s put readers behind again, and this time most of them ([344](many-machines.md#344-the-large-runs-again)). The worst lag grew by 0.33 s each second.
 
 A broker holds fetches of old batches to a budget, whose floor was half of what it appends. That is 1.5 times the tail's rate if it takes a third of what it stores from publishers, since readers fetch from the broker that took a batch.
 But publishers favour quick brokers. Seven of the 96 took over half, and one 83%. At its floor that one served 60% of what was published through it, and a reader needs every broker. That predicts a lag that grows by 0.4 s each second.
@@ -307,7 +307,7 @@ It may have been a cause on 115 brokers too.
 The floor is now at least 1.5 times what the broker takes from publishers (215c746c). In `BackgroundBudgetTest`, with 80 MB/s taken of 100 stored, readers got 51 MB/s before and get over 100. An even cluster's floor is as it was.
 **This has not been run on separate machines.**
 
-## 362. 362. A relay that loses packets
+## 362. A relay that loses packets
 
 **Problem.** Readers stayed with a relay that lost 2% of its packets. A loss with no packet behind it waits 200 ms for TCP's timeout, and
 holds up the reader's whole order. A reader sends ten echoes a second, of which one in 25 is lost, so it seldom saw that.

@@ -104,7 +104,7 @@ cluster. It copies 16 at once.
 it leads. So the restored log's first entry forgets them, and its voters have none. It starts in the next era, which begins a new
 history with no further step.
 
-## 307. 307. A recovery of voters during an upgrade
+## 307. A recovery of voters during an upgrade
 
 **Problem.** Nodes of release 0.1 cannot store a history, so such a recovery began none, though the command said that it did.
 
@@ -118,7 +118,7 @@ The one thing that both releases store is the term. Release 0.1 counts eras up f
 ends, clients are as unprotected as under 0.1, and the command says so. Kafka's consumers are told of no truncation, since the position of the
 recovery was not stored. `FormatsTest.aRecoveryDuringAnUpgrade...` failed before.
 
-## 310. 310. Telling readers of release 0.1 of a new history
+## 310. Telling readers of release 0.1 of a new history
 
 **Problem.** A reader of 0.1 names no history. After its cluster was replaced, restored or recovered, it waited until the new log reached
 its position and went on there. A member of a group was told that it was fenced, joined again, and got other messages at positions that
@@ -151,7 +151,7 @@ cluster cannot have prepared the reader, since it ran 0.1.
 
 `HistoryTest.row21ReadersThatNameNoHistoryFailWithTheCause` stages both checks.
 
-## 311. 311. A trim that restarts a stopped log
+## 311. A trim that restarts a stopped log
 
 **Problem.** The first release advised a trim after a loss beyond f, so a trim at the end of a stopped log must restart it. It did so by
 a recovery that nobody had confirmed. With the checkpoints gone, that emptied buckets: a name then resumed from 0 and repeated its

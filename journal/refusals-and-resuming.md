@@ -95,7 +95,7 @@ against 1.79, 1.78, 3.12 and 2.32 s before, and 1.55, 1.66, 1.65 and 2.73 s with
 Comparing bytes exactly refused a file that had only grown: with CRLF and no line end after its last line, that line gets a CR
 when the next is added. So one CR at a line's end is left out of the hash.
 
-## 312. 312. A batch that is ordered after it was split, and lines that cannot be checked
+## 312. A batch that is ordered after it was split, and lines that cannot be checked
 
 **A split batch.** Brokers learn one by one that `topics.max` is reached, so one can take a batch that the next refuses. The publisher
 splits it once the shard says that it has no copy, but the first copy can still be on its way. Whichever came second was answered

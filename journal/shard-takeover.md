@@ -82,7 +82,7 @@ taking over before the replay ends were caught at once, and one is in entry 25. 
 unresolved is caught by the test with a full pipeline. Replaying the slice that a checkpoint ends with survived that test,
 which was written for it. Expiries are certain to be in that slice, and a test with those catches it.
 
-## 343. 343. A shard's new owner waited for the archive
+## 343. A shard's new owner waited for the archive
 
 **Problem.** After unrelated changes moved the simulator's random numbers, `StallTest` found a partition (random links of a minority, seed 28) that stalled publishers for 1,468 ms, against its bound of a second.
 
