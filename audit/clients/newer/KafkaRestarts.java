@@ -79,7 +79,8 @@ final class KafkaRestarts {
               }
             });
       } catch (OffsetOutOfRangeException e) {
-        e.partitions().forEach(p -> landed.put(p, -1L));
+        // A partition that has landed is paused, but a fetch from before may still fail.
+        e.partitions().stream().filter(waiting::containsKey).forEach(p -> landed.put(p, -1L));
       }
       consumer.pause(landed.keySet());
       landed.forEach(
