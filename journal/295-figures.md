@@ -35,4 +35,16 @@ BK 500k            4.5/21.6 27.1 7.0 3.9      3.1/23.0 31.0 6.5 3.5      6.0/28.
 BK peak            652,732                    747,161                    633,070
 BK dispatch 250k   3.4/13.2 17.4 6.3 5.9      2.0/10.5 17.2 7.2 6.4      2.6/11.0 17.4 7.1 6.6
 BK dispatch 400k   4.2/39.7 45.5 6.6 6.2      3.0/21.7 24.8 6.9 6.6      4.0/34.8 40.2 6.4 6.2
+
+Twelve nodes at 90137a3b, 4 s, 512 MiB of retention, new only. Wait: 57, 4, 7.
+single 5000    3.7/15.8 16.0 3.1 1.0       3.0/7.9 8.0 2.3 0.7      3.0/6.1 6.3 2.2 0.8    (25,000 wake-ups and 3,300 syncs a second)
+single 100k    5.2/25.7 27.1 7.0 3.9       4.5/18.4 19.1 7.0 3.9    4.4/18.9 20.2 7.3 3.9
+single 200k    7.5/28.8 28.3 7.7 4.9       6.7/17.5 18.5 7.4 4.8    6.3/19.9 19.5 7.4 4.8
+single 300k    10.0/55.7 57.6 8.9 5.7      7.8/33.8 36.4 7.8 5.4    10.7/33.6 44.5 8.2 5.4
+single 400k    24.0/126.1 142.1 10.2 6.5   12.7/41.8 44.0 9.1 6.2   13.8/62.2 63.9 8.9 6.3
+dispatch 100k  4.5/19.7 21.5 4.3 3.3       4.0/45.4 47.2 4.4 3.4    4.2/51.4 53.1 4.7 3.5
+dispatch 250k  8.3/38.8 39.7 7.2 4.6       5.5/29.6 31.2 5.8 4.2    6.9/36.4 38.2 7.3 4.5
+futures 100k   3.6/35.9 36.2 4.1 3.9       3.7/64.0 61.6 4.0 4.1    3.7/11.8 12.1 3.9 3.7
 ```
+
+`single` at 100,000/s took 7 server cores just after its priming, and 4 about 40 s later, with futures. So twelve nodes may not have settled in 20 s. That was not checked.
