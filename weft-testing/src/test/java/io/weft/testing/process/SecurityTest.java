@@ -166,7 +166,11 @@ class SecurityTest {
                     () -> readAll(weft.reader().topics("payroll").untilEnd().open()), "payroll");
             assertDenied(() -> weft.reader().group("billing").open(), "billing");
             assertThat(weft.topics()).doesNotContain("payroll");
-            assertThatThrownBy(() -> weft.admin().trim(1).join()).hasMessageContaining("admin right");
+            assertThatThrownBy(() -> weft.admin().trim(1).join())
+                    .hasMessageContaining("admin right")
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            WeftException.class, e -> assertThat(e.code()).isEqualTo(Failure.Code.DENIED));
         }
         Cli shop = Cli.at(cluster.servers()).with("WEFT_CA_FILE", ca).with("WEFT_TOKEN", ordersToken);
         assertThat(shop.run("tokens create mine --admin").expect(1).err()).contains("admin right");
