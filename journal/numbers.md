@@ -134,6 +134,7 @@
 | 291 | [The collector's pauses under single messages](allocation.md#291-the-collectors-pauses-under-single-messages) | allocation |
 | 292 | [Old messages were summarized a few dozen at a time](kafka-partitions.md#292-old-messages-were-summarized-a-few-dozen-at-a-time) | kafka-partitions |
 | 293 | [A lost wake-up, and a starved repair](reading-the-log.md#293-a-lost-wake-up-and-a-starved-repair) | reading-the-log |
+| 295 | [The figures with few writers on one machine](main-job.md#295-the-figures-with-few-writers-on-one-machine) | main-job |
 | 300 | [Telling Kafka's consumers of a new history](kafka-partitions.md#300-telling-kafkas-consumers-of-a-new-history) | kafka-partitions |
 | 301 | [What to say when a loss to a trim cannot be known](kafka-partitions.md#301-what-to-say-when-a-loss-to-a-trim-cannot-be-known) | kafka-partitions |
 | 302 | [Which listener leads a partition](kafka-partitions.md#302-which-listener-leads-a-partition) | kafka-partitions |
@@ -160,3 +161,4 @@
 | 362 | [A relay that loses packets](reading-the-log.md#362-a-relay-that-loses-packets) | reading-the-log |
 | 363 | [Huge batches in stripes, and replays of a rare topic](filtered-reads.md#363-huge-batches-in-stripes-and-replays-of-a-rare-topic) | filtered-reads |
 | 380 | [Auditing what happens at the trim point](fault-tests.md#380-auditing-what-happens-at-the-trim-point) | fault-tests |
+| 381 | [The audit after the last fixes](fault-tests.md#381-the-audit-after-the-last-fixes) | fault-tests |
