@@ -32,6 +32,8 @@ final class RaftAdapters extends Clock implements RaftNodeExecutor, Transport, R
     /** The library counts whole seconds. Its second, for which a follower stays loyal to a leader, is this long. */
     private static final int TICKS_A_SECOND = 8;
 
+    private static final long LONGEST_RESEND_TICK_NS = 100_000_000;
+
     private static final int SECOND_MS = 1000;
 
     private final RaftContext context;
@@ -118,7 +120,9 @@ final class RaftAdapters extends Clock implements RaftNodeExecutor, Transport, R
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
         if (task instanceof LeaderBackoffResetTask) {
-            long delayNs = unit.toMillis(delay) * TICKS_A_SECOND * context.tickNs() / SECOND_MS;
+            // A long election timeout is no reason to be slow in sending a lost append again.
+            long tickNs = Math.min(context.tickNs(), LONGEST_RESEND_TICK_NS);
+            long delayNs = unit.toMillis(delay) * TICKS_A_SECOND * tickNs / SECOND_MS;
             context.loop().schedule(delayNs, () -> instance.call(task));
         }
     }
