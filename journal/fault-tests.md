@@ -286,3 +286,5 @@ No limit or rule was changed for these.
   that this was the cause, and the audit excuses it only near a fault.
 - **One message was given up after 29,955 ms of its 30,000.** The manual counts the timeout for a batch and the audit for a message, so it
   had probably joined a batch that was already open. It was reported as lost, and no reader got it.
+
+The upgrade scenario was then run once more with the same seed, without the other clusters, to reach its trim. It passed, with 783,396 acknowledgements, and the trim took 11 s. That does not undo its failure on the overloaded machine.
