@@ -130,6 +130,11 @@ public final class Node {
         return agent.lineage();
     }
 
+    /** The newest format that the cluster may use, as far as this node knows. For any thread. */
+    public int format() {
+        return agent.format();
+    }
+
     /** For the host's own requests, which it adds before {@link #start}. */
     public FrontRoutes front() {
         return front;

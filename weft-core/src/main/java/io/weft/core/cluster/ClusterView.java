@@ -40,6 +40,17 @@ public record ClusterView(
         return !facts.isEmpty();
     }
 
+    /** Whether every member runs a release that knows a format. It never turns false again. */
+    public boolean hasFormat(int format) {
+        return format() >= format;
+    }
+
+    /** The newest format that the cluster may use. */
+    public int format() {
+        Upgrade.Finished finished = fact(Upgrade.Finished.class);
+        return finished == null ? 1 : finished.format();
+    }
+
     /** Decodes the latest fact of a type, so keep the result on a path that matters. Null if none was ever set. */
     public <T extends Record> @Nullable T fact(Class<T> type) {
         ViewChange.FactSet fact = facts.get(Wire.tag(type));

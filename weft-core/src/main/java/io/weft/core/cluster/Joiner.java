@@ -28,8 +28,8 @@ final class Joiner {
     private final Host host;
     private final Loop loop;
     private final long timeoutNs;
-    private final long process;
     private final Consumer<Joined> onJoined;
+    private long process;
     private Member self;
     private long granted;
     private boolean joining;
@@ -125,7 +125,10 @@ final class Joiner {
 
     /** An id that is up elsewhere may belong to this node's last process, which will soon be declared dead. */
     private void onRefused(Failure failure, Cluster cluster) {
-        if (failure.isPassing() || (failure.code() == Failure.Code.FENCED && ++refusals < PATIENCE)) {
+        if (failure.equals(Upgrade.OUTDATED) && !Upgrade.hasMark(process, Upgrade.NEWEST_FORMAT)) {
+            process = Upgrade.marked(process, Upgrade.NEWEST_FORMAT);
+            joinAfter(0, cluster);
+        } else if (failure.isPassing() || (failure.code() == Failure.Code.FENCED && ++refusals < PATIENCE)) {
             joinAfter(2 * timeoutNs, cluster);
         } else {
             host.halt("cannot join the cluster: " + failure.message());

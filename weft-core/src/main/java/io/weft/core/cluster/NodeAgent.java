@@ -123,6 +123,11 @@ public final class NodeAgent implements Agent {
         return knowledge.view().upgraded();
     }
 
+    /** See {@link ClusterView#format}. Any thread may ask. */
+    public int format() {
+        return knowledge.view().format();
+    }
+
     /** For any thread. Null until the cluster has one, which is after its upgrade. */
     public @Nullable Lineage lineage() {
         return knowledge.view().fact(Lineage.class);
@@ -240,8 +245,8 @@ public final class NodeAgent implements Agent {
                 haltForRecovery();
                 return;
             }
-            if (views.view().upgraded() && !before.view().upgraded()) {
-                LOG.info("The cluster's upgrade has ended: no node runs release 0.1");
+            if (views.view().hasFormat(Upgrade.NEWEST_FORMAT) && !before.view().hasFormat(Upgrade.NEWEST_FORMAT)) {
+                LOG.info("The cluster's upgrade has ended: no node runs release 0.1 or 0.2");
             }
             if (!history.equals(host.historyGate().history())) {
                 LOG.info("Node {} has the history {}", joiner.self().id(), history);

@@ -108,7 +108,7 @@ final class LeaderTerm implements Leadership {
 
     @Override
     public <R> void submit(Request<R> command, Consumer<R> onApplied, Consumer<Failure> onFailure) {
-        Failure refusal = command instanceof Upgrade.Required && !state.view().upgraded()
+        Failure refusal = !state.view().hasFormat(Upgrade.formatOf(command))
                 ? Upgrade.UNFINISHED
                 : state.refusal(part -> part.admit(command));
         if (refusal != null) {

@@ -36,9 +36,13 @@ final class Members implements RootPart {
     @Tag(0x7DC4CE0D)
     record Forget(int node) implements Request<Done> {}
 
-    /** Ends the {@link Upgrade}, if every member runs this release. */
+    /** The {@link Upgrade} to format 2, if every member has joined with its mark. */
     @Tag(0xAFBE19E9)
     record FinishUpgrade() implements Request<Done> {}
+
+    /** The {@link Upgrade} from the format before, if the members still have the incarnations that were seen to know this one. */
+    @Tag(0x6B1D53A7)
+    record RaiseFormat(int format, List<Long> incarnations) implements Request<Done> {}
 
     /** The first command after a backup's state. The nodes are to join afresh, wherever they are now. */
     @Tag(0xEFC9E3B6)
@@ -73,21 +77,27 @@ final class Members implements RootPart {
         requests.command(Forget.class, this::forget);
         requests.command(Restored.class, this::restored);
         requests.command(FinishUpgrade.class, this::finishUpgrade);
+        requests.command(RaiseFormat.class, this::raiseFormat);
     }
 
     @Override
     public void lead(Leadership leadership) {
-        Runnable check = () -> {
-            if (canFinishUpgrade()) {
-                leadership.submit(new FinishUpgrade());
-            }
-        };
-        check.run();
-        leadership.onViewChange(check);
+        new Upgrader(machine, this, leadership).start();
     }
 
-    private boolean canFinishUpgrade() {
-        return !machine.view().upgraded() && notes.values().stream().allMatch(note -> Upgrade.isCurrent(note.process));
+    /** A process learns the cluster's format from this refusal, so it must not cost a commit. */
+    @Override
+    public @Nullable Failure admit(Request<?> command) {
+        return command instanceof Join join && !hasOurMark(join) ? Upgrade.OUTDATED : null;
+    }
+
+    private boolean hasOurMark(Join join) {
+        return !machine.view().upgraded()
+                || Upgrade.hasMark(join.process(), machine.view().format());
+    }
+
+    boolean canFinishUpgrade() {
+        return !machine.view().upgraded() && notes.values().stream().allMatch(note -> Upgrade.hasMark(note.process, 2));
     }
 
     private Done finishUpgrade(FinishUpgrade command) {
@@ -95,6 +105,20 @@ final class Members implements RootPart {
             machine.change(ViewChange.FactSet.of(new Upgrade.Finished(2)));
         }
         return new Done();
+    }
+
+    private Done raiseFormat(RaiseFormat command) {
+        if (machine.view().format() == command.format - 1 && incarnations().equals(command.incarnations)) {
+            machine.change(ViewChange.FactSet.of(new Upgrade.Finished(command.format)));
+        }
+        return new Done();
+    }
+
+    /** The latest of every member, up or down. */
+    List<Long> incarnations() {
+        return machine.view().members().values().stream()
+                .map(Member::incarnation)
+                .toList();
     }
 
     String clusterId() {
@@ -157,10 +181,8 @@ final class Members implements RootPart {
                     "cluster.id is '%s', but this is cluster '%s': check cluster.id and seeds"
                             .formatted(join.clusterId(), clusterId));
         }
-        if (machine.view().upgraded() && !Upgrade.isCurrent(join.process())) {
-            throw new Refusal(
-                    Failure.Code.INVALID,
-                    "this cluster has been upgraded to a later release of Weft: upgrade this node");
+        if (!hasOurMark(join)) {
+            throw new Refusal(Upgrade.OUTDATED.code(), Upgrade.OUTDATED.message());
         }
         if (join.faults() != machine.faults()) {
             throw new Refusal(

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.ShardInfo;
+import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.cluster.WholeView;
 import io.weft.core.consensus.Consensus;
@@ -31,11 +32,11 @@ import org.jspecify.annotations.Nullable;
  * earlier owners of its buckets.
  */
 public final class RootMachine implements Consensus.StateMachine, RootState {
-    private static final int SNAPSHOT_VERSION = 2;
-
-    /** All that a snapshot may hold until the cluster is upgraded, since a voter of format 1 may have to load it. */
+    /** A snapshot holds only the parts of the cluster's format, since a voter that knows no later one may have to load it. */
     private static final Set<String> FORMAT_1_PARTS =
             Set.of("catalog", "checkpoints", "epochs", "members", "shards", "topics", "users");
+
+    private static final Set<String> FORMAT_2_PARTS = Set.of("histories", "keys", "recovery", "settings", "summaries");
 
     private final List<RootPart> parts = new ArrayList<>();
     private final Map<Integer, Function<byte[], Object>> commands = new HashMap<>();
@@ -215,7 +216,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     @Override
     public void save(ByteBuf out) {
         List<String> names = savedParts().stream().map(RootPart::name).toList();
-        out.writeByte(view.upgraded() ? SNAPSHOT_VERSION : 1);
+        out.writeByte(view.format());
         Wire.write(
                 out, Saved.class, new Saved(WholeView.of(view), nextEpoch, end, wallMs, faults, ledger.save(), names));
         if (view.upgraded()) {
@@ -238,14 +239,18 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
 
     private List<RootPart> savedParts() {
         return parts.stream()
-                .filter(part -> view.upgraded() || FORMAT_1_PARTS.contains(part.name()))
+                .filter(part -> view.hasFormat(firstFormatOf(part.name())))
                 .toList();
+    }
+
+    private static int firstFormatOf(String part) {
+        return FORMAT_1_PARTS.contains(part) ? 1 : FORMAT_2_PARTS.contains(part) ? 2 : 3;
     }
 
     @Override
     public void load(ByteBuf in) {
         int version = in.readByte();
-        if (version < 1 || version > SNAPSHOT_VERSION) {
+        if (version < 1 || version > Upgrade.NEWEST_FORMAT) {
             throw new IllegalStateException(
                     "the root's snapshot was written by a later version of Weft: upgrade this node");
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.MemberMessages.DeclareDead;
+import io.weft.core.cluster.MemberMessages.Joined;
 import io.weft.core.cluster.Upgrade;
 import io.weft.protocol.wire.Failure;
 import java.util.Random;
@@ -45,5 +46,30 @@ class UpgradeTest {
         assertThat(copy.machine.view().upgraded()).isTrue();
         assertThat(((Failure) copy.apply(LoneRoot.join(3, "machine3", 33))).message())
                 .contains("upgrade this node");
+    }
+
+    @Test
+    void formatThreeWaitsForAMemberThatJoinedAfterItWasAsked() {
+        restartUpgraded(1, 2, 3);
+        Members.RaiseFormat raise = new Members.RaiseFormat(3, root.members.incarnations());
+        restartUpgraded(2);
+        root.apply(raise);
+
+        assertThat(root.machine.view().format()).isEqualTo(2);
+        assertThat(snapshot().readByte()).isEqualTo((byte) 2);
+    }
+
+    @Test
+    void formatThreeShutsOutTheReleaseBefore() {
+        restartUpgraded(1, 2, 3);
+        root.apply(new Members.RaiseFormat(3, root.members.incarnations()));
+        LoneRoot copy = new LoneRoot();
+        copy.machine.load(snapshot());
+        long process = Upgrade.newProcess(random);
+
+        assertThat(snapshot().readByte()).isEqualTo((byte) 3);
+        assertThat(copy.apply(LoneRoot.join(3, "machine3", process))).isEqualTo(Upgrade.OUTDATED);
+        assertThat(copy.apply(LoneRoot.join(3, "machine3", Upgrade.marked(process, 3))))
+                .isInstanceOf(Joined.class);
     }
 }

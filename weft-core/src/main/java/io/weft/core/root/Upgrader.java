@@ -1,0 +1,93 @@
+package io.weft.core.root;
+
+import io.weft.core.cluster.Member;
+import io.weft.core.cluster.PeerMessages.Ping;
+import io.weft.core.cluster.PeerMessages.Pong;
+import io.weft.core.cluster.Upgrade;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Session;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The leader's part in an {@link Upgrade}. Joins show which members know format 2. For format 3 it pings each member, since only
+ * the process with that incarnation answers, and its connection tells its release.
+ */
+final class Upgrader {
+    private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The others wait for their turn. */
+    private static final int MAX_ASKING = 64;
+
+    private final RootState state;
+    private final Members members;
+    private final Leadership leadership;
+    private final Map<Long, Integer> releaseByIncarnation = new HashMap<>();
+    private final Map<Long, Session> asking = new TreeMap<>();
+
+    Upgrader(RootState state, Members members, Leadership leadership) {
+        this.state = state;
+        this.members = members;
+        this.leadership = leadership;
+    }
+
+    void start() {
+        if (state.view().hasFormat(Upgrade.NEWEST_FORMAT)) {
+            return;
+        }
+        leadership.onViewChange(this::advance);
+        leadership.every(RETRY_NS, () -> {
+            stopAsking();
+            advance();
+        });
+        leadership.onEnd(this::stopAsking);
+        advance();
+    }
+
+    private void advance() {
+        if (members.canFinishUpgrade()) {
+            leadership.submit(new Members.FinishUpgrade());
+        } else if (!state.view().upgraded() || state.view().hasFormat(Upgrade.NEWEST_FORMAT)) {
+            return;
+        }
+        List<Long> incarnations = members.incarnations();
+        if (incarnations.stream().allMatch(this::knowsNewestFormat)) {
+            leadership.submit(new Members.RaiseFormat(Upgrade.NEWEST_FORMAT, incarnations));
+        } else {
+            state.view().members().values().forEach(this::ask);
+        }
+    }
+
+    private boolean knowsNewestFormat(long incarnation) {
+        return releaseByIncarnation.getOrDefault(incarnation, 0) >= Upgrade.NEWEST_FORMAT;
+    }
+
+    private void ask(Member member) {
+        long incarnation = member.incarnation();
+        if (!member.up()
+                || releaseByIncarnation.containsKey(incarnation)
+                || asking.containsKey(incarnation)
+                || asking.size() >= MAX_ASKING) {
+            return;
+        }
+        Routes routes = new Routes().onNotice(Pong.class, (session, pong) -> {
+            releaseByIncarnation.put(incarnation, session.connection().peerRelease());
+            asking.remove(incarnation);
+            session.close();
+            advance();
+        });
+        Session session = Session.connect(leadership.loop(), new Endpoint(member.address(), Service.PEER), routes);
+        asking.put(incarnation, session);
+        session.tell(new Ping(incarnation));
+    }
+
+    private void stopAsking() {
+        asking.values().forEach(Session::close);
+        asking.clear();
+    }
+}

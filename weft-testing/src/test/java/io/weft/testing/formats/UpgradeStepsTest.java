@@ -1,0 +1,48 @@
+package io.weft.testing.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.testing.cluster.SimCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a cluster begins to use the newest format. */
+class UpgradeStepsTest {
+    private static List<Integer> formats(SimCluster cluster) {
+        return cluster.ids().stream().map(id -> cluster.node(id).format()).toList();
+    }
+
+    @Test
+    void aNewClusterHasItAtOnce() {
+        assertThat(formats(new SimCluster(1, 1).start())).containsOnly(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2a076a4.zip", "a0de73b.zip"})
+    void anOlderOneWaitsForItsLastMember(String disks) throws IOException {
+        SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve(disks)));
+        cluster.machine(3).speakRelease(2);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        cluster.world().run(Duration.ofSeconds(5));
+        assertThat(formats(cluster)).containsOnly(2);
+
+        cluster.stop(3);
+        cluster.world().run(Duration.ofSeconds(5));
+        assertThat(cluster.node(1).format()).isEqualTo(2);
+
+        cluster.machine(3).speakRelease(3);
+        cluster.start(3);
+        cluster.world().run(Duration.ofSeconds(5));
+        assertThat(formats(cluster)).containsOnly(3);
+
+        cluster.stop(2);
+        cluster.start(2);
+        cluster.awaitHealthy();
+        StoredCluster.check(cluster);
+    }
+}
