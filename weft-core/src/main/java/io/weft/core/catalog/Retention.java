@@ -25,7 +25,7 @@ import java.util.function.BooleanSupplier;
  *
  * <p>Trimming by size happens in the step that closes a segment, so it cannot fall behind. Trimming by time uses no time
  * of day: the log has its own clock, which each leader advances by its monotonic clock. It stands still while there is
- * no leader, so a message may be trimmed late but never early. Both limits are the cluster's settings, and no node's.
+ * no leader or no {@code retention.time}, so a message may be trimmed late but never early. Both limits are the cluster's settings, and no node's.
  *
  * <p>If trims are prepared, the leader carries them out once they are {@link #due}, and the above happens only to those that are
  * 30 s or an eighth of the size late.

@@ -25,14 +25,21 @@ final class Trimmer {
     /** A busy log is trimmed many times a second, so one line tells of all that retention took in this long. */
     private static final long LOG_PERIOD_NS = 10_000 * NS_PER_MS;
 
+    /** A longer gap between ticks is a pause, in which the cluster may not have run. */
+    private static final long LONGEST_TICK_NS = 1_000 * NS_PER_MS;
+
     private final Leadership leadership;
     private final RootState root;
     private final Retention retention;
     private final long firstClockMs;
-    private final long firstNs;
     private final Map<String, Trimmed> unlogged = new LinkedHashMap<>();
     private long retentionNs = Setting.UNLIMITED;
     private boolean mayBeOverLimit;
+    private long tickedNs;
+
+    /** For how long this leader has run with {@code retention.time} on. */
+    private long countedNs;
+
     private long agedNs;
     private long loggedNs;
 
@@ -43,9 +50,9 @@ final class Trimmer {
         this.root = root;
         this.retention = retention;
         this.firstClockMs = retention.clockMs();
-        this.firstNs = leadership.loop().nowNs();
-        this.agedNs = firstNs;
-        this.loggedNs = firstNs - LOG_PERIOD_NS;
+        this.tickedNs = leadership.loop().nowNs();
+        this.agedNs = tickedNs;
+        this.loggedNs = tickedNs - LOG_PERIOD_NS;
     }
 
     void start() {
@@ -54,8 +61,9 @@ final class Trimmer {
             mayBeOverLimit = root.view().upgraded();
         });
         leadership.every(TICK_NS, () -> {
+            boolean wasOn = isTimeOn();
             settings.onView(root.view());
-            tick();
+            tick(wasOn && isTimeOn());
         });
         retention.observe(this::onTrimmed);
         leadership.onEnd(() -> {
@@ -64,16 +72,22 @@ final class Trimmer {
         });
     }
 
-    private void tick() {
+    private boolean isTimeOn() {
+        return retentionNs != Setting.UNLIMITED;
+    }
+
+    private void tick(boolean counts) {
         long nowNs = leadership.loop().nowNs();
+        countedNs += counts ? Math.min(nowNs - tickedNs, LONGEST_TICK_NS) : 0;
+        tickedNs = nowNs;
         mayBeOverLimit = mayBeOverLimit && retention.isOverLimit();
-        boolean ages = retentionNs != Setting.UNLIMITED
+        boolean ages = isTimeOn()
                 && root.end() > root.view().start()
                 && nowNs - agedNs >= Math.min(retentionNs / 32, LONGEST_PERIOD_NS);
         if (ages || mayBeOverLimit) {
             agedNs = nowNs;
             leadership.submit(
-                    new AgeLog(firstClockMs + (nowNs - firstNs) / NS_PER_MS, root.end(), retentionNs / NS_PER_MS));
+                    new AgeLog(firstClockMs + countedNs / NS_PER_MS, root.end(), retentionNs / NS_PER_MS));
         }
         if (nowNs - loggedNs >= LOG_PERIOD_NS) {
             log();

@@ -25,7 +25,8 @@ public record SettingsInForce(List<SettingText> values) {
             return own;
         }
         Map<String, String> values = new HashMap<>(own.values());
-        fact.values.forEach(value -> values.put(value.key(), value.value()));
+        // Release 0.2 took M for minutes, and may have stored it.
+        fact.values.forEach(value -> values.put(value.key(), value.value().replaceFirst("M$", "m")));
         return new Settings(values);
     }
 

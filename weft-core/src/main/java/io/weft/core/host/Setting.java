@@ -80,6 +80,7 @@ public record Setting<T>(String key, String defaultText, String description, Fun
     }
 
     private static long nanos(String text) {
+        expect(!text.endsWith("M"), "m for minutes, or d for days: M could mean months");
         long valueNs = amount(text, NANOS, "a duration with its unit, such as 250ms, 30s, 5m, 12h or 7d");
         expect(valueNs > 0, "a duration above zero");
         return valueNs;

@@ -80,10 +80,14 @@ public final class StoreSettings {
                 : RETENTION_BYTES.parser().apply(own);
     }
 
-    /** A broker holds f+1 open segments for each lane and up to twice as many detours, in under a fifth of its retention. */
+    /**
+     * A broker holds f+1 open segments for each lane and up to twice as many detours, in under a fifth of its retention. Any writer's
+     * segments may lie on any broker, so the smallest limit counts.
+     */
     public static long mostSegmentBytes(Settings settings) {
-        return retentionBytes(settings, settings.get(NodeSettings.NODE_ID))
-                / 16
-                / ((settings.get(NodeSettings.FAULTS) + 1L) * settings.get(NodeSettings.LANES));
+        long leastBytes = settings.values().keySet().stream()
+                .mapToLong(key -> retentionBytes(settings, nodeOfRetentionKey(key)))
+                .reduce(settings.get(RETENTION_BYTES), Math::min);
+        return leastBytes / 16 / ((settings.get(NodeSettings.FAULTS) + 1L) * settings.get(NodeSettings.LANES));
     }
 }

@@ -31,6 +31,8 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The root's values of the {@link SharedSetting}s, and what each node's file says of them. It keeps true that no single
@@ -39,7 +41,8 @@ import java.util.TreeSet;
  * <ul>
  *   <li>A value begins as the largest in the files of the nodes that use it. If the log has messages already, as after an
  *       upgrade, it waits until every member has reported its file.
- *   <li>While the log is empty, nodes that join can still raise it.
+ *   <li>While the log is empty it follows from the set of files alone, and not from the order in which they came. The first
+ *       message waits for the file of every node that is up.
  *   <li>It changes when the files of all those nodes state the same other value.
  *   <li>An admin can set it, and then no file counts any more.
  * </ul>
@@ -49,6 +52,12 @@ import java.util.TreeSet;
 public final class SettingsRegistry implements RootPart {
     private static final int VERSION = 1;
     private static final String RETENTION_BYTES = StoreSettings.RETENTION_BYTES.key();
+
+    private static final Failure UNREPORTED =
+            new Failure(Failure.Code.UNAVAILABLE, "a node that has just joined has yet to report its settings");
+
+    /** Fewer first voters than this do not speak for the nodes whose files lack a line. */
+    private static final int LEAST_FOUNDERS = 3;
 
     private final RootState root;
     private final SortedMap<String, Value> values = new TreeMap<>();
@@ -93,6 +102,20 @@ public final class SettingsRegistry implements RootPart {
     }
 
     @Override
+    public @Nullable Failure admitSlice() {
+        boolean waits = isNew()
+                && root.view().members().values().stream()
+                        .anyMatch(member ->
+                                member.up() && nodesByFile.values().stream().noneMatch(nodes -> nodes.contains(member.id())));
+        return waits ? UNREPORTED : null;
+    }
+
+    /** In format 2 the first file gave a new cluster's value, and later ones could only {@link #raise} it. */
+    private boolean isNew() {
+        return root.end() == 0 && root.view().hasFormat(3);
+    }
+
+    @Override
     public void onMemberRemoved(int node) {
         if (root.view().upgraded()) {
             forgetFile(node);
@@ -108,7 +131,7 @@ public final class SettingsRegistry implements RootPart {
         if (!nodesByFile.getOrDefault(report.file, Collections.emptySortedSet()).contains(report.node)) {
             forgetFile(report.node);
             nodesByFile.computeIfAbsent(report.file, file -> new TreeSet<>()).add(report.node);
-            if (root.end() == 0) {
+            if (root.end() == 0 && !isNew()) {
                 report.file.stream()
                         .filter(given -> given.stated || report.founder)
                         .forEach(given -> raise(given.value));
@@ -134,11 +157,12 @@ public final class SettingsRegistry implements RootPart {
         boolean allReported =
                 nodesByFile.values().stream().mapToInt(SortedSet::size).sum()
                         == root.view().members().size();
-        votes().forEach((key, votes) -> {
+        votes().forEach((key, all) -> {
+            List<Vote> votes = isNew() && foundersState(all) ? all.stream().filter(Vote::stated).toList() : all;
             Value largest = Collections.max(votes, Comparator.comparingLong(vote -> vote.value.number)).value;
             boolean allStated = votes.stream().allMatch(Vote::stated);
             boolean allSame = votes.stream().allMatch(vote -> vote.value.number == largest.number);
-            boolean adopts = values.containsKey(key)
+            boolean adopts = values.containsKey(key) && !isNew()
                     ? allStated && (isEmpty || (allReported && allSame))
                     : isEmpty || allReported;
             if (adopts && !setByAdmin.contains(key)) {
@@ -149,6 +173,12 @@ public final class SettingsRegistry implements RootPart {
             }
         });
         publish();
+    }
+
+    /** Whether every first voter's file has the line. Then a node that joins without it changes nothing. */
+    private boolean foundersState(List<Vote> votes) {
+        return IntStream.rangeClosed(1, Math.max(LEAST_FOUNDERS, 2 * root.faults() + 1))
+                .allMatch(node -> votes.stream().anyMatch(vote -> vote.stated && vote.nodes.contains(node)));
     }
 
     /** Brokers with disks of different sizes were given different limits on purpose. */

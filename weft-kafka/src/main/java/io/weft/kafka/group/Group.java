@@ -176,12 +176,12 @@ final class Group {
     }
 
     /** Counts a sweep if the group is empty, and lets it go, since that write may end it. */
-    CompletableFuture<Void> age(long sweepsToExpire) {
+    CompletableFuture<Void> age(long passedNs, long expiryNs) {
         if (!isEmpty() || deposed) {
             return completedFuture(null);
         }
         depose();
-        return register.write(order.addTo(idleness.onSweep(sweepsToExpire)));
+        return register.write(order.addTo(idleness.onSweep(passedNs, expiryNs)));
     }
 
     DescribedGroup describe() {

@@ -6,24 +6,34 @@ import io.weft.client.KafkaGroups;
 import io.weft.protocol.group.GroupMessages;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /**
- * How many sweeps in a row have found a group empty and unused. The count is stored with the group, so it outlives
+ * For how many seconds sweeps have found a group empty and unused. The count is stored with the group, so it outlives
  * coordinators, and neither a stopped cluster nor a step of a clock adds to it. Its note is the sum of the offsets that
  * were found, by which a later sweep notices that another program has been committing.
+ *
+ * <p>Release 0.2 counted sweeps, of a second at least, and put no unit in the note. It leaves a group with that unit alone.
  */
 final class Idleness {
     private static final String NAME = KafkaGroups.IDLE;
 
-    private long sweeps;
+    private static final String UNIT = " s";
+
+    private long seconds;
+    /** Whether a sweep has found it since its last use. */
+    private boolean swept;
+
     private boolean hasOffsets;
     /** Empty once the group has been used here. */
     private String sum;
 
     Idleness(Map<String, Offset> stored) {
-        sweeps = stored.getOrDefault(NAME, new Offset(0, "")).offset();
-        sum = sum(stored);
+        Offset idle = stored.getOrDefault(NAME, new Offset(0, ""));
+        seconds = idle.offset();
+        swept = seconds > 0 || !idle.note().isEmpty();
+        sum = sum(stored) + UNIT;
         note(stored);
     }
 
@@ -33,12 +43,13 @@ final class Idleness {
         return group.position().isEmpty()
                 && (idle == null
                         ? group.offsets().containsKey(Roster.NAME)
-                        : idle.note().isEmpty() || idle.note().equals(sum(group.offsets())));
+                        : idle.note().isEmpty() || idle.note().replace(UNIT, "").equals(sum(group.offsets())));
     }
 
     /** Adds to a write that the group is in use. */
     Map<String, Offset> onUse(Map<String, Offset> write) {
-        sweeps = 0;
+        seconds = 0;
+        swept = false;
         sum = "";
         note(write);
         Map<String, Offset> all = new HashMap<>(write);
@@ -47,9 +58,11 @@ final class Idleness {
     }
 
     /** The write that counts a sweep, or ends the group. One with no offsets has nothing to keep, and lasts for one. */
-    Map<String, Offset> onSweep(long limit) {
-        boolean ends = ++sweeps > (hasOffsets ? limit : 1);
-        return Map.of(ends ? GroupMessages.FORGET : NAME, new Offset(sweeps, sum));
+    Map<String, Offset> onSweep(long passedNs, long expiryNs) {
+        seconds += swept ? TimeUnit.NANOSECONDS.toSeconds(passedNs) : 0;
+        boolean ends = swept && (!hasOffsets || TimeUnit.SECONDS.toNanos(seconds) >= expiryNs);
+        swept = true;
+        return Map.of(ends ? GroupMessages.FORGET : NAME, new Offset(seconds, sum));
     }
 
     private void note(Map<String, Offset> offsets) {

@@ -7,9 +7,12 @@ import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.protocol.net.Loop;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Expires the unused Kafka groups that this listener coordinates. It visits them one at a time, on the control loop, and
@@ -23,8 +26,9 @@ public final class Sweeper {
     private final Groups store;
     private final Coordinator coordinator;
     private final Supplier<SharedSettings> shared;
-    /** How many sweeps make up the expiry time that held when this sweep began. */
-    private long sweeps;
+
+    /** The groups of the last sweep. Another listener may have counted the time of any other. */
+    private Set<String> known = Set.of();
 
     public Sweeper(Loop loop, Groups store, Coordinator coordinator, Supplier<SharedSettings> shared) {
         this.loop = loop;
@@ -46,34 +50,37 @@ public final class Sweeper {
             if (waitedNs < periodNs) {
                 await(waitedNs + LEAST_PERIOD_NS);
             } else {
-                sweeps = (expiryNs - 1) / periodNs + 1;
-                sweep();
+                sweep(waitedNs);
             }
         });
     }
 
-    private void sweep() {
+    private void sweep(long waitedNs) {
         store.listAsync().whenComplete((names, thrown) -> {
             if (thrown == null) {
-                visit(names.stream().filter(coordinator::coordinates).iterator());
+                List<String> own = names.stream().filter(coordinator::coordinates).toList();
+                Set<String> before = known;
+                known = Set.copyOf(own);
+                visit(own.iterator(), name -> before.contains(name) ? waitedNs : 0);
             } else {
                 sweepLater();
             }
         });
     }
 
-    private void visit(Iterator<String> names) {
+    private void visit(Iterator<String> names, ToLongFunction<String> passedNs) {
         if (names.hasNext()) {
-            age(names.next()).whenComplete((done, thrown) -> loop.execute(() -> visit(names)));
+            String name = names.next();
+            age(name, passedNs.applyAsLong(name)).whenComplete((done, thrown) -> loop.execute(() -> visit(names, passedNs)));
         } else {
             sweepLater();
         }
     }
 
-    private CompletableFuture<Void> age(String name) {
+    private CompletableFuture<Void> age(String name, long passedNs) {
         return store.describeAsync(name)
                 .thenCompose(info -> Idleness.applies(info)
-                        ? coordinator.with(Caller.SELF, name, false, group -> group.age(sweeps))
+                        ? coordinator.with(Caller.SELF, name, false, group -> group.age(passedNs, shared.get().groupExpiryNs()))
                         : completedFuture(null));
     }
 }

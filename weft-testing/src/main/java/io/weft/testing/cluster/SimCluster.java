@@ -81,17 +81,28 @@ public final class SimCluster {
 
     /** Creates the cluster, starts every node, and runs until a publish would succeed. */
     public SimCluster start() {
-        for (int id : ids()) {
-            SimHost host = machine(id).start(settings(id));
-            try {
-                Node.init(host);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-            run(id, host);
-        }
+        ids().forEach(id -> run(id, initialized(id)));
         awaitStatus("the cluster has formed", report -> report.ready() && isEveryNodeUp(report));
         return this;
+    }
+
+    /** Creates the cluster, and starts no node. */
+    public SimCluster init() {
+        for (int id : ids()) {
+            initialized(id);
+            machine(id).kill();
+        }
+        return this;
+    }
+
+    private SimHost initialized(int id) {
+        SimHost host = machine(id).start(settings(id));
+        try {
+            Node.init(host);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return host;
     }
 
     /** Starts a node that is not running, on whatever its disk holds. */

@@ -1,0 +1,172 @@
+package io.weft.testing.settings;
+
+import static io.weft.testing.settings.OddNodeTest.publish;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weft.client.Publisher;
+import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.cluster.ViewChange;
+import io.weft.core.host.Disk;
+import io.weft.core.host.Settings;
+import io.weft.core.segment.StoreSettings;
+import io.weft.protocol.admin.SettingsMessages.SettingText;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimMachine;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Retention deletes nothing early, whatever was set before, whichever node starts first and whichever has a limit of its own. */
+class EarlyDeletionTest {
+    private static void change(SimCluster cluster, String key, String value) {
+        cluster.await(cluster.client("admin").admin().changeSettings(Map.of(key, value)));
+    }
+
+    private static long startAfter(SimCluster cluster, int seconds) {
+        cluster.world().run(ofSeconds(seconds));
+        return cluster.status().start();
+    }
+
+    @Test
+    void messagesDoNotAgeWhileRetentionTimeIsOff() {
+        SimCluster cluster = new SimCluster(1, 1).start();
+        publish(cluster, 10);
+        change(cluster, "retention.time", "10s");
+        assertThat(startAfter(cluster, 3)).isZero();
+        change(cluster, "retention.time", "unlimited");
+        assertThat(startAfter(cluster, 15)).isZero();
+        change(cluster, "retention.time", "10s");
+
+        assertThat(startAfter(cluster, 6)).isZero();
+        assertThat(startAfter(cluster, 3)).isEqualTo(10);
+    }
+
+    @Test
+    void norFromATrimBySize() {
+        SimCluster cluster = new SimCluster(2, 1).start();
+        publish(cluster, 1200);
+        change(cluster, "retention.bytes", "512KiB");
+        long start = startAfter(cluster, 15);
+        assertThat(start).isBetween(1L, 1100L);
+        change(cluster, "retention.time", "10s");
+
+        assertThat(startAfter(cluster, 9)).isEqualTo(start);
+        assertThat(startAfter(cluster, 3)).isEqualTo(1200);
+    }
+
+    @Test
+    void norWhileTheClusterIsPaused() {
+        SimCluster cluster = new SimCluster(3, 0).set("retention.time", "10s").start();
+        publish(cluster, 10);
+        assertThat(startAfter(cluster, 1)).isZero();
+        cluster.machines().forEach(SimMachine::pause);
+        cluster.world().run(ofSeconds(30));
+        cluster.machines().forEach(SimMachine::resume);
+
+        assertThat(startAfter(cluster, 5)).isZero();
+        assertThat(startAfter(cluster, 10)).isEqualTo(10);
+    }
+
+    /** Nodes 1 to 3 are no brokers. Broker 4 alone has the line. */
+    @ParameterizedTest
+    @CsvSource({
+        "4, 5, 6, retention.bytes, 64KiB",
+        "5, 4, 6, retention.bytes, 64KiB",
+        "4, 5, 6, batch.max.bytes, 64"
+    })
+    void oneFileDecidesNothingInAnyOrderOfStarting(int first, int second, int third, String key, String value) {
+        SimCluster cluster = new SimCluster(4, 1);
+        cluster.ids().forEach(node -> cluster.set(node, "roles", "sequencer,root"));
+        List.of(4, 5, 6).forEach(node -> cluster.addNode("broker"));
+        cluster.set(4, key, value).init();
+        for (int node : List.of(1, 2, 3, first, second, third)) {
+            cluster.start(node);
+            cluster.world().run(ofMillis(700));
+        }
+        publish(cluster, 300);
+
+        assertThat(startAfter(cluster, 3)).isZero();
+    }
+
+    @Test
+    void norDoesTheOnlyFirstVoterThatIsABroker() {
+        SimCluster cluster = new SimCluster(5, 1).set(1, "retention.bytes", "64KiB");
+        List.of(2, 3).forEach(node -> cluster.set(node, "roles", "sequencer,root"));
+        List.of(4, 5).forEach(node -> cluster.addNode("broker"));
+        cluster.init();
+        for (int node : cluster.ids()) {
+            cluster.start(node);
+            cluster.world().run(ofMillis(700));
+        }
+        publish(cluster, 300);
+
+        assertThat(startAfter(cluster, 3)).isZero();
+    }
+
+    /** There are two brokers, so each holds every segment, whichever writes it. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void oneBrokersLimitIsKeptAndSoIsTheRestOfTheLog(int small) throws IOException {
+        SimCluster cluster = new SimCluster(6, 1).set("segment.bytes", "128MiB").set(1, "roles", "sequencer,root").start();
+        change(cluster, "retention.bytes." + small, "2MiB");
+        cluster.world().run(ofMillis(100));
+        long emptyBytes = segmentBytesOn(cluster, small);
+        Publisher publisher = cluster.await(cluster.client("writer").publisher().openAsync());
+        for (int i = 0; i < 1500; i++) {
+            cluster.await(publisher.publish("topic", new byte[8 << 10]));
+            if (i % 100 == 99) {
+                cluster.world().run(ofMillis(500));
+                assertThat(segmentBytesOn(cluster, small) - emptyBytes).isLessThan(3 << 20);
+            }
+        }
+
+        assertThat(startAfter(cluster, 30)).isBetween(1L, 1500L - 200);
+    }
+
+    private static long segmentBytesOn(SimCluster cluster, int node) throws IOException {
+        Disk folder = cluster.machine(node).disk().folder("segments");
+        long bytes = 0;
+        for (String name : folder.list()) {
+            try (Disk.File file = folder.open(name)) {
+                bytes += name.startsWith("journal.") ? 0 : file.size();
+            }
+        }
+        return bytes;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"6M", "0.5 M"})
+    void aUnitThatMayMeanMonthsIsRefused(String value) {
+        SimCluster cluster = new SimCluster(7, 1).start();
+
+        assertThatThrownBy(() -> change(cluster, "retention.time", value)).hasMessageContaining("months");
+        assertThatThrownBy(() -> new Settings(Map.of("retention.time", value)).get(StoreSettings.RETENTION_TIME))
+                .hasMessageContaining("retention.time")
+                .hasMessageContaining("months");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6m, PT6M", "7D, P7D", "12H, PT12H", "250MS, PT0.25S", "30S, PT30S"})
+    void otherUnitsAreTakenInEitherCase(String value, Duration meant) {
+        assertThat(new Settings(Map.of("retention.time", value)).get(StoreSettings.RETENTION_TIME))
+                .isEqualTo(meant.toNanos());
+    }
+
+    @Test
+    void aValueThatAnEarlierReleaseStoredKeepsItsMeaning() {
+        ClusterView view = ClusterView.EMPTY.with(
+                ViewChange.FactSet.of(new SettingsInForce(List.of(new SettingText("retention.time", "90M")))));
+
+        assertThat(SettingsInForce.of(view).get(StoreSettings.RETENTION_TIME))
+                .isEqualTo(Duration.ofMinutes(90).toNanos());
+    }
+}
