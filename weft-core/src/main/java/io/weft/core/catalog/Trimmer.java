@@ -86,8 +86,7 @@ final class Trimmer {
                 && nowNs - agedNs >= Math.min(retentionNs / 32, LONGEST_PERIOD_NS);
         if (ages || mayBeOverLimit) {
             agedNs = nowNs;
-            leadership.submit(
-                    new AgeLog(firstClockMs + countedNs / NS_PER_MS, root.end(), retentionNs / NS_PER_MS));
+            leadership.submit(new AgeLog(firstClockMs + countedNs / NS_PER_MS, root.end(), retentionNs / NS_PER_MS));
         }
         if (nowNs - loggedNs >= LOG_PERIOD_NS) {
             log();

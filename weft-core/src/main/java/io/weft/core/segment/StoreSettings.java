@@ -14,7 +14,7 @@ public final class StoreSettings {
             "128MiB",
             256,
             1 << 30,
-            "The size of a segment. It is less if open segments would exceed a fifth of retention.bytes");
+            "The size of a segment. It is less if open segments would exceed a fifth of the smallest retention.bytes");
     public static final Setting<Long> RETENTION_BYTES = Setting.bytes(
             "retention.bytes",
             "unlimited",

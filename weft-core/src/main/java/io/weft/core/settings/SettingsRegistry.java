@@ -105,8 +105,8 @@ public final class SettingsRegistry implements RootPart {
     public @Nullable Failure admitSlice() {
         boolean waits = isNew()
                 && root.view().members().values().stream()
-                        .anyMatch(member ->
-                                member.up() && nodesByFile.values().stream().noneMatch(nodes -> nodes.contains(member.id())));
+                        .anyMatch(member -> member.up()
+                                && nodesByFile.values().stream().noneMatch(nodes -> nodes.contains(member.id())));
         return waits ? UNREPORTED : null;
     }
 
@@ -158,7 +158,9 @@ public final class SettingsRegistry implements RootPart {
                 nodesByFile.values().stream().mapToInt(SortedSet::size).sum()
                         == root.view().members().size();
         votes().forEach((key, all) -> {
-            List<Vote> votes = isNew() && foundersState(all) ? all.stream().filter(Vote::stated).toList() : all;
+            List<Vote> votes = isNew() && foundersState(all)
+                    ? all.stream().filter(Vote::stated).toList()
+                    : all;
             Value largest = Collections.max(votes, Comparator.comparingLong(vote -> vote.value.number)).value;
             boolean allStated = votes.stream().allMatch(Vote::stated);
             boolean allSame = votes.stream().allMatch(vote -> vote.value.number == largest.number);

@@ -58,7 +58,8 @@ public final class Sweeper {
     private void sweep(long waitedNs) {
         store.listAsync().whenComplete((names, thrown) -> {
             if (thrown == null) {
-                List<String> own = names.stream().filter(coordinator::coordinates).toList();
+                List<String> own =
+                        names.stream().filter(coordinator::coordinates).toList();
                 Set<String> before = known;
                 known = Set.copyOf(own);
                 visit(own.iterator(), name -> before.contains(name) ? waitedNs : 0);
@@ -71,7 +72,8 @@ public final class Sweeper {
     private void visit(Iterator<String> names, ToLongFunction<String> passedNs) {
         if (names.hasNext()) {
             String name = names.next();
-            age(name, passedNs.applyAsLong(name)).whenComplete((done, thrown) -> loop.execute(() -> visit(names, passedNs)));
+            age(name, passedNs.applyAsLong(name))
+                    .whenComplete((done, thrown) -> loop.execute(() -> visit(names, passedNs)));
         } else {
             sweepLater();
         }
@@ -80,7 +82,11 @@ public final class Sweeper {
     private CompletableFuture<Void> age(String name, long passedNs) {
         return store.describeAsync(name)
                 .thenCompose(info -> Idleness.applies(info)
-                        ? coordinator.with(Caller.SELF, name, false, group -> group.age(passedNs, shared.get().groupExpiryNs()))
+                        ? coordinator.with(
+                                Caller.SELF,
+                                name,
+                                false,
+                                group -> group.age(passedNs, shared.get().groupExpiryNs()))
                         : completedFuture(null));
     }
 }

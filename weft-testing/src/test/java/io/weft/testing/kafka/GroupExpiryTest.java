@@ -45,8 +45,8 @@ class GroupExpiryTest {
     }
 
     private void store(Offset idle) {
-        cluster.await(
-                client.groups().commitOffsetsAsync("idle", 1, Map.of(KafkaGroups.IDLE, idle, "t/0", new Offset(7, ""))));
+        cluster.await(client.groups()
+                .commitOffsetsAsync("idle", 1, Map.of(KafkaGroups.IDLE, idle, "t/0", new Offset(7, ""))));
     }
 
     private boolean isKeptAfter(int seconds) {

@@ -78,11 +78,7 @@ class EarlyDeletionTest {
 
     /** Nodes 1 to 3 are no brokers. Broker 4 alone has the line. */
     @ParameterizedTest
-    @CsvSource({
-        "4, 5, 6, retention.bytes, 64KiB",
-        "5, 4, 6, retention.bytes, 64KiB",
-        "4, 5, 6, batch.max.bytes, 64"
-    })
+    @CsvSource({"4, 5, 6, retention.bytes, 64KiB", "5, 4, 6, retention.bytes, 64KiB", "4, 5, 6, batch.max.bytes, 64"})
     void oneFileDecidesNothingInAnyOrderOfStarting(int first, int second, int third, String key, String value) {
         SimCluster cluster = new SimCluster(4, 1);
         cluster.ids().forEach(node -> cluster.set(node, "roles", "sequencer,root"));
@@ -116,7 +112,10 @@ class EarlyDeletionTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
     void oneBrokersLimitIsKeptAndSoIsTheRestOfTheLog(int small) throws IOException {
-        SimCluster cluster = new SimCluster(6, 1).set("segment.bytes", "128MiB").set(1, "roles", "sequencer,root").start();
+        SimCluster cluster = new SimCluster(6, 1)
+                .set("segment.bytes", "128MiB")
+                .set(1, "roles", "sequencer,root")
+                .start();
         change(cluster, "retention.bytes." + small, "2MiB");
         cluster.world().run(ofMillis(100));
         long emptyBytes = segmentBytesOn(cluster, small);
