@@ -1,6 +1,5 @@
 package io.weft.cli;
 
-import io.weft.cli.common.Caller;
 import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.UsageException;
 import io.weft.client.Admin;
@@ -11,7 +10,6 @@ import io.weft.protocol.front.Status;
 import io.weft.protocol.net.netty.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -114,8 +112,8 @@ final class AdminCommand {
     void revoke(@Mixin ServerOptions server, @Parameters(paramLabel = "CERTIFICATE") Path certificate)
             throws IOException {
         KeyId key = KeyId.of(certificate);
-        try (Caller caller = new Caller(server.credentials())) {
-            caller.askAny(server.servers(), new RevokeKey(key), Duration.ofSeconds(10));
+        try (Weft weft = server.connect()) {
+            weft.admin().change(new RevokeKey(key)).join();
         }
         System.err.println("Revoked the key " + key.hex());
     }

@@ -1,6 +1,8 @@
 package io.weft.client;
 
+import io.weft.client.context.Change;
 import io.weft.client.context.ClientContext;
+import io.weft.protocol.admin.AdminChange;
 import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
 import io.weft.protocol.admin.AdminMessages.Recover;
@@ -8,6 +10,8 @@ import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
+import io.weft.protocol.admin.ChangeMessages.ChangeCluster;
+import io.weft.protocol.admin.ChangeMessages.Ticket;
 import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
 import io.weft.protocol.admin.RecoveryMessages.Consent;
@@ -25,6 +29,7 @@ import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Wire;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +42,9 @@ import java.util.stream.Stream;
 /**
  * Watches and changes a cluster. Get it from {@link Weft#admin()}. No call blocks, each may be repeated safely, and a
  * future fails with a {@link WeftException}. All but {@link #status} and {@link #settings} need the admin right.
+ *
+ * <p>One client's changes are made in the order of its calls. A change that fails as {@code UNREACHABLE} or {@code UNAVAILABLE} may
+ * have been made, or be made before the next one. One that has succeeded or been refused has no later effect.
  */
 public final class Admin {
     private static final long TIMEOUT_NS = 10_000_000_000L;
@@ -50,8 +58,10 @@ public final class Admin {
 
     private final ClientContext context;
     private final Supplier<Log> log;
+    private final Turns turns;
 
-    Admin(ClientContext context, Supplier<Log> log) {
+    Admin(ClientContext context, Supplier<Log> log, Turns turns) {
+        this.turns = turns;
         this.log = log;
         this.context = context;
     }
@@ -206,10 +216,30 @@ public final class Admin {
                 context.loop(), (onDue, never) -> context.loop().schedule(delayNs, () -> onDue.accept(new Done())));
     }
 
-    /** Learns of the present nodes too, so that this client outlasts the ones that it was first given. */
-    private <R> CompletableFuture<R> change(Request<R> request) {
-        context.loop().execute(context::refresh);
-        return ask(request, TIMEOUT_NS);
+    /** For Weft's own commands: makes any change, such as one to the cluster's users. */
+    public <R> CompletableFuture<R> change(AdminChange<R> request) {
+        return turns.take(
+                "",
+                () -> Weft.start(context.loop(), (onMade, onFailure) -> {
+                    // Learns of the present nodes too, so that this client outlasts the ones that it was first given.
+                    context.refresh();
+                    long id = context.loop().random().nextLong();
+                    Change.of(
+                                    context,
+                                    revision -> ChangeCluster.of(new Ticket(id, revision), request),
+                                    TIMEOUT_NS,
+                                    ATTEMPT_NS)
+                            .start(
+                                    verdict -> onMade.accept(Wire.fromBytes(verdict.reply(), Wire.replyType(request))),
+                                    failure -> {
+                                        if (failure.equals(Request.TOO_NEW)) {
+                                            Change.unguarded(context, request, TIMEOUT_NS, ATTEMPT_NS)
+                                                    .start(onMade, onFailure);
+                                        } else {
+                                            onFailure.accept(failure);
+                                        }
+                                    });
+                }));
     }
 
     private <R> CompletableFuture<R> ask(Request<R> request, long timeoutNs) {

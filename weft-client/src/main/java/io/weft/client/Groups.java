@@ -4,6 +4,7 @@ import io.weft.client.read.ReadLoop;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.group.GroupMessages;
+import io.weft.protocol.group.GroupMessages.Attempt;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
@@ -26,19 +27,21 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
 /**
  * Looks at and changes consumer groups, from outside them. Each call fails with a {@link WeftException}. One client's
- * changes to a group are made in the order of its calls.
+ * changes to a group are made in the order of its calls. A change that fails as {@code UNREACHABLE} or {@code UNAVAILABLE} may
+ * have been made. One that is refused has not been, and never is.
  */
 public final class Groups {
     private final Weft weft;
     private final ReadLoop home;
     private final Log log;
-    private final GroupChanges changes;
+    private final Turns turns;
 
-    Groups(Weft weft, ReadLoop home, GroupChanges changes) {
-        this.changes = changes;
+    Groups(Weft weft, ReadLoop home, Turns turns) {
+        this.turns = turns;
         this.weft = weft;
         this.home = home;
         this.log = new Log(weft, home);
@@ -120,11 +123,11 @@ public final class Groups {
         if (position < 0) {
             throw new IllegalArgumentException("a position is 0 or more");
         }
-        return changes.make(
+        return turns.take(
                 checkName(group),
-                revision -> log.boundsAsync()
+                () -> log.boundsAsync()
                         .thenAccept(bounds -> bounds.check(position))
-                        .thenCompose(checked -> ask(new ResetGroup(group, position, revision))));
+                        .thenCompose(checked -> change(revision -> new ResetGroup(group, position, revision))));
     }
 
     /** Forgets a group, if there is one. It must have no members. Commits under its last fence or a lower one stay fenced. */
@@ -133,7 +136,7 @@ public final class Groups {
     }
 
     public CompletableFuture<Void> deleteAsync(String group) {
-        return changes.make(checkName(group), revision -> ask(new DeleteGroup(group, revision)));
+        return turns.take(checkName(group), () -> change(revision -> new DeleteGroup(group, revision)));
     }
 
     /**
@@ -154,7 +157,7 @@ public final class Groups {
                                 entry.getValue().offset(),
                                 entry.getValue().note()))
                         .toList();
-        return changes.make(checkName(group), revision -> ask(new CommitOffsets(group, fence, named, revision)));
+        return turns.take(checkName(group), () -> change(revision -> new CommitOffsets(group, fence, named, revision)));
     }
 
     /** A fence that {@link #commitOffsets} accepts and no earlier commit has passed, also if there is no such group. */
@@ -183,6 +186,10 @@ public final class Groups {
             throw new IllegalArgumentException(GroupMessages.NAME_RULE);
         }
         return group;
+    }
+
+    private CompletableFuture<Void> change(LongFunction<Request<Attempt>> atRevision) {
+        return Weft.start(home.loop(), home.change(atRevision)).thenAccept(made -> {});
     }
 
     private <R> CompletableFuture<R> ask(Request<R> request) {

@@ -38,7 +38,8 @@ import java.util.function.ToLongFunction;
 public final class Weft implements AutoCloseable {
     private static final long REQUEST_TIMEOUT_NS = 10_000_000_000L;
 
-    private final GroupChanges groupChanges = new GroupChanges();
+    private final Turns groupTurns = new Turns();
+    private final Turns adminTurns = new Turns();
     private final Binding binding;
     private final List<ClientContext> contexts;
     private final List<PublishLoop> publishLoops = new ArrayList<>();
@@ -125,7 +126,7 @@ public final class Weft implements AutoCloseable {
     }
 
     public Admin admin() {
-        return new Admin(contexts().get(0), this::log);
+        return new Admin(contexts().get(0), this::log, adminTurns);
     }
 
     public ReaderBuilder reader() {
@@ -138,7 +139,7 @@ public final class Weft implements AutoCloseable {
     }
 
     public Groups groups() {
-        return new Groups(this, firstReadLoop(), groupChanges);
+        return new Groups(this, firstReadLoop(), groupTurns);
     }
 
     /** The topics that these credentials may read or publish to. A topic is listed shortly after its first message. */

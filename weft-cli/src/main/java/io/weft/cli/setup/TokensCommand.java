@@ -5,6 +5,7 @@ import io.weft.cli.common.Output;
 import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.UsageException;
 import io.weft.cli.keys.Secrets;
+import io.weft.client.Weft;
 import io.weft.protocol.admin.AccessMessages;
 import io.weft.protocol.admin.AccessMessages.AddUser;
 import io.weft.protocol.admin.AccessMessages.ListUsers;
@@ -12,7 +13,7 @@ import io.weft.protocol.admin.AccessMessages.RevokeUser;
 import io.weft.protocol.admin.AccessMessages.Rights;
 import io.weft.protocol.admin.AccessMessages.User;
 import io.weft.protocol.admin.AccessMessages.Users;
-import io.weft.protocol.wire.Request;
+import io.weft.protocol.admin.AdminChange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,14 +37,16 @@ public final class TokensCommand {
         @Mixin
         private ServerOptions server = new ServerOptions();
 
-        <R> R ask(Request<R> request) throws IOException {
-            try (Caller caller = server.caller()) {
-                return caller.askAny(server.servers(), request, TIMEOUT);
+        void change(AdminChange<?> request) {
+            try (Weft weft = server.connect()) {
+                weft.admin().change(request).join();
             }
         }
 
         Users users() throws IOException {
-            return ask(new ListUsers(-1));
+            try (Caller caller = server.caller()) {
+                return caller.askAny(server.servers(), new ListUsers(-1), TIMEOUT);
+            }
         }
     }
 
@@ -90,7 +93,7 @@ public final class TokensCommand {
                     name,
                     certificate ? "" : AccessMessages.hash(token),
                     new Rights(publish, read, groups, admin).alsoWatching(watched));
-            ask(new AddUser(user, users().revocations()));
+            change(new AddUser(user, users().revocations()));
             System.out.println(certificate ? "Certificates for " + name + " are accepted now" : token);
             return 0;
         }
@@ -153,7 +156,7 @@ public final class TokensCommand {
             if (users().users().stream().noneMatch(user -> user.name().equals(name))) {
                 throw new IOException("there is no user " + name + ". See `weft tokens list`");
             }
-            ask(new RevokeUser(name));
+            change(new RevokeUser(name));
             System.out.println("Revoked " + name);
             return 0;
         }

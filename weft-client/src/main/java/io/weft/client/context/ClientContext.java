@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * but {@link #loop} is for that loop alone. Credentials belong to the loop, which presents them on each connection.
  */
 public final class ClientContext {
-    private static final long FIRST_ATTEMPT_NS = 500_000_000L;
+    static final long FIRST_ATTEMPT_NS = 500_000_000L;
     private static final long REFRESH_PAUSE_NS = 200_000_000L;
     private static final long REFRESH_TIMEOUT_NS = 5_000_000_000L;
     private static final long SEARCH_NS = 1_500_000_000L;
@@ -92,12 +92,23 @@ public final class ClientContext {
     /** The same, for a request that a healthy node may take up to {@code attemptNs} to answer. */
     public <R> void ask(
             Request<R> request, long timeoutNs, long attemptNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
-        calls.start(request, timeoutNs, attemptNs, onReply, onFailure);
+        ask(request, timeoutNs, attemptNs, () -> {}, onReply, onFailure);
+    }
+
+    /** The same, and {@code onDoubt} runs whenever a copy has been sent whose fate stays unknown. */
+    <R> void ask(
+            Request<R> request,
+            long timeoutNs,
+            long attemptNs,
+            Runnable onDoubt,
+            Consumer<R> onReply,
+            Consumer<Failure> onFailure) {
+        calls.start(request, timeoutNs, attemptNs, onDoubt, onReply, onFailure);
     }
 
     /** The same for the {@code SUMMARY} service. */
     public <R> void askSummaries(Request<R> request, long timeoutNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
-        summaryCalls.start(request, timeoutNs, 4 * FIRST_ATTEMPT_NS, onReply, onFailure);
+        summaryCalls.start(request, timeoutNs, 4 * FIRST_ATTEMPT_NS, () -> {}, onReply, onFailure);
     }
 
     /** Fails the open requests, and all later ones. */

@@ -8,6 +8,7 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -67,8 +68,13 @@ final class FrontCalls {
     }
 
     <R> void start(
-            Request<R> request, long timeoutNs, long attemptNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
-        waiting.add(new Call<>(request, loop.nowNs() + timeoutNs, attemptNs, onReply, onFailure));
+            Request<R> request,
+            long timeoutNs,
+            long attemptNs,
+            Runnable onDoubt,
+            Consumer<R> onReply,
+            Consumer<Failure> onFailure) {
+        waiting.add(new Call<>(request, loop.nowNs() + timeoutNs, attemptNs, onDoubt, onReply, onFailure));
         startWaiting();
     }
 
@@ -122,6 +128,7 @@ final class FrontCalls {
     private final class Call<R> {
         private final Request<R> request;
         private final long deadlineNs;
+        private final Runnable onDoubt;
         private final Consumer<R> onReply;
         private final Consumer<Failure> onFailure;
         private final long firstAttemptNs;
@@ -132,7 +139,14 @@ final class FrontCalls {
         private Failure lastFailure = LATE;
         private @Nullable Failure refusal;
 
-        Call(Request<R> request, long deadlineNs, long attemptNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
+        Call(
+                Request<R> request,
+                long deadlineNs,
+                long attemptNs,
+                Runnable onDoubt,
+                Consumer<R> onReply,
+                Consumer<Failure> onFailure) {
+            this.onDoubt = onDoubt;
             this.request = request;
             this.deadlineNs = deadlineNs;
             this.firstAttemptNs = attemptNs;
@@ -159,8 +173,16 @@ final class FrontCalls {
                 failed(used, sentNs, failure);
             };
             int release = used.connection().peerRelease();
-            if (request.release() <= Math.max(1, release)) {
-                used.call(request, attemptNs, this::succeed, onAttemptFailed);
+            // A change waits until the node has been heard from, so that one which is down leaves no doubt about its
+            // outcome.
+            boolean isChange = request instanceof Guarded guarded && guarded.mayTakeEffect();
+            if (request.release() <= Math.max(isChange ? 0 : 1, release)) {
+                used.call(request, attemptNs, this::succeed, failure -> {
+                    if (failure.isPassing()) {
+                        onDoubt.run();
+                    }
+                    onAttemptFailed.accept(failure);
+                });
             } else if (release == 0) {
                 // A node drops the connection at a request that it does not know, so its release must be known first.
                 used.call(new Describe(), attemptNs, described -> attempt(), onAttemptFailed);

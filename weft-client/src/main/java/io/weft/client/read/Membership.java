@@ -161,7 +161,7 @@ public final class Membership {
             hear(sentNs, new News(assignment));
             onJoined.run();
         };
-        home.client().ask(join, ReadLoop.TIMEOUT_NS, onReply, onFailure);
+        Join.ask(home.client(), join, onReply, onFailure);
     }
 
     private void beat() {

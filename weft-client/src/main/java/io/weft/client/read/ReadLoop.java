@@ -1,12 +1,15 @@
 package io.weft.client.read;
 
 import io.weft.client.context.Binding;
+import io.weft.client.context.Call;
+import io.weft.client.context.Change;
 import io.weft.client.context.ClientContext;
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -16,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +114,11 @@ public final class ReadLoop {
     /** Asks any node. */
     public <R> void askFront(Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
         client.ask(request, TIMEOUT_NS, onReply, onFailure);
+    }
+
+    /** Makes a change through any node's {@code FRONT} service. */
+    public <A extends Guarded.Answer> Call<A> change(LongFunction<Request<A>> atRevision) {
+        return Change.of(client, atRevision, TIMEOUT_NS);
     }
 
     /** Asks any node's {@code SUMMARY} service. */

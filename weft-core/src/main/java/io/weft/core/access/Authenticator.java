@@ -3,6 +3,7 @@ package io.weft.core.access;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
+import io.weft.core.cluster.PendingChange;
 import io.weft.core.cluster.RequestLimiter;
 import io.weft.protocol.admin.AccessMessages;
 import io.weft.protocol.admin.AccessMessages.AddUser;
@@ -14,7 +15,6 @@ import io.weft.protocol.admin.AccessMessages.Users;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
-import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
@@ -82,7 +82,7 @@ public final class Authenticator {
     public Authenticator(Agent agent, FrontRoutes front, MemoryShare memory) {
         this.loop = front.loop();
         this.memory = memory;
-        front.onRequest(AddUser.class, new RequestLimiter<>(1, this::add));
+        front.onChange(AddUser.class, this::add);
         front.forwardAdmin(RevokeUser.class, request -> request);
         front.onRequest(
                 ListUsers.class, new RequestLimiter<ListUsers, Users>(1, FrontRoutes.asAdmin(request -> request)));
@@ -114,22 +114,19 @@ public final class Authenticator {
         });
     }
 
-    private void add(Cluster joined, AddUser request, Reply<Done> reply) {
-        if (!FrontRoutes.isAdmin(reply)) {
-            return;
-        }
+    private void add(Cluster joined, AddUser request, PendingChange<Done> change) {
         refresh(
                 joined,
                 () -> {
                     User user = request.user();
                     boolean isRepeat = byProof.containsKey(proof(user.tokenHash(), user.name()));
                     if (!isRepeat && memory.usedBytes() + bytes(user) > memory.limitBytes()) {
-                        reply.fail(memory.refusal(Failure.Code.FULL, "revoke some, or use prefixes such as orders.*"));
+                        change.fail(memory.refusal(Failure.Code.FULL, "revoke some, or use prefixes such as orders.*"));
                     } else {
-                        joined.askRoot(request, reply::send, reply::fail);
+                        change.submit(request);
                     }
                 },
-                reply::fail);
+                change::fail);
     }
 
     private static long bytes(User user) {

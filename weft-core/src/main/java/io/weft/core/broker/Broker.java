@@ -64,7 +64,7 @@ public final class Broker {
         front.onRequest(ClosePublisher.class, broker::close);
         front.onRequest(DeleteName.class, broker::delete);
         front.onRequest(NameNote.class, broker::note);
-        front.onRequest(DeleteTopics.class, new TopicDeleter());
+        front.onChange(DeleteTopics.class, new TopicDeleter());
         front.onRequest(ListTopics.class, new RequestLimiter<>(1, Broker::listTopics));
     }
 

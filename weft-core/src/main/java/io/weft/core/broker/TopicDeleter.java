@@ -4,7 +4,7 @@ import static io.weft.client.KafkaGroups.PARTITION_COUNTS;
 
 import io.weft.client.KafkaGroups;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.FrontRoutes;
+import io.weft.core.cluster.PendingChange;
 import io.weft.core.cluster.ShardRouter;
 import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.admin.DeleteTopics.Outcome;
@@ -14,54 +14,54 @@ import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.GroupMessages.Offset;
-import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the steps of {@link DeleteTopics}, on the front's loop. Each may be repeated. */
-final class TopicDeleter implements FrontRoutes.Handler<DeleteTopics, Outcome> {
+final class TopicDeleter implements PendingChange.Handler<DeleteTopics, Outcome> {
     private static final Failure OVERTAKEN =
             new Failure(Failure.Code.UNAVAILABLE, "Kafka's topics were changed meanwhile: try again");
 
     private @Nullable ShardRouter router;
 
     @Override
-    public void handle(Cluster cluster, DeleteTopics request, Reply<Outcome> reply) {
-        if (!FrontRoutes.isAdmin(reply)) {
-            return;
-        }
+    public void handle(Cluster cluster, DeleteTopics request, PendingChange<Outcome> change) {
         ShardRouter shards = router = router == null ? new ShardRouter(cluster) : router;
-        if (request.second() && cluster.view().upgraded()) {
-            read(shards, request, request.topics(), reply);
-        } else {
-            cluster.askRoot(
-                    new TopicRegistry.UnlistTopics(request.topics()),
-                    unlisted -> read(shards, request, unlisted.topics(), reply),
-                    reply::fail);
-        }
-    }
-
-    private static void read(ShardRouter shards, DeleteTopics request, List<String> topics, Reply<Outcome> reply) {
+        // The table is read before the root decides the ticket, so a copy that is held up after that writes over
+        // nothing newer.
         shards.ask(
                 Buckets.ofName(PARTITION_COUNTS),
                 new DescribeGroup(PARTITION_COUNTS),
-                table -> change(shards, request, new LinkedHashSet<>(topics), table, reply),
+                table -> begin(
+                        request, change, topics -> write(shards, request, new LinkedHashSet<>(topics), table, change)),
                 failure -> {
                     if (failure.code() == Failure.Code.NOT_FOUND) {
-                        reply.send(new Outcome(topics, List.of()));
+                        begin(request, change, topics -> change.finish(new Outcome(topics, List.of())));
                     } else {
-                        reply.fail(failure);
+                        change.fail(failure);
                     }
                 });
     }
 
-    /** A commit under the next fence, with no revision, is made only if nothing has been written since the table was read. */
-    private static void change(
-            ShardRouter shards, DeleteTopics request, Set<String> deleted, GroupState table, Reply<Outcome> reply) {
+    /** The second step has nothing to take off the root's list, and only uses its ticket. */
+    private static void begin(DeleteTopics request, PendingChange<Outcome> change, Consumer<List<String>> onUnlisted) {
+        change.begin(
+                new TopicRegistry.UnlistTopics(request.second() ? List.of() : request.topics()),
+                unlisted -> onUnlisted.accept(request.second() ? request.topics() : unlisted.topics()));
+    }
+
+    /** A commit under the next fence, with the oldest revision, is made only if nothing has been written since the table was read. */
+    private static void write(
+            ShardRouter shards,
+            DeleteTopics request,
+            Set<String> deleted,
+            GroupState table,
+            PendingChange<Outcome> change) {
         List<Offset> changes = new ArrayList<>();
         List<String> marked = new ArrayList<>();
         for (Offset entry : table.offsets()) {
@@ -75,19 +75,19 @@ final class TopicDeleter implements FrontRoutes.Handler<DeleteTopics, Outcome> {
         }
         Outcome outcome = new Outcome(List.copyOf(deleted), marked);
         if (changes.isEmpty()) {
-            reply.send(outcome);
+            change.finish(outcome);
             return;
         }
         shards.ask(
                 Buckets.ofName(PARTITION_COUNTS),
-                new CommitOffsets(PARTITION_COUNTS, table.fence() + 1, changes, GroupMessages.NO_REVISION),
+                new CommitOffsets(PARTITION_COUNTS, table.fence() + 1, changes, GroupMessages.OLDEST_REVISION),
                 attempt -> {
                     if (attempt.made()) {
-                        reply.send(outcome);
+                        change.finish(outcome);
                     } else {
-                        reply.fail(OVERTAKEN);
+                        change.fail(OVERTAKEN);
                     }
                 },
-                failure -> reply.fail(failure.code() == Failure.Code.FENCED ? OVERTAKEN : failure));
+                failure -> change.fail(failure.code() == Failure.Code.FENCED ? OVERTAKEN : failure));
     }
 }

@@ -2,6 +2,7 @@ package io.weft.core.cluster;
 
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
+import io.weft.protocol.admin.AdminChange;
 import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
 import io.weft.protocol.admin.AdminMessages.Recover;
@@ -35,6 +36,7 @@ public final class Front implements FrontRoutes {
     private final ClusterHandle cluster;
     private final StatusService status;
     private final Routes routes = new Routes();
+    private final AdminChanges changes = new AdminChanges(this);
     private SortedMap<Integer, Member> described = ClusterView.EMPTY.members();
     private List<Describe.Server> servers = List.of();
 
@@ -52,6 +54,7 @@ public final class Front implements FrontRoutes {
                 Describe.class,
                 (Cluster joined, Describe request, Reply<Describe.Topology> reply) -> reply.send(describe()));
 
+        changes.addRoute();
         forwardAdmin(Drain.class, request -> request);
         forwardAdmin(Remove.class, request -> request);
         forwardAdmin(Reshard.class, request -> request);
@@ -87,6 +90,11 @@ public final class Front implements FrontRoutes {
                 handler.handle(cluster, request, reply);
             }
         });
+    }
+
+    @Override
+    public <R, Q extends AdminChange<R>> void onChange(Class<Q> type, PendingChange.Handler<Q, R> handler) {
+        changes.add(type, handler);
     }
 
     /** Clients are steered away from draining nodes for as long as there is another broker. */

@@ -1,5 +1,6 @@
 package io.weft.core.cluster;
 
+import io.weft.protocol.admin.AdminChange;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
@@ -24,11 +25,15 @@ public interface FrontRoutes {
     /** Routes a request, which is refused as unavailable until the node has joined. The handler checks rights. */
     <R, Q extends Request<R>> void onRequest(Class<Q> type, Handler<Q, R> handler);
 
-    /** Routes a request that needs the admin right, by sending what it maps to to the root's leader. */
-    default <R, Q extends Request<R>> void forwardAdmin(Class<Q> type, Function<Q, Request<R>> toRoot) {
-        onRequest(type, asAdmin(toRoot));
+    /** Routes a request that changes the cluster. It needs the admin right, and no late copy of it takes effect. */
+    <R, Q extends AdminChange<R>> void onChange(Class<Q> type, PendingChange.Handler<Q, R> handler);
+
+    /** Routes a change by sending the command that it maps to to the root's leader. */
+    default <R, Q extends AdminChange<R>> void forwardAdmin(Class<Q> type, Function<Q, Request<R>> toRoot) {
+        onChange(type, (Cluster cluster, Q request, PendingChange<R> change) -> change.submit(toRoot.apply(request)));
     }
 
+    /** For an admin's question to the root's leader. */
     static <R, Q> Handler<Q, R> asAdmin(Function<Q, Request<R>> toRoot) {
         return (cluster, request, reply) -> {
             if (isAdmin(reply)) {

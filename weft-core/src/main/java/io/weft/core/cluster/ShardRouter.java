@@ -5,6 +5,7 @@ import io.weft.protocol.net.History;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * Beyond {@link #MAX_OPEN} open requests, more fail as unavailable.
  */
 public final class ShardRouter {
+    /** A shard's answer to a request that it has not looked at. */
+    public static final Failure NOT_READY =
+            new Failure(Failure.Code.UNAVAILABLE, "the group's shard is not ready on this node");
+
     private static final int MAX_OPEN = 16_384;
     private static final long TIMEOUT_NS = 2_000_000_000L;
     private static final long PAUSE_NS = 20_000_000L;
@@ -95,7 +100,18 @@ public final class ShardRouter {
             if (failure.code() == Failure.Code.UNREACHABLE && timeoutNs > TIMEOUT_NS / 2) {
                 session.close();
             }
-            retry.accept(failure);
+            if (failure.isPassing()
+                    && !failure.equals(NOT_READY)
+                    && request instanceof Guarded change
+                    && change.mayTakeEffect()) {
+                // Its sender must know of every copy that may have taken effect, to judge the answer to the next.
+                onFailure.accept(
+                        failure.code() == Failure.Code.UNREACHABLE
+                                ? unavailable("the sequencer shard did not answer")
+                                : failure);
+            } else {
+                retry.accept(failure);
+            }
         });
     }
 

@@ -1,6 +1,7 @@
 package io.weft.core.group;
 
 import io.weft.client.KafkaGroups;
+import io.weft.core.cluster.ShardRouter;
 import io.weft.core.cluster.Shortage;
 import io.weft.core.root.Refusal;
 import io.weft.core.shard.Tenant;
@@ -18,7 +19,9 @@ import io.weft.protocol.group.GroupMessages.Fence;
 import io.weft.protocol.group.GroupMessages.GroupNames;
 import io.weft.protocol.group.GroupMessages.GroupRequest;
 import io.weft.protocol.group.GroupMessages.GroupState;
+import io.weft.protocol.group.GroupMessages.JoinAt;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
+import io.weft.protocol.group.GroupMessages.Joined;
 import io.weft.protocol.group.GroupMessages.KeepMember;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
 import io.weft.protocol.group.GroupMessages.News;
@@ -34,8 +37,10 @@ import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers requests about groups in the shards. It checks each against the bucket's state and records the change, if
@@ -83,12 +88,24 @@ public final class Coordinator implements Tenant<GroupTable> {
 
     @Override
     public String subjectOf(byte[] record) {
-        return GroupTable.decode(record).group();
+        Change change = GroupTable.decode(record);
+        return change.equals(GroupTable.DELETE_NONE) ? "" : change.group();
     }
 
     @Override
     public void addRoutes(Routes routes, Lane<GroupTable> lane) {
-        route(routes, lane, JoinGroup.class, Coordinator::join);
+        // Only nodes of a cluster that does not have format 3 yet send it bare.
+        route(
+                routes,
+                lane,
+                JoinGroup.class,
+                (bucket, join) -> Objects.requireNonNull(join(bucket, join, Long.MAX_VALUE)));
+        route(
+                routes,
+                lane,
+                JoinAt.class,
+                (bucket, at) -> new Joined(
+                        join(bucket, at.join(), at.revision()), bucket.state().revision()));
         route(routes, lane, KeepMember.class, Coordinator::keep);
         route(routes, lane, CommitSlots.class, Coordinator::commit);
         route(routes, lane, ReleaseSlots.class, Coordinator::release);
@@ -132,7 +149,8 @@ public final class Coordinator implements Tenant<GroupTable> {
         });
     }
 
-    private static Assignment join(Owned<GroupTable> bucket, JoinGroup join) {
+    /** Null if the join may be a late copy. */
+    private static @Nullable Assignment join(Owned<GroupTable> bucket, JoinGroup join, long revision) {
         Group group = existingOrNew(bucket, join.group());
         if (group.member(join.member()) == null) {
             if (!group.admits(join)) {
@@ -161,6 +179,9 @@ public final class Coordinator implements Tenant<GroupTable> {
                                 + " to pass over them");
             });
             checkQuota(bucket, join.group(), true, join.topics(), group.dropped(join));
+            if (revision < group.joinableFrom()) {
+                return null;
+            }
             record(bucket, join);
         }
         heardFrom(bucket, join.group(), join.member());
@@ -211,7 +232,7 @@ public final class Coordinator implements Tenant<GroupTable> {
         checkIdle(bucket, delete.group());
         Group group = bucket.state().get(delete.group());
         if (group == null) {
-            return new Attempt(true, bucket.state().revision());
+            return recordIf(true, bucket, GroupTable.DELETE_NONE);
         }
         // Kafka's tools make and delete groups without end, and a fence for each would fill the bucket.
         CommitOffsets forget = new CommitOffsets(
@@ -244,8 +265,10 @@ public final class Coordinator implements Tenant<GroupTable> {
                 || commit.offsets().isEmpty()) {
             checkQuota(bucket, commit.group(), false, List.of(), commit.offsets());
         }
-        boolean current = commit.fence() > group.fence() || group.changedAt(commit.offsets()) <= commit.revision();
-        return recordIf(current, bucket, commit);
+        return recordIf(
+                bucket.state().raisesFence(commit) || group.changedAt(commit.offsets()) <= commit.revision(),
+                bucket,
+                commit);
     }
 
     private static GroupState describe(Owned<GroupTable> bucket, DescribeGroup describe) {
@@ -340,7 +363,7 @@ public final class Coordinator implements Tenant<GroupTable> {
         if (lane.isShortOfSpace()) {
             reply.fail(Shortage.REFUSAL);
         } else {
-            reply.fail(Failure.Code.UNAVAILABLE, "the group's shard is not ready on this node");
+            reply.fail(ShardRouter.NOT_READY);
         }
     }
 }

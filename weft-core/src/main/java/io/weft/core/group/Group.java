@@ -65,12 +65,16 @@ final class Group {
     /** No offset has been removed after this revision, not even with an earlier group of this name. */
     private long removedAt;
 
+    /** No member has left, and it has not been reset or deleted, after this revision. A checkpoint has only a bound for it. */
+    private long joinableFrom;
+
     private int variableBytes;
 
     Group(long fence, long deletedAt) {
         this.fence = fence;
         changedAt = deletedAt;
         removedAt = deletedAt;
+        joinableFrom = deletedAt;
         owners = new long[1];
         targets = new long[1];
         since = new long[1];
@@ -89,6 +93,7 @@ final class Group {
         fence = state.fence();
         setTopics(state.topics());
         changedAt = saved.changedAt;
+        joinableFrom = saved.changedAt;
         removedAt = saved.removedAt;
         for (int i = 0; i < saved.storedAt.length; i++) {
             setOffset(state.offsets().get(i), saved.storedAt[i]);
@@ -194,6 +199,11 @@ final class Group {
                 .orElse(removedAt);
     }
 
+    /** The lowest revision that a join must name. */
+    long joinableFrom() {
+        return joinableFrom;
+    }
+
     /** Comes before every change. */
     void beginChange(long revision) {
         changedAt = revision;
@@ -287,6 +297,7 @@ final class Group {
 
     void leave(long member) {
         members.remove(member);
+        joinableFrom = changedAt;
         rebalance();
     }
 
@@ -305,6 +316,7 @@ final class Group {
 
     void reset(long position) {
         Arrays.fill(positions, position);
+        joinableFrom = changedAt;
         List.copyOf(offsets.values()).stream()
                 .filter(Dropped::isMark)
                 .forEach(mark -> setOffset(Dropped.afterReset(mark, position), changedAt));

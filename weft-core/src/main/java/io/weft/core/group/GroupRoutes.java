@@ -1,5 +1,6 @@
 package io.weft.core.group;
 
+import io.weft.core.cluster.AdminChanges;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.RequestLimiter;
@@ -15,7 +16,9 @@ import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.GroupNames;
 import io.weft.protocol.group.GroupMessages.GroupRequest;
 import io.weft.protocol.group.GroupMessages.GroupState;
+import io.weft.protocol.group.GroupMessages.JoinAt;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
+import io.weft.protocol.group.GroupMessages.Joined;
 import io.weft.protocol.group.GroupMessages.KeepMember;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
 import io.weft.protocol.group.GroupMessages.ListGroups;
@@ -28,6 +31,7 @@ import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.MalformedException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -47,7 +51,8 @@ public final class GroupRoutes {
 
     public static void addTo(FrontRoutes front) {
         GroupRoutes routes = new GroupRoutes(front);
-        front.onRequest(JoinGroup.class, routes::join);
+        front.onRequest(JoinAt.class, routes::join);
+        front.onRequest(JoinGroup.class, routes::joinBare);
         front.onRequest(KeepMember.class, routes::keep);
         front.onRequest(CommitSlots.class, routes::commit);
         routes.forward(ReleaseSlots.class);
@@ -66,10 +71,46 @@ public final class GroupRoutes {
                 (Cluster cluster, Q request, Reply<R> reply) -> ask(cluster, Right.GROUP, request, reply, reply::send));
     }
 
-    private void join(Cluster cluster, JoinGroup join, Reply<Assignment> reply) {
+    private void join(Cluster cluster, JoinAt at, Reply<Joined> reply) {
+        join(cluster, at, reply, reply::send);
+    }
+
+    /** Learns a revision for an old client, and uses it only if the client is still connected after that. */
+    private void joinBare(Cluster cluster, JoinGroup join, Reply<Assignment> reply) {
+        Consumer<Joined> answer = joined -> {
+            Assignment assignment = joined.assignment();
+            if (assignment == null) {
+                reply.fail(AdminChanges.OVERTAKEN);
+            } else {
+                reply.send(assignment);
+            }
+        };
+        join(cluster, new JoinAt(join, Guarded.NO_REVISION), reply, first -> {
+            if (first.made() || !reply.session().isOpen()) {
+                answer.accept(first);
+            } else {
+                join(cluster, new JoinAt(join, first.revision()), reply, answer);
+            }
+        });
+    }
+
+    private void join(Cluster cluster, JoinAt at, Reply<?> reply, Consumer<Joined> onAnswer) {
         HistoryMark mark = HistoryMark.of(cluster, reply);
-        JoinGroup completed = join.from(reply.session().connection().principal());
-        ask(cluster, Right.GROUP, completed, reply, assignment -> reply.send(mark.marked(assignment)));
+        JoinGroup completed = at.join().from(reply.session().connection().principal());
+        Consumer<Joined> marking = joined -> {
+            Assignment assignment = joined.assignment();
+            onAnswer.accept(assignment == null ? joined : new Joined(mark.marked(assignment), joined.revision()));
+        };
+        if (cluster.view().hasFormat(3)) {
+            ask(cluster, Right.GROUP, new JoinAt(completed, at.revision()), reply, marking);
+        } else {
+            ask(
+                    cluster,
+                    Right.GROUP,
+                    completed,
+                    reply,
+                    assignment -> marking.accept(new Joined(assignment, Guarded.NO_REVISION)));
+        }
     }
 
     private void keep(Cluster cluster, KeepMember keep, Reply<News> reply) {
@@ -102,7 +143,7 @@ public final class GroupRoutes {
         ask(cluster, Right.WATCH, describe, reply, reply::send);
     }
 
-    private <R> void ask(Cluster cluster, Right needed, GroupRequest<R> request, Reply<R> reply, Consumer<R> onReply) {
+    private <R> void ask(Cluster cluster, Right needed, GroupRequest<R> request, Reply<?> reply, Consumer<R> onReply) {
         String group = request.group();
         if (!GroupMessages.isValidName(group)) {
             reply.fail(Failure.Code.INVALID, GroupMessages.NAME_RULE);
@@ -143,7 +184,7 @@ public final class GroupRoutes {
     }
 
     private static boolean mayAskOfReserved(Reply<?> reply, GroupRequest<?> request) {
-        return !(request instanceof GroupMessages.Change)
+        return !(request instanceof GroupMessages.Change || request instanceof JoinAt)
                 || (request instanceof CommitOffsets
                         && reply.session().connection().principal() == Principal.TRUSTED);
     }

@@ -45,6 +45,9 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     /** No group has this name. All forgotten groups keep one fence under it. */
     private static final String FORGOTTEN = "";
 
+    /** Deletes nothing, since no group has this name. Like any deletion, it stops earlier requests from creating a group. */
+    static final DeleteGroup DELETE_NONE = new DeleteGroup("\0", 0);
+
     private final SortedMap<String, Group> groups = new TreeMap<>();
     /** The lowest fence that each deleted group accepts. These count towards the bucket's quota, and are never dropped. */
     private final SortedMap<String, Long> deleted = new TreeMap<>();
@@ -92,6 +95,15 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     /** A fence that the group accepts, and that no forgotten group of its name has gone beyond. */
     long freeFence(String name) {
         return Math.max(fence(name), fence(FORGOTTEN));
+    }
+
+    /** Whether a commit takes an existing group to a fence that its name has never had. No copy of it can then have been stored. */
+    boolean raisesFence(CommitOffsets commit) {
+        Group group = groups.get(commit.group());
+        return group != null
+                && commit.mayTakeEffect()
+                && commit.fence() > group.fence()
+                && (commit.fence() >= fence(FORGOTTEN) || GroupMessages.isReserved(commit.group()));
     }
 
     int deletedGroups() {

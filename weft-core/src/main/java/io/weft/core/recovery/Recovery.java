@@ -109,8 +109,8 @@ public final class Recovery implements RootPart {
     }
 
     public static void addFrontRoutes(FrontRoutes front) {
-        front.forwardAdmin(PlanRecovery.class, request -> request);
-        front.forwardAdmin(RecoveryMessages.ReadSnapshot.class, request -> request);
+        front.onRequest(PlanRecovery.class, FrontRoutes.asAdmin(request -> request));
+        front.onRequest(RecoveryMessages.ReadSnapshot.class, FrontRoutes.asAdmin(request -> request));
     }
 
     @Override

@@ -26,6 +26,8 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.protocol.admin.AdminMessages.Recover;
 import io.weft.protocol.admin.AdminMessages.Remove;
+import io.weft.protocol.admin.ChangeMessages.ChangeCluster;
+import io.weft.protocol.admin.ChangeMessages.Verdict;
 import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
 import io.weft.protocol.admin.RecoveryMessages.RootRemains;
 import io.weft.protocol.front.Status;
@@ -60,6 +62,7 @@ public final class Root implements Requests, LocalRoot {
     private final Members members = new Members(machine);
     private final Shards shards = new Shards(machine);
     private final Histories histories = new Histories(machine, members, shards);
+    private final AdminLedger ledger = new AdminLedger(machine);
     private final ViewFeed feed;
     private Consumer<Root> addParts = blank -> {};
     private List<Voter> voters = List.of();
@@ -80,6 +83,7 @@ public final class Root implements Requests, LocalRoot {
         add(members);
         add(shards);
         add(histories);
+        add(ledger);
     }
 
     @Override
@@ -165,9 +169,19 @@ public final class Root implements Requests, LocalRoot {
     @Override
     public <R, Q extends Request<R>> void command(Class<Q> type, Function<Q, R> apply) {
         machine.addCommand(type, apply);
-        onLeader(
-                type,
-                (LeaderTerm leading, Q request, Reply<R> reply) -> leading.submit(request, reply::send, reply::fail));
+        onCommand(type, (Q request) -> request);
+    }
+
+    /** Routes a request, bare or under a ticket, that the leader turns into a command or throws a {@link Refusal} for. */
+    private <R, Q extends Request<R>> void onCommand(Class<Q> type, Function<Q, Request<R>> toCommand) {
+        ledger.accept(type, toCommand);
+        onLeader(type, (LeaderTerm leading, Q request, Reply<R> reply) -> {
+            try {
+                leading.submit(toCommand.apply(request), reply::send, reply::fail);
+            } catch (Refusal refusal) {
+                reply.fail(refusal.failure());
+            }
+        });
     }
 
     @Override
@@ -218,15 +232,18 @@ public final class Root implements Requests, LocalRoot {
                 Accuse.class,
                 (LeaderTerm leading, Accuse report, Reply<Heard> reply) ->
                         reply.send(Objects.requireNonNull(failureDetector).hear(report)));
-        onLeader(Remove.class, (LeaderTerm leading, Remove remove, Reply<Done> reply) -> {
+        onLeader(
+                ChangeCluster.class,
+                (LeaderTerm leading, ChangeCluster change, Reply<Verdict> reply) ->
+                        leading.submit(ledger.prepare(change), reply::send, reply::fail));
+        onCommand(Remove.class, remove -> {
             if (isVoter(consensus, remove.node())) {
-                reply.fail(
+                throw new Refusal(
                         Failure.Code.INVALID,
                         "node " + remove.node()
                                 + " is a root voter: add a node with the root role, and drain this one");
-            } else {
-                leading.submit(new Members.Forget(remove.node()), reply::send, reply::fail);
             }
+            return new Members.Forget(remove.node());
         });
         StatusReporter reporter = new StatusReporter(loop, node, machine, members, shards, consensus);
         onLeader(

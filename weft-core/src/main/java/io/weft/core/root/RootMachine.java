@@ -178,7 +178,8 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         }
     }
 
-    private Object execute(Entry.Command command) {
+    /** Returns its reply, or a {@link Failure}. */
+    Object execute(Entry.Command command) {
         Function<byte[], Object> handler = commands.get(command.tag());
         if (handler == null) {
             throw new IllegalStateException(

@@ -4,6 +4,7 @@ import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.Member;
+import io.weft.core.cluster.PendingChange;
 import io.weft.core.cluster.RequestLimiter;
 import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.cluster.Upgrade;
@@ -45,7 +46,7 @@ public final class SettingsAgent {
         this.own = own;
         this.inForce = own;
         front.onRequest(ListSettings.class, new RequestLimiter<>(4, SettingsAgent::list));
-        front.onRequest(ChangeSettings.class, SettingsAgent::change);
+        front.onChange(ChangeSettings.class, SettingsAgent::change);
         agent.onJoined(front.loop(), cluster -> {
             SettingsInForce.follow(cluster, own, this::onChange);
             cluster.onChange(() -> report(cluster));
@@ -92,21 +93,18 @@ public final class SettingsAgent {
         }
     }
 
-    private static void change(Cluster cluster, ChangeSettings request, Reply<SettingsList> reply) {
-        if (!FrontRoutes.isAdmin(reply)) {
-            return;
-        }
+    private static void change(Cluster cluster, ChangeSettings request, PendingChange<SettingsList> change) {
         List<Value> values;
         try {
             values = request.changes().stream().map(SettingsAgent::parse).toList();
         } catch (IllegalArgumentException e) {
-            reply.fail(Failure.Code.INVALID, String.valueOf(e.getMessage()));
+            change.fail(new Failure(Failure.Code.INVALID, String.valueOf(e.getMessage())));
             return;
         }
         if (cluster.view().upgraded()) {
-            cluster.askRoot(new SetValues(values), reply::send, reply::fail);
+            change.submit(new SetValues(values));
         } else {
-            reply.fail(Upgrade.UNFINISHED);
+            change.fail(Upgrade.UNFINISHED);
         }
     }
 

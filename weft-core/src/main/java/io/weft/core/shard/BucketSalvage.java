@@ -239,7 +239,10 @@ public final class BucketSalvage {
                     && opened.term() == 0) {
                 names.put(opened.name(), SetBack.GONE);
             } else if (change instanceof Change.TenantChanged changed) {
-                groups.put(tenant.subjectOf(changed.record()), SetBack.GONE);
+                String group = tenant.subjectOf(changed.record());
+                if (!group.isEmpty()) {
+                    groups.put(group, SetBack.GONE);
+                }
             }
         }
     }

@@ -21,7 +21,7 @@ public interface Tenant<S extends Tenant.State<S>> {
     /** An empty state. It is made when the bucket is first used. */
     S newState();
 
-    /** The name of what a record changes, for a recovery's plan. */
+    /** The name of what a record changes, for a recovery's plan. It is empty if there is none. */
     String subjectOf(byte[] record);
 
     /** Adds the tenant's requests to the {@code SHARD} service of one sequencer loop. */

@@ -7,6 +7,7 @@ import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
+import io.weft.core.cluster.PendingChange;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
@@ -106,30 +107,25 @@ public final class SummaryService {
 
     /** Has the node take an admin's trims, and first note which records Kafka's partitions lose by them. */
     public void addFrontRoutes(FrontRoutes front) {
-        front.onRequest(Trim.class, (Cluster cluster, Trim request, Reply<Trimmed> reply) -> {
-            if (!FrontRoutes.isAdmin(reply)) {
-                return;
-            }
+        front.onChange(Trim.class, (Cluster cluster, Trim request, PendingChange<Trimmed> change) -> {
             if (cluster.view().upgraded()) {
-                trimWhenSummarized(front, cluster, request.position(), reply);
+                trimWhenSummarized(front, cluster, request.position(), change);
             } else {
-                cluster.askRoot(request, reply::send, reply::fail);
+                change.submit(request);
             }
         });
     }
 
     /** A log that is stopped or full cannot wait, since a trim may be its way out. */
-    private void trimWhenSummarized(FrontRoutes front, Cluster cluster, long position, Reply<Trimmed> reply) {
+    private void trimWhenSummarized(FrontRoutes front, Cluster cluster, long position, PendingChange<Trimmed> change) {
         Runnable trim = () -> findEdges(
-                position,
-                front.loop(),
-                edges -> cluster.askRoot(new TrimAtEdges(position, true, edges), reply::send, reply::fail),
-                reply::fail);
+                position, front.loop(), edges -> change.submit(new TrimAtEdges(position, true, edges)), change::fail);
         Consumer<Status.Report> unlessReady = status -> {
             if (status.ready()) {
-                reply.fail(
-                        Failure.Code.UNAVAILABLE,
-                        "the log is still being read to learn what Kafka's partitions would lose, as after an upgrade or a failure: trim again later");
+                change.fail(
+                        new Failure(
+                                Failure.Code.UNAVAILABLE,
+                                "the log is still being read to learn what Kafka's partitions would lose, as after an upgrade or a failure: trim again later"));
             } else {
                 trim.run();
             }
@@ -143,7 +139,7 @@ public final class SummaryService {
                         front.askStatus(unlessReady);
                     }
                 },
-                reply::fail);
+                change::fail);
     }
 
     /** From any loop. Reads what a trim would leave in doubt, and answers on the given loop. */

@@ -60,11 +60,11 @@ public final class AccessMessages {
      * @param revocations as last listed, so that a copy of this request that arrives late cannot undo a revocation
      */
     @Tag(0x1EC337EC)
-    public record AddUser(User user, long revocations) implements Request<Done> {}
+    public record AddUser(User user, long revocations) implements AdminChange<Done> {}
 
     /** Removes a user, if there is one, and ends its connections. */
     @Tag(0x4C729791)
-    public record RevokeUser(String name) implements Request<Done> {}
+    public record RevokeUser(String name) implements AdminChange<Done> {}
 
     /** The list is left out of the answer if its version is still {@code knownVersion}. */
     @Tag(0x2DEEBFEA)
@@ -99,7 +99,7 @@ public final class AccessMessages {
 
     /** Ends the access of a certificate's key, for good. It is refused while a running node uses the key. */
     @Tag(0x9F5E61D9)
-    public record RevokeKey(KeyId key) implements Request<Done> {}
+    public record RevokeKey(KeyId key) implements AdminChange<Done> {}
 
     /** SHA-256, in hex. Tokens are 256 random bits, so they need no salt and no slow hash. */
     public static String hash(String token) {

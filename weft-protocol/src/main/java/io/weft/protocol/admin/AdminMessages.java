@@ -4,32 +4,32 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 
-/** What an operator asks of any node's {@code FRONT} service. All need the admin right, and all may be repeated. */
+/** What an operator asks of any node's {@code FRONT} service. All need the admin right. */
 public final class AdminMessages {
     private AdminMessages() {}
 
     /** Gives up every position below the given one. */
     @Tag(0x0027E842)
-    public record Trim(long position) implements Request<Trimmed> {}
+    public record Trim(long position) implements AdminChange<Trimmed> {}
 
     /** The first position that is kept now. After a long step it is still short of the one asked for: ask again. */
     public record Trimmed(long start) {}
 
     /** Starts moving a node's shards, copies and vote to other nodes, or with {@code false} lets it take work again. */
     @Tag(0x03F389D8)
-    public record Drain(int node, boolean draining) implements Request<Done> {}
+    public record Drain(int node, boolean draining) implements AdminChange<Done> {}
 
     /** Forgets a node that has been stopped and on which nothing depends any more. */
     @Tag(0x91AFE4A4)
-    public record Remove(int node) implements Request<Done> {}
+    public record Remove(int node) implements AdminChange<Done> {}
 
     /** Starts splitting and merging shards until there are this many, of equal size. */
     @Tag(0xA49DC16B)
-    public record Reshard(int shards) implements Request<Done> {}
+    public record Reshard(int shards) implements AdminChange<Done> {}
 
     /** Starts moving a shard to a node, where it stays for as long as that node is up and not draining. */
     @Tag(0xB672FE6D)
-    public record MoveShard(int shard, int node) implements Request<Done> {}
+    public record MoveShard(int shard, int node) implements AdminChange<Done> {}
 
     /** Lets the voter that gets this go on with a cold start, without the voters that it waits for. */
     @Tag(0xA3BFC544)

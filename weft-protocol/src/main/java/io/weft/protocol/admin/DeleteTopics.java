@@ -1,6 +1,5 @@
 package io.weft.protocol.admin;
 
-import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
 
@@ -14,7 +13,8 @@ import java.util.List;
  * @param ticket drawn at random for both steps
  */
 @Tag(0xDDEB72CF)
-public record DeleteTopics(List<String> topics, int ticket, boolean second) implements Request<DeleteTopics.Outcome> {
+public record DeleteTopics(List<String> topics, int ticket, boolean second)
+        implements AdminChange<DeleteTopics.Outcome> {
     /** For how long a listener relies on the entries that it has read. */
     public static final long LEASE_NS = 5_000_000_000L;
 

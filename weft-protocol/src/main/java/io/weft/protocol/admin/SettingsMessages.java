@@ -22,7 +22,7 @@ public final class SettingsMessages {
 
     /** Changes all of these at once, or none. It needs the admin right. */
     @Tag(0x08C45013)
-    public record ChangeSettings(List<SettingText> changes) implements Request<SettingsList> {
+    public record ChangeSettings(List<SettingText> changes) implements AdminChange<SettingsList> {
         @Override
         public int release() {
             return 2;

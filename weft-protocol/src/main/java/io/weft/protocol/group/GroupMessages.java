@@ -4,6 +4,7 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
@@ -17,14 +18,14 @@ public final class GroupMessages {
     /** Stands for a slot's position in a group that no reader has joined. */
     public static final long NO_POSITION = -1;
 
-    /** The revision of a sender that has yet to learn one. */
-    public static final long NO_REVISION = -1;
-
     /**
      * Committing an offset of this name ends a group that has only named offsets, under the commit's fence. Unlike a
      * deletion this leaves nothing behind, so a later commit under any fence creates the group again.
      */
     public static final String FORGET = "__weft_forget";
+
+    /** A revision that is older than every change, for a commit that is to be made only if it raises the fence. */
+    public static final long OLDEST_REVISION = -1;
 
     public static final String NAME_RULE = "a group's name has 1 to 255 characters, and no control characters";
 
@@ -72,6 +73,31 @@ public final class GroupMessages {
         public JoinGroup from(Principal sender) {
             return new JoinGroup(
                     group, member, shared, topics, start, timeoutMs, topics.isEmpty() ? sender.readScope() : 0);
+        }
+    }
+
+    /**
+     * A join that is not made if a member has left the group since the revision, or the group has been reset or deleted. Nothing
+     * else counts, so commits and other joins never hold it up. Clients before release 3 send the join bare.
+     */
+    @Tag(0x6C1A7E04)
+    public record JoinAt(JoinGroup join, long revision) implements GroupRequest<Joined>, Guarded {
+        @Override
+        public String group() {
+            return join.group();
+        }
+
+        @Override
+        public int release() {
+            return 3;
+        }
+    }
+
+    /** With no assignment, the sender is not a member. */
+    public record Joined(@Nullable Assignment assignment, long revision) implements Guarded.Answer {
+        @Override
+        public boolean made() {
+            return assignment != null;
         }
     }
 
@@ -126,34 +152,33 @@ public final class GroupMessages {
     @Tag(0x73B62E28)
     public record LeaveGroup(String group, long member) implements GroupRequest<Done>, Change {}
 
-    /**
-     * Answers a change that names a revision of its group's bucket. It is not made if what it would overwrite is newer than
-     * that, so a delayed copy undoes nothing. A sender that is still waiting asks again, with the revision given here.
-     */
-    public record Attempt(boolean made, long revision) {}
+    /** Answers a change that names a revision of its group's bucket. */
+    public record Attempt(boolean made, long revision) implements Guarded.Answer {}
 
     /** Sets every slot's position, in a group that has no members, and creates the group if need be. */
     @Tag(0x1192BE90)
-    public record ResetGroup(String group, long position, long revision) implements GroupRequest<Attempt>, Change {
+    public record ResetGroup(String group, long position, long revision)
+            implements GroupRequest<Attempt>, Change, Guarded {
         public ResetGroup {
             check(position >= 0);
         }
     }
 
-    /** Forgets a group that has no members, but raises its fence by one, if it has one. It succeeds if there is no such group. */
+    /** Forgets a group that has no members, but raises its fence by one, if it has one. It counts also if there is no such group. */
     @Tag(0x1F38FB74)
-    public record DeleteGroup(String group, long revision) implements GroupRequest<Attempt>, Change {}
+    public record DeleteGroup(String group, long revision) implements GroupRequest<Attempt>, Change, Guarded {}
 
     /**
      * Stores offsets under names of the sender's choice, for a coordinator outside Weft, and creates the group if need
      * be. A negative offset removes its name.
      *
      * @param fence refused as fenced if it is below that of an earlier commit
-     * @param revision does not matter if the fence rises, which only one copy can make it do
+     * @param revision any but {@code NO_REVISION} will do if the fence of an existing group rises to one that no group of its
+     *     name has had, which only one copy can make it do
      */
     @Tag(0x13FE50E9)
     public record CommitOffsets(String group, long fence, List<Offset> offsets, long revision)
-            implements GroupRequest<Attempt>, Change {}
+            implements GroupRequest<Attempt>, Change, Guarded {}
 
     public record Offset(String name, long offset, String note) {}
 

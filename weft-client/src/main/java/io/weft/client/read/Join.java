@@ -1,0 +1,27 @@
+package io.weft.client.read;
+
+import io.weft.client.context.Change;
+import io.weft.client.context.ClientContext;
+import io.weft.protocol.group.GroupMessages.Assignment;
+import io.weft.protocol.group.GroupMessages.JoinAt;
+import io.weft.protocol.group.GroupMessages.JoinGroup;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Sends a member's join under a revision, so that a late copy does nothing, or bare to a node that knows no other way. */
+final class Join {
+    private Join() {}
+
+    static void ask(ClientContext client, JoinGroup join, Consumer<Assignment> onJoined, Consumer<Failure> onFailure) {
+        Change.of(client, revision -> new JoinAt(join, revision), ReadLoop.TIMEOUT_NS)
+                .start(joined -> onJoined.accept(Objects.requireNonNull(joined.assignment())), failure -> {
+                    if (failure.equals(Request.TOO_NEW)) {
+                        client.ask(join, ReadLoop.TIMEOUT_NS, onJoined, onFailure);
+                    } else {
+                        onFailure.accept(failure);
+                    }
+                });
+    }
+}
