@@ -4,11 +4,10 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Lineage;
-import io.weft.core.cluster.MemberMessages.AcceptRollback;
+import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
+import io.weft.core.recovery.FolderCheck;
 import io.weft.core.repair.CopyChecker;
 import io.weft.core.repair.CopyManager;
 import io.weft.core.repair.Repairer;
@@ -33,7 +32,6 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +48,6 @@ public final class Store {
     /** One append lane can feed many readers, whose sends cost more than its writes. */
     private static final int FETCH_LOOPS_FOR_A_LANE = 4;
 
-    private static final long RETRY_NS = 50_000_000;
     private static final long REPLAY_AGAIN_NS = 2_000_000_000L;
 
     private final Host host;
@@ -82,8 +79,13 @@ public final class Store {
         // The loop serves nobody yet, so it may block.
         system.execute(() -> {
             try {
-                LocalCopies localCopies = new LocalCopies(host.disk().folder("segments"), host.settings());
-                agent.onJoined(system, new Store(host, agent, localCopies, pusher)::startSystem);
+                Disk folder = host.disk().folder("segments");
+                LocalCopies localCopies = new LocalCopies(folder, host.settings());
+                Store store = new Store(host, agent, localCopies, pusher);
+                agent.onJoined(
+                        system,
+                        cluster -> new FolderCheck(host, cluster, folder, localCopies, () -> store.startSystem(cluster))
+                                .start());
             } catch (IOException e) {
                 host.halt("cannot read the folder of segments: " + e.getMessage());
             }
@@ -129,22 +131,6 @@ public final class Store {
     }
 
     private void startSystem(Cluster cluster) {
-        boolean rolledBack = Arrays.stream(localCopies.segments())
-                .anyMatch(segment -> segment >= cluster.view().nextSegment());
-        Lineage lineage = cluster.view().fact(Lineage.class);
-        if (rolledBack && lineage != null && host.settings().get(StoreSettings.ACCEPT_LOSS)) {
-            // The new history skips the forgotten segments' ids, so the keeper finds them gone.
-            Runnable again = () -> cluster.loop().schedule(RETRY_NS, () -> startSystem(cluster));
-            cluster.askRoot(
-                    new AcceptRollback(
-                            lineage.history(), cluster.loop().random().nextLong(1, Long.MAX_VALUE)),
-                    done -> again.run(),
-                    failure -> again.run());
-            return;
-        }
-        if (!agreesWithRoot(cluster.view())) {
-            return;
-        }
         Loop loop = cluster.loop();
         DiskLoops managerDisk = new DiskLoops(host, loop, "store-keeper", 1);
         DiskLoops bulkDisk = new DiskLoops(host, loop, "store-repair", 1);
@@ -183,35 +169,6 @@ public final class Store {
         serveFetches(segment -> loop.execute(() -> scrubber.suspect(segment)));
         for (int i = 0; i < lanes; i++) {
             startAppendLane(i, new Host.Lane(loop, routes));
-        }
-    }
-
-    /**
-     * A segment is written only after its registration has committed, and the view is from after this node joined. So a
-     * copy that the view has never heard of proves that the root has lost state, and would give positions out again.
-     */
-    private boolean agreesWithRoot(ClusterView view) {
-        long[] unknown = Arrays.stream(localCopies.segments())
-                .filter(segment -> segment >= view.nextSegment())
-                .toArray();
-        if (unknown.length > 0 && !host.settings().get(StoreSettings.ACCEPT_LOSS)) {
-            host.halt("the root has forgotten " + unknown.length
-                    + " segments that this broker has, so all its voters were"
-                    + " restored from old copies or recovered without the latest one. Bring back the voters' latest disks,"
-                    + " or start once with accept.root.loss=true to give those messages up");
-            return false;
-        }
-        try {
-            for (long segment : unknown) {
-                localCopies.discard(segment);
-            }
-            if (unknown.length > 0) {
-                localCopies.tend(0);
-            }
-            return true;
-        } catch (IOException e) {
-            host.halt("cannot delete a segment that the root has forgotten: " + e.getMessage());
-            return false;
         }
     }
 

@@ -31,7 +31,8 @@ public final class RestoreCommand implements Callable<Integer> {
         UsageException.require(Files.isDirectory(backup), backup + " is not a folder");
         Restore.Restored done = NodeProcess.restore(Configuration.load(config, System.getenv(), overrides), backup);
         System.out.println("Restored " + done.segments() + " segments" + (done.voter() ? " and the root's log" : "")
-                + ". The cluster will have the log from " + done.start() + " to " + done.end() + ", in a new history");
+                + ". The cluster will have the log from " + done.start() + " to " + done.end() + ", in a new history"
+                + ". Restore every node from this run of the backup, %016x".formatted(done.run()));
         return 0;
     }
 }

@@ -8,6 +8,7 @@ import io.weft.core.cluster.PeerMessages.Pong;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
+import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
@@ -48,6 +49,7 @@ public final class NodeAgent implements Agent {
     private Loop.@Nullable Timer ticks;
     private long tickNs;
     private boolean started;
+    private boolean halting;
 
     public NodeAgent(Host host) {
         Settings settings = host.settings();
@@ -221,13 +223,22 @@ public final class NodeAgent implements Agent {
                 && view.version() >= finder.leader().viewVersion();
     }
 
+    /** If no recovery was the cause, the root was rolled back, and must stop the log. This node heeds no more news. */
     private void haltForRecovery() {
-        host.halt("the root has lost changes that this node has seen, or may have, as after `weft admin recover`."
-                + " Start this node again to go on without them");
+        if (!halting) {
+            halting = true;
+            Rollback.report(
+                    loop,
+                    knowledge.view(),
+                    joiner.self().id(),
+                    () -> new Endpoint(finder.leader().address(), Service.ROOT),
+                    () -> host.halt("the root has lost changes that this node has seen, or may have, as after"
+                            + " `weft admin recover`. Start this node again to go on without them"));
+        }
     }
 
     private void publish() {
-        if (knowsWhatTheRootHasLost()) {
+        if (halting || knowsWhatTheRootHasLost()) {
             haltForRecovery();
             return;
         }

@@ -1,6 +1,7 @@
 package io.weft.core.consensus;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.Origin;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -74,5 +75,15 @@ public interface Consensus {
 
         /** Replaces the whole state. */
         void load(ByteBuf in);
+
+        /** Where the state comes from, or null while that of any other log could take its place. */
+        default @Nullable Origin origin() {
+            return null;
+        }
+
+        /** A new machine of this kind, in which to find a log's origin, or null if its logs have none. */
+        default @Nullable StateMachine blank() {
+            return null;
+        }
     }
 }

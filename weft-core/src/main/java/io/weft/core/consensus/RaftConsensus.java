@@ -55,6 +55,7 @@ public final class RaftConsensus implements Consensus {
 
     private final RaftContext context;
     private final Consent consent;
+    private final OriginCheck origins;
     private final Voter self;
     private final List<String> seeds;
     private final List<Runnable> listeners = new ArrayList<>();
@@ -84,6 +85,7 @@ public final class RaftConsensus implements Consensus {
                 loop, NodeSettings.address(settings), LINK_PATIENCE_TICKS * tickNs, this::onEnvelope);
         this.context = new RaftContext(loop, store, links, new Applier(machine), tickNs, entries);
         this.consent = new Consent(context);
+        this.origins = new OriginCheck(machine, context.applier(), this::image, host::halt);
         this.self = new Voter(settings.get(NodeSettings.NODE_ID), NodeSettings.address(settings));
         this.seeds = settings.get(NodeSettings.SEEDS);
         links.seen(self.node(), self.address());
@@ -128,6 +130,7 @@ public final class RaftConsensus implements Consensus {
         await(found.image());
         Routes routes = new Routes()
                 .onRequest(Survey.class, this::onSurvey)
+                .onRequest(OriginCheck.AskOrigin.class, origins::onAsked)
                 .onRequest(JoinVoters.class, this::onJoin)
                 .onRequest(NewLog.Declare.class, this::onDeclare)
                 .onRequest(FetchImage.class, (request, reply) -> ImageCopy.serve(request, reply, this::image));
@@ -141,7 +144,7 @@ public final class RaftConsensus implements Consensus {
     }
 
     private void await(@Nullable Image own) {
-        restart = new Restart(context, self, seeds, consent, own, lost, (image, identity) -> {
+        restart = new Restart(context, self, seeds, consent, origins, own, lost, (image, identity) -> {
             lost = Objects.requireNonNull(restart).standing().lost();
             restart = null;
             lost &= !image.summary().members().seats().contains(identity);
@@ -274,7 +277,7 @@ public final class RaftConsensus implements Consensus {
     @Override
     public String waitingFor() {
         if (restart != null) {
-            return restart.waitingFor();
+            return restart.waitingFor().isEmpty() ? "" : restart.waitingFor() + origins.remark();
         }
         if (replica == null) {
             return "its disk";

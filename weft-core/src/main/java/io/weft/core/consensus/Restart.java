@@ -58,6 +58,7 @@ final class Restart {
     private final Consensus.Voter self;
     private final List<String> seeds;
     private final Consent consent;
+    private final OriginCheck origins;
     private final long boot;
     private final BiConsumer<Image, Identity> onDone;
     private final Sessions sessions;
@@ -75,6 +76,7 @@ final class Restart {
             Consensus.Voter self,
             List<String> seeds,
             Consent consent,
+            OriginCheck origins,
             @Nullable Image image,
             boolean lost,
             BiConsumer<Image, Identity> onDone) {
@@ -88,6 +90,7 @@ final class Restart {
         this.boot = (loop.random().nextLong() ^ loop.wallMs()) | 2;
         this.sessions = new Sessions(loop, new Routes());
         this.consent = consent;
+        this.origins = origins;
         if (image != null) {
             learnContacts(image.summary());
         }
@@ -313,7 +316,7 @@ final class Restart {
             session.call(
                     new Survey(self.node(), self.address(), consent.leftNs()),
                     ANSWER_TICKS * context.tickNs(),
-                    standing -> onAnswer(address, standing),
+                    standing -> origins.check(session, standing, () -> onAnswer(address, standing), this::settle),
                     failure -> {
                         session.close();
                         settle();

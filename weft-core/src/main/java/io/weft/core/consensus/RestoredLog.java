@@ -10,7 +10,15 @@ import java.util.List;
 
 /** Gives a voter a log that starts from a backup. Every voter gets the same one. */
 public final class RestoredLog {
+    /** The index of the entry that follows the backup's state. */
+    static final long FIRST_ENTRY = Image.FIRST_INDEX + 2;
+
     private RestoredLog() {}
+
+    /** No other log has a snapshot that early. */
+    static boolean isFirstEntry(Image log, Change.Entry entry) {
+        return entry.index() == FIRST_ENTRY && log.base().index() == FIRST_ENTRY - 1;
+    }
 
     public static boolean hasLog(Disk rootDisk) throws IOException {
         return LogFile.exists(rootDisk.folder(LogStore.FOLDER));
@@ -24,7 +32,7 @@ public final class RestoredLog {
             Disk rootDisk, String clusterId, List<Integer> voters, int era, byte[] state, byte[] firstEntry)
             throws IOException {
         int term = Math.multiplyExact(era + 1, Restart.ERA_TERMS);
-        long index = Image.FIRST_INDEX + 1;
+        long index = FIRST_ENTRY - 1;
         Members members = new Members(
                 voters.stream().map(node -> new Identity(node, 1, "", node)).toList(), List.of());
         List<Piece> pieces = new ArrayList<>();
@@ -35,7 +43,7 @@ public final class RestoredLog {
                 term,
                 new Base(index, term, index, members),
                 pieces,
-                List.of(new Change.Entry(index + 1, term, firstEntry, null)));
+                List.of(new Change.Entry(FIRST_ENTRY, term, firstEntry, null)));
         LogFile file = new LogFile(rootDisk.folder(LogStore.FOLDER), clusterId, 1, image, 0);
         file.publish(List.of());
         file.close();

@@ -8,6 +8,7 @@ import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.Member;
+import io.weft.core.cluster.Rollback;
 import io.weft.core.cluster.UnconfirmedLoss;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
@@ -181,6 +182,11 @@ public final class Recovery implements RootPart {
     private String obstacle(long nowNs) {
         if (state.view().fact(Lineage.class) == null) {
             throw new Refusal(Failure.Code.INVALID, Upgrade.UNFINISHED.message());
+        }
+        Rollback rollback = Rollback.in(state.view());
+        if (rollback != null) {
+            // A plan could not name what the root has forgotten.
+            throw new Refusal(Failure.Code.INVALID, "the cluster waits for " + rollback.waitingFor());
         }
         if (job != null && job.isWorking() && nowNs - job.askedNs < ABANDONED_NS) {
             return "another inquiry to end";

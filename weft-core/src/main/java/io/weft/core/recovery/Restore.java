@@ -1,5 +1,6 @@
 package io.weft.core.recovery;
 
+import io.weft.core.cluster.Origin;
 import io.weft.core.consensus.RestoredLog;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
@@ -9,17 +10,19 @@ import io.weft.core.replica.SegmentImport;
 import io.weft.core.root.Root;
 import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
 import io.weft.protocol.admin.RecoveryMessages.Snapshot;
+import io.weft.protocol.wire.Wire;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 
 /** Fills one node's empty folders with what the node of its id held when a backup was taken. */
 public final class Restore {
     private Restore() {}
 
-    /** What a node was given. */
-    public record Restored(boolean voter, int segments, long start, long end) {}
+    /** What a node was given. Only nodes with the same {@code run} of the backup form a cluster. */
+    public record Restored(boolean voter, int segments, long start, long end, long run) {}
 
     public static Restored node(Host host, BackupFolder backup) throws IOException {
         Settings settings = host.settings();
@@ -42,6 +45,8 @@ public final class Restore {
             throw new IOException(
                     "node " + node + " has data already: empty its folders first, and do not run `weft init --config`");
         }
+        Origin origin = Origin.restored(runOf(snapshot));
+        FolderMark.write(host.disk().folder("segments"), origin);
         for (SegmentCopy segment : own) {
             store.add(segment.id(), segment.length(), sink -> backup.read(segment, sink));
         }
@@ -54,9 +59,13 @@ public final class Restore {
                     snapshot.voters(),
                     snapshot.era(),
                     snapshot.state(),
-                    Root.restoredEntry(clusterId));
+                    Root.restoredEntry(clusterId, origin));
         }
-        return new Restored(voter, own.size(), snapshot.start(), snapshot.end());
+        return new Restored(voter, own.size(), snapshot.start(), snapshot.end(), origin.backup());
+    }
+
+    private static long runOf(Snapshot snapshot) {
+        return UUID.nameUUIDFromBytes(Wire.toBytes(Snapshot.class, snapshot)).getLeastSignificantBits();
     }
 
     private static void requireRole(Settings settings, Role role, boolean had) throws IOException {

@@ -3,14 +3,15 @@ package io.weft.core.root;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.MemberMessages.AcceptRollback;
+import io.weft.core.cluster.Origin;
+import io.weft.core.cluster.SkippedSegments;
+import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.consensus.Consensus;
-import io.weft.core.segment.SegmentInfo;
 import io.weft.protocol.net.History;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
-import java.util.List;
 import java.util.Objects;
 
 /**
@@ -27,9 +28,18 @@ final class Histories implements RootPart {
     /** Each recovery skips this many serials or up to twice as many, which is more than any bucket has used. */
     private static final long SERIAL_STEP = 1L << 26;
 
+    /** A new history skips more segment ids than tens of thousands of forgotten leader terms can have. */
+    private static final long SKIPPED_SEGMENTS = 1L << 44;
+
+    private static final long FORMAT_2_SKIPPED_SEGMENTS = 1L << 32;
+
     /** Names the history of a new cluster or a new era, unless that has been done. {@code log} is drawn at random. */
     @Tag(0x10DEF7CB)
     record BeginHistory(int era, long log) implements Request<Done> {}
+
+    /** In the first entry of a restored log, whatever the backup's format, since one release restores all voters. */
+    @Tag(0x6F24D8A2)
+    record SetOrigin(Origin origin) implements Request<Done>, Upgrade.Format3 {}
 
     private static final int BRANCHES = 999_999_999;
 
@@ -53,6 +63,10 @@ final class Histories implements RootPart {
     @Override
     public void register(Requests requests) {
         requests.command(BeginHistory.class, this::begin);
+        requests.command(SetOrigin.class, command -> {
+            machine.change(ViewChange.FactSet.of(command.origin));
+            return new Done();
+        });
         requests.command(AcceptRollback.class, command -> {
             if (Lineage.of(machine.view(), members.clusterId()).history().equals(command.ending())) {
                 branch(command.random());
@@ -95,7 +109,12 @@ final class Histories implements RootPart {
         if (!machine.view().upgraded()) {
             return new Done();
         } else if (known == null && isNew()) {
-            set(Lineage.first(history, command.era, SERIAL_STEP + command.log % FIRST_SERIALS, machine.wallMs()));
+            Lineage first =
+                    Lineage.first(history, command.era, SERIAL_STEP + command.log % FIRST_SERIALS, machine.wallMs());
+            set(first);
+            if (machine.view().hasFormat(3)) {
+                machine.change(ViewChange.FactSet.of(new Origin(0, history.log(), first.number(), true)));
+            }
         } else if (known == null) {
             set(Lineage.inherited(members.clusterId(), command.era));
             if (command.era >= Consensus.FIRST_OWN_ERA) {
@@ -120,7 +139,14 @@ final class Histories implements RootPart {
 
     private void follow(Lineage known, History next, int nextEra, long random) {
         long firstSerial = known.firstSerial() + SERIAL_STEP + random % SERIAL_STEP;
-        set(known.next(next, nextEra, firstSerial, machine.end(), machine.wallMs()));
+        Origin origin = Objects.requireNonNull(Origin.of(machine.view()));
+        Lineage lineage = known.next(next, nextEra, firstSerial, machine.end(), machine.wallMs());
+        set(lineage);
+        if (origin.isPending()) {
+            machine.change(ViewChange.FactSet.of(new Origin(origin.backup(), next.log(), lineage.number(), true)));
+        } else if (machine.view().hasFormat(3)) {
+            machine.change(ViewChange.FactSet.of(origin));
+        }
         skipSegmentIds();
     }
 
@@ -129,11 +155,12 @@ final class Histories implements RootPart {
      * keeps ids apart when one backup is restored twice.
      */
     private void skipSegmentIds() {
-        long skipped = Math.max(machine.view().nextSegment() + (1L << 32), machine.wallMs() << 8);
-        SegmentInfo.Replica nobody = new SegmentInfo.Replica(0, 0);
-        machine.change(
-                new ViewChange.SegmentSet(new SegmentInfo(skipped, SegmentInfo.Kind.BATCHES, nobody, List.of(), true)));
-        machine.change(new ViewChange.SegmentClosed(skipped));
+        boolean skipsEachTerm = machine.view().hasFormat(3);
+        long count = skipsEachTerm ? SKIPPED_SEGMENTS : FORMAT_2_SKIPPED_SEGMENTS;
+        Rollbacks.skipTo(machine, Math.max(machine.view().nextSegment() + count, machine.wallMs() << 8));
+        if (skipsEachTerm) {
+            machine.change(ViewChange.FactSet.of(SkippedSegments.NONE));
+        }
     }
 
     private void set(Lineage lineage) {

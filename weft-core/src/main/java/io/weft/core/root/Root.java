@@ -13,6 +13,7 @@ import io.weft.core.cluster.MemberMessages.Heard;
 import io.weft.core.cluster.MemberMessages.StepDown;
 import io.weft.core.cluster.MemberMessages.Waiting;
 import io.weft.core.cluster.NodeAgent;
+import io.weft.core.cluster.Origin;
 import io.weft.core.cluster.PeerMessages.Leader;
 import io.weft.core.cluster.Pinger;
 import io.weft.core.cluster.SettingsInForce;
@@ -64,7 +65,6 @@ public final class Root implements Requests, LocalRoot {
     private final Histories histories = new Histories(machine, members, shards);
     private final AdminLedger ledger = new AdminLedger(machine);
     private final ViewFeed feed;
-    private Consumer<Root> addParts = blank -> {};
     private List<Voter> voters = List.of();
     private @Nullable LeaderTerm leaderTerm;
     private @Nullable FailureDetector failureDetector;
@@ -84,6 +84,7 @@ public final class Root implements Requests, LocalRoot {
         add(shards);
         add(histories);
         add(ledger);
+        add(new Rollbacks(machine));
     }
 
     @Override
@@ -127,14 +128,19 @@ public final class Root implements Requests, LocalRoot {
 
     /** Adds parts through a function, which also serves to build the blank root in which a waiting log is previewed. */
     public void addAll(Consumer<Root> parts) {
-        addParts = parts;
         parts.accept(this);
+        machine.setBlanks(() -> {
+            Root blank = new Root(host, agent, loop);
+            parts.accept(blank);
+            return blank.machine;
+        });
     }
 
-    /** The entry that makes a backup's state that of a cluster with this id. */
-    public static byte[] restoredEntry(String clusterId) {
-        return Entry.encode(
-                1, 0, 0, Unpooled.EMPTY_BUFFER, 0, List.of(Entry.Command.of(new Members.Restored(clusterId))));
+    /** The entry that makes a backup's state that of a cluster with this id and origin. */
+    public static byte[] restoredEntry(String clusterId, Origin origin) {
+        List<Entry.Command> commands = List.of(
+                Entry.Command.of(new Members.Restored(clusterId)), Entry.Command.of(new Histories.SetOrigin(origin)));
+        return Entry.encode(1, 0, 0, Unpooled.EMPTY_BUFFER, 0, commands);
     }
 
     /** The whole state, as a snapshot holds it. */
@@ -264,13 +270,12 @@ public final class Root implements Requests, LocalRoot {
             }
         });
         routes.onRequest(AskRootRemains.class, (AskRootRemains ask, Reply<RootRemains> reply) -> {
-            Root blank = new Root(host, agent, loop);
-            addParts.accept(blank);
-            Consensus.LogEnd last = consensus.preview(blank.machine);
+            RootMachine blank = Objects.requireNonNull(machine.blank());
+            Consensus.LogEnd last = consensus.preview(blank);
             if (last == null) {
                 reply.fail(Failure.Code.UNAVAILABLE, "node " + node + " does not wait with a log");
             } else {
-                reply.send(new RootRemains(last.term(), last.index(), blank.machine.end(), blank.machine.wallMs()));
+                reply.send(new RootRemains(last.term(), last.index(), blank.end(), blank.wallMs()));
             }
         });
         routes.onRequest(StepDown.class, (stepDown, reply) -> {

@@ -3,6 +3,7 @@ package io.weft.core.root;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.Origin;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     private final ByteBuf epochBytes = Unpooled.buffer();
     private int grantedSlices;
     private Observer observer = (entryId, results, changed) -> {};
+    private Supplier<@Nullable RootMachine> blanks = () -> null;
     private ClusterView view = ClusterView.EMPTY;
     private long nextEpoch;
     private long end;
@@ -98,6 +101,20 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
 
     void observe(Observer newObserver) {
         observer = newObserver;
+    }
+
+    void setBlanks(Supplier<@Nullable RootMachine> newBlanks) {
+        blanks = newBlanks;
+    }
+
+    @Override
+    public @Nullable RootMachine blank() {
+        return blanks.get();
+    }
+
+    @Override
+    public @Nullable Origin origin() {
+        return Origin.of(view);
     }
 
     /** How many slices a shard has had granted in its present generation. */

@@ -93,10 +93,10 @@ public final class SimHost implements Host {
         return historyGate;
     }
 
-    /** Ends the process if its disk was made to fail. Otherwise there was no cause, and the test fails. */
+    /** Ends the process if that is expected, or its disk was made to fail. Otherwise there was no cause, and the test fails. */
     @Override
     public void halt(String reason) {
-        if (!machine.disk().hasFailed()) {
+        if (!machine.mayHalt()) {
             throw new IllegalStateException("halted: " + reason);
         }
         haltReason = reason;

@@ -23,6 +23,7 @@ public final class SimMachine {
     private Principal principal = Principal.TRUSTED;
     private int release = Connection.RELEASE;
     private boolean powered = true;
+    private boolean mayHalt;
     private long clockStepMs;
     private long runningNs = 1;
     private long periodNs = 1;
@@ -131,6 +132,15 @@ public final class SimMachine {
     /** Has both ends of its connections take the other for an earlier release, so that they use its formats. */
     public void speakRelease(int earlier) {
         release = earlier;
+    }
+
+    /** Lets its processes stop by themselves, which otherwise fails the test. See {@link SimHost#haltReason}. */
+    public void expectHalt() {
+        mayHalt = true;
+    }
+
+    boolean mayHalt() {
+        return mayHalt || disk.hasFailed();
     }
 
     int release() {

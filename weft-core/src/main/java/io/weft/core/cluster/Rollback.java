@@ -1,0 +1,82 @@
+package io.weft.core.cluster;
+
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.History;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fact of the view: a node has shown that the root lost commits of a history. No message is ordered in that history again.
+ *
+ * @param witness the node that showed it first
+ */
+@Tag(0x71F0A94C)
+public record Rollback(History history, int witness) {
+    private static final long ATTEMPT_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(10);
+
+    /** It counts for nothing in another cluster, or once a history with a higher {@link Lineage#number} has begun. */
+    @Tag(0x1C65B2DE)
+    public record Report(Origin origin, int historyNumber, int witness) implements Request<Done>, Upgrade.Format3 {}
+
+    /** The one that has stopped the view's history, or null. */
+    public static @Nullable Rollback in(ClusterView view) {
+        Rollback rollback = view.fact(Rollback.class);
+        Lineage lineage = rollback == null ? null : view.fact(Lineage.class);
+        return rollback != null && lineage != null && rollback.history.equals(lineage.history()) ? rollback : null;
+    }
+
+    /**
+     * Tells the root's leader that it has lost what this node knows. {@code onDone} runs once that has committed or been
+     * refused, or has failed for some seconds.
+     *
+     * @param known the last view that this node had
+     */
+    public static void report(
+            Loop loop, ClusterView known, int witness, Supplier<@Nullable Endpoint> leader, Runnable onDone) {
+        Origin origin = Origin.of(known);
+        Lineage lineage = known.fact(Lineage.class);
+        if (origin == null || lineage == null || !known.hasFormat(3)) {
+            onDone.run();
+        } else {
+            send(loop, new Report(origin, lineage.number(), witness), leader, loop.nowNs() + PATIENCE_NS, onDone);
+        }
+    }
+
+    /** The leader may have another history, in which case it is the one to say that there is nothing to report. */
+    private static void send(
+            Loop loop, Report report, Supplier<@Nullable Endpoint> leader, long deadlineNs, Runnable onDone) {
+        Endpoint known = leader.get();
+        if (known == null || loop.nowNs() - deadlineNs >= 0) {
+            onDone.run();
+            return;
+        }
+        OneCall.send(
+                loop,
+                new Endpoint(known.address(), Service.ROOT, 0, History.FIRST_MET),
+                report,
+                ATTEMPT_NS,
+                done -> onDone.run(),
+                failure -> {
+                    if (failure.isPassing()) {
+                        loop.schedule(PAUSE_NS, () -> send(loop, report, leader, deadlineNs, onDone));
+                    } else {
+                        onDone.run();
+                    }
+                });
+    }
+
+    /** For status. */
+    public String waitingFor() {
+        return "an operator: node " + witness + " has shown that the root's voters were rolled back, so the log has"
+                + " stopped. Bring back their latest disks, or start a broker once with accept.root.loss=true to give up"
+                + " what they have forgotten";
+    }
+}

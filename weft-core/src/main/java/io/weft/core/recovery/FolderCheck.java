@@ -1,0 +1,110 @@
+package io.weft.core.recovery;
+
+import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.Lineage;
+import io.weft.core.cluster.MemberMessages.AcceptRollback;
+import io.weft.core.cluster.Origin;
+import io.weft.core.cluster.Rollback;
+import io.weft.core.cluster.SkippedSegments;
+import io.weft.core.host.Disk;
+import io.weft.core.host.Host;
+import io.weft.core.replica.LocalCopies;
+import io.weft.core.segment.StoreSettings;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a broker does between joining and using its folder of segments. It keeps true that no copy is served, counted or deleted
+ * under a root of another {@link Origin}, or under one that has forgotten it.
+ *
+ * <p>A segment is written only after its registration has committed, and the view is from after this node joined. So a copy
+ * that the root never registered proves that it has lost state, and would give positions out again.
+ */
+public final class FolderCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(FolderCheck.class);
+    private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long MARK_AGAIN_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private final Host host;
+    private final Cluster cluster;
+    private final Disk folder;
+    private final LocalCopies localCopies;
+    private final Runnable onPassed;
+
+    /** The cluster's loop serves nobody yet, so it may block. */
+    public FolderCheck(Host host, Cluster cluster, Disk folder, LocalCopies localCopies, Runnable onPassed) {
+        this.host = host;
+        this.cluster = cluster;
+        this.folder = folder;
+        this.localCopies = localCopies;
+        this.onPassed = onPassed;
+    }
+
+    /** Runs {@code onPassed}, or stops the node. */
+    public void start() {
+        try {
+            Origin origin = Objects.requireNonNull(Origin.of(cluster.view()));
+            Origin mark = FolderMark.read(folder);
+            if (localCopies.size() > 0 && (mark == null ? origin.marked() : !mark.isSameAs(origin))) {
+                host.halt("its segments are of " + (mark == null ? "a cluster of an earlier release" : mark.describe())
+                        + ", and this is " + origin.describe() + ". None has been deleted. Give the node its own"
+                        + " folders, or start it with empty ones. Restore all nodes from one run of a backup");
+            } else {
+                checkForRollback(origin);
+            }
+        } catch (IOException e) {
+            host.halt("cannot check the folder of segments: " + e.getMessage());
+        }
+    }
+
+    private void checkForRollback(Origin origin) throws IOException {
+        ClusterView view = cluster.view();
+        long[] forgotten = SkippedSegments.unregistered(view, localCopies.segments());
+        boolean accepted = host.settings().get(StoreSettings.ACCEPT_LOSS);
+        Lineage lineage = view.fact(Lineage.class);
+        if (accepted && lineage != null && (forgotten.length > 0 || Rollback.in(view) != null)) {
+            // The new history has every forgotten id below its first, so the keeper finds those segments gone.
+            Runnable again = () -> cluster.loop().schedule(RETRY_NS, this::start);
+            cluster.askRoot(
+                    new AcceptRollback(
+                            lineage.history(), cluster.loop().random().nextLong(1, Long.MAX_VALUE)),
+                    done -> again.run(),
+                    failure -> again.run());
+        } else if (forgotten.length == 0) {
+            mark(origin);
+        } else if (accepted) {
+            for (long segment : forgotten) {
+                localCopies.discard(segment);
+            }
+            localCopies.tend(0);
+            mark(origin);
+        } else {
+            Rollback.report(
+                    cluster.loop(),
+                    view,
+                    cluster.self().id(),
+                    cluster::rootLeader,
+                    () -> host.halt("the root has forgotten " + forgotten.length + " segments that this broker has, so"
+                            + " all its voters were restored from old copies. Bring back the voters' latest disks, or"
+                            + " start once with accept.root.loss=true to give those messages up"));
+        }
+    }
+
+    /** A full disk may have no room even for a name. Copies that it has are served meanwhile, but it gets no first one. */
+    private void mark(Origin origin) {
+        try {
+            FolderMark.write(folder, origin);
+        } catch (IOException e) {
+            LOG.warn("Cannot mark the folder of segments as this cluster's: {}", e.getMessage());
+            if (localCopies.size() == 0) {
+                cluster.loop().schedule(MARK_AGAIN_NS, this::start);
+                return;
+            }
+        }
+        onPassed.run();
+    }
+}

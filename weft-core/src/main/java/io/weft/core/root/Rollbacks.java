@@ -1,0 +1,138 @@
+package io.weft.core.root;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.Lineage;
+import io.weft.core.cluster.Origin;
+import io.weft.core.cluster.Rollback;
+import io.weft.core.cluster.ShardInfo;
+import io.weft.core.cluster.SkippedSegments;
+import io.weft.core.cluster.Upgrade;
+import io.weft.core.cluster.ViewChange;
+import io.weft.core.epoch.Proposal;
+import io.weft.core.segment.SegmentInfo;
+import io.weft.protocol.net.History;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a rollback of all voters be found, and stops the log once it has been. It keeps true that no leader term registers a
+ * segment before it has skipped some ids, and that a history with a {@link Rollback} orders no more messages.
+ */
+final class Rollbacks implements RootPart {
+    /** A leader term skips this many ids or up to twice as many, which is more than an earlier one is likely to have used. */
+    private static final long LEAST_SKIPPED = 1L << 28;
+
+    @Tag(0x5A3E08F1)
+    record SkipSegments(long count) implements Request<Done>, Upgrade.Format3 {}
+
+    private final RootState state;
+    private ClusterView decoded = ClusterView.EMPTY;
+    private @Nullable Rollback rollback;
+
+    Rollbacks(RootState state) {
+        this.state = state;
+    }
+
+    /** From a command: no segment will have this id, or a lower one that none has had. */
+    static void skipTo(RootState state, long segment) {
+        SegmentInfo.Replica nobody = new SegmentInfo.Replica(0, 0);
+        state.change(
+                new ViewChange.SegmentSet(new SegmentInfo(segment, SegmentInfo.Kind.BATCHES, nobody, List.of(), true)));
+        state.change(new ViewChange.SegmentClosed(segment));
+    }
+
+    @Override
+    public String name() {
+        return "rollbacks";
+    }
+
+    @Override
+    public void register(Requests requests) {
+        requests.command(SkipSegments.class, this::skip);
+        requests.command(Rollback.Report.class, this::onReport);
+    }
+
+    /** Commands commit in order, so this one is before any request that the leader takes. */
+    @Override
+    public void lead(Leadership leadership) {
+        boolean[] submitted = {false};
+        Runnable skipOnce = () -> {
+            if (!submitted[0] && state.view().hasFormat(3)) {
+                submitted[0] = true;
+                leadership.submit(
+                        new SkipSegments(leadership.loop().random().nextLong(LEAST_SKIPPED, 2 * LEAST_SKIPPED)));
+            }
+        };
+        skipOnce.run();
+        leadership.onViewChange(skipOnce);
+    }
+
+    private Done skip(SkipSegments command) {
+        long first = state.view().nextSegment();
+        skipTo(state, first + command.count);
+        state.change(ViewChange.FactSet.of(
+                SkippedSegments.in(state.view()).plus(first, state.view().nextSegment())));
+        return new Done();
+    }
+
+    /** Every node that ran through a recovery sends one, and waits for the answer before it stops. So it costs no commit. */
+    @Override
+    public @Nullable Failure admit(Request<?> command) {
+        return command instanceof Rollback.Report report && historyOf(report) == null
+                ? new Failure(Failure.Code.INVALID, "the report is of another cluster, or of a history that has ended")
+                : null;
+    }
+
+    private Done onReport(Rollback.Report report) {
+        History history = historyOf(report);
+        if (history != null && rollback() == null) {
+            state.change(ViewChange.FactSet.of(new Rollback(history, report.witness())));
+        }
+        return new Done();
+    }
+
+    /** The present history, if the report bears on it. */
+    private @Nullable History historyOf(Rollback.Report report) {
+        Origin origin = Origin.of(state.view());
+        Lineage lineage = state.view().fact(Lineage.class);
+        return origin != null
+                        && lineage != null
+                        && origin.isSameAs(report.origin())
+                        && lineage.number() <= report.historyNumber()
+                ? lineage.history()
+                : null;
+    }
+
+    @Override
+    public @Nullable Failure checkSlice(ShardInfo shard, Proposal slice) {
+        return slice.messages() > 0 && rollback() != null
+                ? new Failure(Failure.Code.UNAVAILABLE, "the cluster waits for " + waitingFor())
+                : null;
+    }
+
+    @Override
+    public String waitingFor() {
+        Rollback found = rollback();
+        return found == null ? "" : found.waitingFor();
+    }
+
+    private @Nullable Rollback rollback() {
+        if (state.view().facts() != decoded.facts()) {
+            decoded = state.view();
+            rollback = Rollback.in(decoded);
+        }
+        return rollback;
+    }
+
+    /** All its state is in the view. */
+    @Override
+    public void save(ByteBuf out) {}
+
+    @Override
+    public void load(ByteBuf in) {}
+}

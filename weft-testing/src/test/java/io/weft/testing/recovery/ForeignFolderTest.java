@@ -1,0 +1,189 @@
+package io.weft.testing.recovery;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.protocol.front.Status;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimDisk;
+import java.util.List;
+import java.util.SortedMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Folders of another cluster with the same {@code cluster.id}, or of another run of a backup. */
+class ForeignFolderTest {
+    private static final String SEGMENTS = "its segments are of";
+    private static final String LOG = "its root's log is of";
+
+    private final SimCluster cluster = new SimCluster(31, 1).set("segment.bytes", "16KiB");
+    private final Site site = new Site(cluster);
+
+    /** Nodes 1 to 3 vote, and 4 to 6 store. */
+    private void startWithRolesApart() {
+        List.of(1, 2, 3).forEach(node -> cluster.set(node, "roles", "sequencer,root"));
+        List.of(4, 5, 6).forEach(node -> cluster.addNode("broker"));
+        cluster.start();
+    }
+
+    /** Returns a node's disk of a cluster that saw more elections than the one which then replaces it. */
+    private SimDisk.Backup startAfresh(int node) {
+        for (int i = 0; i < 3; i++) {
+            site.publish("old", 20);
+            site.restartAll();
+        }
+        site.killAll();
+        SimDisk.Backup earlier = site.disk(node).backUp();
+        site.wipeAll();
+        cluster.start();
+        return earlier;
+    }
+
+    private void assertWholeOnceEmptied(int node, SortedMap<Long, String> acknowledged) {
+        site.disk(node).wipe();
+        cluster.start(node);
+        cluster.awaitHealthy();
+        assertThat(site.read()).isEqualTo(acknowledged);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBrokersFolderOfAnEarlierClusterIsRefused(boolean marked) throws Exception {
+        startWithRolesApart();
+        SimDisk.Backup earlier = startAfresh(4);
+        SortedMap<Long, String> acknowledged = site.publish("new", 300);
+        cluster.machine(4).kill();
+        site.disk(4).restore(earlier);
+        for (String name : site.disk(4).folder("data/segments").list()) {
+            if (!marked && name.startsWith("origin.")) {
+                site.disk(4).folder("data/segments").delete(name);
+            }
+        }
+
+        site.assertRefused(4, SEGMENTS);
+
+        assertThat(cluster.awaitStatus("the others are ready", Status.Report::ready)
+                        .end())
+                .isEqualTo(300);
+        assertWholeOnceEmptied(4, acknowledged);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aVotersFolderOfAnEarlierClusterIsRefused(boolean coldStart) {
+        startWithRolesApart();
+        SimDisk.Backup earlier = startAfresh(3);
+        SortedMap<Long, String> acknowledged = site.publish("new", 50);
+        cluster.machine(3).kill();
+        if (coldStart) {
+            site.killAll();
+            List.of(1, 2, 4, 5, 6).forEach(cluster::start);
+        }
+        site.disk(3).restore(earlier);
+
+        site.assertRefused(3, LOG);
+
+        assertWholeOnceEmptied(3, acknowledged);
+    }
+
+    @Test
+    void twoVotersOfDifferentClustersWaitAndSayWhy() {
+        cluster.start();
+        SimDisk.Backup earlier = startAfresh(3);
+        site.killAll();
+        site.disk(3).restore(earlier);
+        List.of(1, 3).forEach(cluster::start);
+
+        cluster.awaitStatus("it names the cause", report -> report.waitingFor().contains("log of another cluster"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aNodeThatWasRestoredFromAnotherRunIsRefused(int node) {
+        startWithRolesApart();
+        site.publish("early", 60);
+        site.backUp("first");
+        site.publish("late", 60);
+        site.backUp("second");
+        SortedMap<Long, String> acknowledged = site.read();
+        site.wipeAll();
+        site.restore("first", node);
+        cluster.ids().stream().filter(other -> other != node).forEach(other -> {
+            site.restore("second", other);
+            cluster.start(other);
+        });
+
+        site.assertRefused(node, "backup run");
+
+        site.disk(node).wipe();
+        site.restore("second", node);
+        cluster.start(node);
+        cluster.awaitHealthy();
+        assertThat(site.read()).isEqualTo(acknowledged);
+    }
+
+    /** The recovery puts the voter's log in a later era than a restored one. The broker has messages that the backup lacks. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aFolderOfTheClusterThatWasBackedUpIsRefusedByItsRestore(int node) {
+        startWithRolesApart();
+        SortedMap<Long, String> backedUp = site.publish("early", 60);
+        site.backUp("backup");
+        site.killAll();
+        List.of(1, 2, 4, 5, 6).forEach(cluster::start);
+        cluster.world().run(ofSeconds(2));
+        cluster.await(site.client().admin().recover());
+        cluster.awaitStatus("it has recovered", Status.Report::ready);
+        site.publish("late", 60);
+        site.killAll();
+        cluster.ids().stream().filter(other -> other != node).forEach(other -> {
+            site.disk(other).wipe();
+            site.restore("backup", other);
+            cluster.start(other);
+        });
+
+        site.assertRefused(node, "backup run");
+
+        assertWholeOnceEmptied(node, backedUp);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aFolderOfAnEarlierRestoreOfTheSameRunIsRefused(int node) {
+        startWithRolesApart();
+        site.publish("early", 60);
+        site.backUp("backup");
+        SimDisk.Backup[] disks = new SimDisk.Backup[2];
+        for (int restore = 0; restore < 2; restore++) {
+            site.wipeAll();
+            site.restore("backup", 1, 2, 3, 4, 5, 6);
+            site.restartAll();
+            site.publish("restore" + restore, 60);
+            disks[restore] = site.disk(node).backUp();
+        }
+        SortedMap<Long, String> acknowledged = site.read();
+        cluster.machine(node).kill();
+        site.disk(node).restore(disks[0]);
+
+        site.assertRefused(node, node == 1 ? LOG : SEGMENTS);
+
+        assertWholeOnceEmptied(node, acknowledged);
+    }
+
+    @Test
+    void nodesThatMissedARecoveryKeepTheirFolders() {
+        startWithRolesApart();
+        SortedMap<Long, String> acknowledged = site.publish("early", 60);
+        site.killAll();
+        List.of(1, 2, 5, 6).forEach(cluster::start);
+        cluster.world().run(ofSeconds(2));
+        cluster.await(site.client().admin().recover());
+        cluster.awaitStatus("it has recovered", Status.Report::ready);
+
+        List.of(3, 4).forEach(cluster::start);
+
+        cluster.awaitHealthy();
+        assertThat(site.read()).isEqualTo(acknowledged);
+    }
+}
