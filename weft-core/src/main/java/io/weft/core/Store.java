@@ -10,6 +10,8 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.recovery.FolderCheck;
 import io.weft.core.repair.CopyChecker;
 import io.weft.core.repair.CopyManager;
+import io.weft.core.repair.CopyOfferer;
+import io.weft.core.repair.DiskWatch;
 import io.weft.core.repair.Repairer;
 import io.weft.core.repair.Scrubber;
 import io.weft.core.replica.AppendLane;
@@ -136,12 +138,16 @@ public final class Store {
         DiskLoops bulkDisk = new DiskLoops(host, loop, "store-repair", 1);
         CopyChecker checker = new CopyChecker(localCopies, loop.allocator());
         long retentionBytes = host.settings().get(StoreSettings.RETENTION_BYTES);
-        CopyManager manager = new CopyManager(cluster, localCopies, checker, managerDisk, retentionBytes);
+        DiskWatch watch = new DiskWatch(cluster, localCopies.probe(), new DiskLoops(host, loop, "store-probe", 1));
+        watch.start();
+        CopyManager manager = new CopyManager(cluster, localCopies, checker, managerDisk, watch, retentionBytes);
+        new CopyOfferer(host, cluster, manager, checker, managerDisk, bulkDisk).start();
         Scrubber scrubber = new Scrubber(host, loop, localCopies, manager, checker, bulkDisk);
         Repairer repairer = new Repairer(host, cluster, localCopies, manager, checker, managerDisk, bulkDisk);
         Routes routes = new AppendLane(host, cluster, localCopies, Use.SYSTEM, "store-system", AppendLane.NO_JOURNAL)
                 .routes()
                 .onRequest(StoreMessages.Repair.class, repairer::onOrder)
+                .onNotice(StoreMessages.CopyReplaced.class, (session, notice) -> manager.reconsider(notice.segment()))
                 .onRequest(AskReplayed.class, (AskReplayed ask, Reply<Done> reply) -> {
                     if (unreplayed == null) {
                         reply.send(new Done());

@@ -35,8 +35,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,8 @@ public final class Catalog implements RootPart {
     private final Retention retention;
     private final Copies copies;
     private final Losses losses;
+    /** Each guess at a segment's holders names other brokers. It is no part of the replicated state. */
+    private int guesses;
 
     /** Only the leader's work reads the settings and the memory. */
     public Catalog(RootState root, Settings settings, MemoryShare memory) {
@@ -208,12 +212,15 @@ public final class Catalog implements RootPart {
 
     @Override
     public long underReplicatedSegments() {
-        long closing = root.view().unclosedSegments().values().stream()
-                .filter(SegmentInfo::closing)
-                .filter(segment ->
-                        segment.replicas().stream().filter(this::isUp).count() <= root.faults())
+        long open = root.view().unclosedSegments().values().stream()
+                .filter(segment -> segment.closing() || unclosed.soFar(segment).length() > 0)
+                .filter(segment -> !copies.placement()
+                        .isEnough(segment.replicas().stream()
+                                .filter(this::isUp)
+                                .map(replica -> root.view().members().get(replica.node()))
+                                .toList()))
                 .count();
-        return closing + copies.segmentsWhere(nodes -> !copies.isFullyReplicated(nodes));
+        return open + copies.segmentsWhere(nodes -> !copies.isFullyReplicated(nodes));
     }
 
     @Override
@@ -231,7 +238,7 @@ public final class Catalog implements RootPart {
     public void lead(Leadership leadership) {
         leadership.onEnd(() -> memory.count(0));
         new Trimmer(leadership, root, retention).start();
-        Repairs.lead(leadership, settings, root, closed, this::lossMessage);
+        new Repairs(leadership, settings, root, closed, copies, retention).start(this::lossMessage);
     }
 
     @Override
@@ -291,12 +298,17 @@ public final class Catalog implements RootPart {
         List<Member> holders = new ArrayList<>();
         nodes.forEach((int node) -> holders.add(root.view().members().get(node)));
         holders.removeIf(Objects::isNull);
-        Stream<Member> candidates = holders.stream().filter(Member::up);
-        if (holders.stream().noneMatch(Member::up)) {
+        Stream<Member> candidates = holders.stream().filter(member -> copies.serves(member.id()));
+        if (nodes.intStream().noneMatch(copies::serves)) {
             // Copies that do not count may still have good records, and readers check what they get.
-            Stream<Member> brokers =
-                    root.view().members().values().stream().filter(member -> member.up() && member.has(Role.BROKER));
-            candidates = Stream.concat(holders.stream(), brokers.limit(MAX_GUESSED_HOLDERS));
+            List<Member> brokers = new ArrayList<>(root.view().members().values());
+            brokers.removeIf(member -> !copies.serves(member.id()));
+            if (brokers.size() > MAX_GUESSED_HOLDERS) {
+                Collections.shuffle(brokers, new Random(guesses++));
+            }
+            candidates = Stream.concat(
+                    holders.stream().filter(member -> member.has(Role.BROKER)),
+                    brokers.stream().limit(MAX_GUESSED_HOLDERS));
         }
         return new Locate.Replicas(candidates.map(Member::address).toList());
     }

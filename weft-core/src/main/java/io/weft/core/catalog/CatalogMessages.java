@@ -1,5 +1,6 @@
 package io.weft.core.catalog;
 
+import io.weft.core.cluster.Upgrade;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
@@ -71,10 +72,18 @@ public final class CatalogMessages {
     @Tag(0xE5AECA4A)
     public record CopyMade(Turn turn, long segment) implements Request<Done> {}
 
+    /** Asks which of a node's unlisted copies the catalog would list now. It needs format 3. */
+    @Tag(0x7CCBC9BA)
+    public record AskWanted(int node, long[] segments) implements Request<CopyPage> {}
+
+    /** As {@link CopyMade}, for a copy that the node had already. It can take the place of one that repair has made. */
+    @Tag(0x8D2118DC)
+    public record CopyFound(Turn turn, long segment) implements Request<Done>, Upgrade.Format3 {}
+
     /** Asks leave to delete copies. */
     @Tag(0x8E0801C7)
     public record ShedCopies(Turn turn, long[] segments) implements Request<Surplus> {}
 
-    /** The segments that are gone, or have f+1 copies that count on other nodes. */
+    /** The segments that are gone, or have enough copies that count on other nodes. */
     public record Surplus(long[] segments) {}
 }

@@ -31,10 +31,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClosedSegments {
     private static final int PAGE_BITS = 8;
-    private static final long PAGE_BYTES = 19 << PAGE_BITS;
+    private static final long PAGE_BYTES = 21 << PAGE_BITS;
 
     /** Its places in a heap and in its holders, with room to grow, and its encoding. */
     private static final long ROW_BYTES = 48;
+
+    /** Set in a stored row's kind if its holders' bits follow. No row has any before format 3. */
+    private static final int HAS_BITS = 0x80;
 
     private static final Kind[] KINDS = Kind.values();
 
@@ -42,6 +45,7 @@ final class ClosedSegments {
     private final Map<IntList, Holders> groups = new LinkedHashMap<>();
     private final LongHeapPriorityQueue[] byMark = new LongHeapPriorityQueue[KINDS.length];
     private final Int2LongOpenHashMap batchBytes = new Int2LongOpenHashMap();
+    private final Int2LongOpenHashMap uncountedBytes = new Int2LongOpenHashMap();
 
     private static final class Page {
         final long[] marks = new long[1 << PAGE_BITS];
@@ -49,6 +53,9 @@ final class ClosedSegments {
         final byte[] kinds = new byte[1 << PAGE_BITS];
         final byte[] lanes = new byte[1 << PAGE_BITS];
         final @Nullable Holders[] holders = new Holders[1 << PAGE_BITS];
+        /** The {@link Holder#bits} of a row's holders, from the lowest node up. */
+        final short[] holderBits = new short[1 << PAGE_BITS];
+
         int rows;
         /** The page as the last snapshot holds it, unless it has changed since. */
         byte @Nullable [] encoded;
@@ -70,10 +77,10 @@ final class ClosedSegments {
     }
 
     void add(Closed segment, IntList nodes) {
-        add(segment, group(nodes));
+        add(segment, group(nodes), 0);
     }
 
-    private void add(Closed segment, Holders holders) {
+    private void add(Closed segment, Holders holders, int holderBits) {
         Page page = pages.computeIfAbsent(pageNumber(segment.id()), number -> new Page());
         int row = row(segment.id());
         page.marks[row] = segment.mark();
@@ -81,7 +88,7 @@ final class ClosedSegments {
         page.kinds[row] = (byte) segment.kind().ordinal();
         page.lanes[row] = (byte) Records.lane(segment.id());
         page.rows++;
-        list(segment.id(), holders);
+        list(segment.id(), holders, holderBits);
         byMark[segment.kind().ordinal()].enqueue(segment.id());
     }
 
@@ -100,15 +107,31 @@ final class ClosedSegments {
         return new Closed(segment, KINDS[page.kinds[row]], page.lengths[row], page.marks[row]);
     }
 
-    void setHolders(long segment, IntList nodes) {
+    /** The segment must be in the table. */
+    List<Holder> holdersInFull(long segment) {
+        Page page = page(segment);
+        IntList nodes = Objects.requireNonNull(page.holders[row(segment)]).nodes;
+        List<Holder> holders = new ArrayList<>();
+        for (int i = 0; i < nodes.size(); i++) {
+            holders.add(Holder.of(nodes.getInt(i), page.holderBits[row(segment)] >> (i * Holder.BITS)));
+        }
+        return holders;
+    }
+
+    void setHolders(long segment, List<Holder> holders) {
         unlist(segment);
-        list(segment, group(nodes));
+        Holders group = group(IntArrayList.toList(holders.stream().mapToInt(Holder::node)));
+        int bits = 0;
+        for (Holder holder : holders) {
+            bits |= holder.bits() << (group.nodes.indexOf(holder.node()) * Holder.BITS);
+        }
+        list(segment, group, bits);
     }
 
     void shorten(long segment, int length, IntList nodes) {
         unlist(segment);
         page(segment).lengths[row(segment)] = length;
-        list(segment, group(nodes));
+        list(segment, group(nodes), 0);
     }
 
     /** Takes segments out of turn, which costs a pass over all the others. */
@@ -152,8 +175,14 @@ final class ClosedSegments {
         return nobody == null ? 0 : nobody.size();
     }
 
+    /** What {@code retention.bytes} counts. */
     long batchBytesOn(int node) {
         return batchBytes.get(node);
+    }
+
+    /** The bytes of batches that a node holds besides. */
+    long uncountedBytesOn(int node) {
+        return uncountedBytes.get(node);
     }
 
     /** The lowest ids above a given one that a node holds, in order. */
@@ -182,14 +211,19 @@ final class ClosedSegments {
         return blocks;
     }
 
-    /** A row names its holders by their place among those of its page. The first row that has them leader terms them out. */
+    /** A row names its holders by their place among those of its page. The first row that has them spells them out. */
     private static byte[] encode(long number, Page page) {
         ByteBuf out = Unpooled.buffer().writeLong(number).writeShort(page.rows);
         List<Holders> named = new ArrayList<>();
         for (int row = 0; row < page.holders.length; row++) {
             Holders holders = page.holders[row];
             if (holders != null) {
-                out.writeByte(row).writeByte(page.lanes[row]).writeByte(page.kinds[row]);
+                out.writeByte(row).writeByte(page.lanes[row]);
+                if (page.holderBits[row] == 0) {
+                    out.writeByte(page.kinds[row]);
+                } else {
+                    out.writeByte(page.kinds[row] | HAS_BITS).writeShort(page.holderBits[row]);
+                }
                 out.writeInt(page.lengths[row]).writeLong(page.marks[row]);
                 int place = named.indexOf(holders);
                 out.writeByte(place < 0 ? named.size() : place);
@@ -207,6 +241,7 @@ final class ClosedSegments {
         pages.clear();
         groups.clear();
         batchBytes.clear();
+        uncountedBytes.clear();
         for (LongHeapPriorityQueue heap : byMark) {
             heap.clear();
         }
@@ -221,7 +256,9 @@ final class ClosedSegments {
         List<Holders> named = new ArrayList<>();
         for (int rows = in.readShort(); rows > 0; rows--) {
             long id = (number << PAGE_BITS | in.readUnsignedByte()) << Records.LANE_BITS | in.readUnsignedByte();
-            Closed segment = new Closed(id, KINDS[in.readByte()], in.readInt(), in.readLong());
+            int kind = in.readUnsignedByte();
+            int holderBits = (kind & HAS_BITS) == 0 ? 0 : in.readShort();
+            Closed segment = new Closed(id, KINDS[kind & ~HAS_BITS], in.readInt(), in.readLong());
             int place = in.readUnsignedByte();
             if (place == named.size()) {
                 IntList nodes = new IntArrayList();
@@ -230,7 +267,7 @@ final class ClosedSegments {
                 }
                 named.add(group(nodes));
             }
-            add(segment, named.get(place));
+            add(segment, named.get(place), holderBits);
         }
         pages.get(number).encoded = ByteBufUtil.getBytes(in, start, in.readerIndex() - start);
     }
@@ -241,21 +278,22 @@ final class ClosedSegments {
         return groups.computeIfAbsent(sorted, Holders::new);
     }
 
-    private void list(long segment, Holders holders) {
+    private void list(long segment, Holders holders, int holderBits) {
         holders.add(segment);
         Page page = page(segment);
         page.holders[row(segment)] = holders;
+        page.holderBits[row(segment)] = (short) holderBits;
         page.encoded = null;
-        count(segment, holders, 1);
+        count(segment, 1);
     }
 
     private void unlist(long segment) {
         Page page = page(segment);
         Holders holders = page.holders[row(segment)];
         if (holders != null) {
+            count(segment, -1);
             page.holders[row(segment)] = null;
             page.encoded = null;
-            count(segment, holders, -1);
             holders.remove(segment);
             if (holders.size() == 0) {
                 groups.remove(holders.nodes);
@@ -263,10 +301,13 @@ final class ClosedSegments {
         }
     }
 
-    private void count(long segment, Holders holders, long sign) {
+    private void count(long segment, long sign) {
         Page page = page(segment);
         if (page.kinds[row(segment)] == Kind.BATCHES.ordinal()) {
-            holders.nodes.forEach((int node) -> batchBytes.addTo(node, sign * page.lengths[row(segment)]));
+            for (Holder holder : holdersInFull(segment)) {
+                (holder.uncounted() ? uncountedBytes : batchBytes)
+                        .addTo(holder.node(), sign * page.lengths[row(segment)]);
+            }
         }
     }
 

@@ -2,7 +2,10 @@ package io.weft.core.catalog;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.AskCopies;
+import io.weft.core.catalog.CatalogMessages.AskWanted;
+import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CatalogMessages.CopiesMissing;
+import io.weft.core.catalog.CatalogMessages.CopyFound;
 import io.weft.core.catalog.CatalogMessages.CopyMade;
 import io.weft.core.catalog.CatalogMessages.CopyPage;
 import io.weft.core.catalog.CatalogMessages.Inventoried;
@@ -10,25 +13,33 @@ import io.weft.core.catalog.CatalogMessages.ShedCopies;
 import io.weft.core.catalog.CatalogMessages.Surplus;
 import io.weft.core.catalog.CatalogMessages.Turn;
 import io.weft.core.cluster.Member;
+import io.weft.core.cluster.ReplicaPlacement;
+import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.host.Setting;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo;
+import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
 /**
  * Which copies of closed segments count, and the only place where a segment's holders change.
  *
- * <p>A copy counts while its node is up under the incarnation that last took an inventory. A holder is struck off only
+ * <p>A copy counts while its node is up under the incarnation that last took an inventory, which only a broker with a working
+ * disk does. A segment is whole if the copies that count are {@link ReplicaPlacement#isEnough enough}. A holder is struck off only
  * on its own word, when it is removed, or for a new checked copy. A node may delete a copy only by the answer to a
  * command, and its commands take effect in the order in which it sent them or not at all.
  */
@@ -40,6 +51,9 @@ final class Copies {
     private final UnclosedSegments unclosed;
     private final Retention retention;
     private final Map<Integer, Standing> standings = new TreeMap<>();
+    private Map<Integer, Member> placed = Map.of();
+    private ReplicaPlacement placement = new ReplicaPlacement(List.of(), 1);
+    private ObjLongConsumer<Member> onReplaced = (member, segment) -> {};
 
     /** The latest turn that was taken from a node, and whether that incarnation has taken its inventory. */
     private record Standing(long incarnation, long turn, boolean inventoried) {}
@@ -56,11 +70,36 @@ final class Copies {
         requests.command(Inventoried.class, this::onInventoried);
         requests.command(CopiesMissing.class, this::onMissing);
         requests.command(CopyMade.class, this::onMade);
+        requests.query(AskWanted.class, this::wanted);
+        requests.command(CopyFound.class, this::onFound);
         requests.command(ShedCopies.class, this::shed);
     }
 
+    /** Hears of each holder that another has taken the place of, from format 3 on. */
+    void observe(ObjLongConsumer<Member> observer) {
+        onReplaced = observer;
+    }
+
+    ReplicaPlacement placement() {
+        if (placed != root.view().members()) {
+            placed = root.view().members();
+            placement = new ReplicaPlacement(placed.values(), root.faults() + 1);
+        }
+        return placement;
+    }
+
     boolean isFullyReplicated(IntList nodes) {
-        return nodes.intStream().filter(this::counts).count() > root.faults();
+        return placement()
+                .isEnough(nodes.intStream()
+                        .filter(this::counts)
+                        .mapToObj(this::member)
+                        .toList());
+    }
+
+    /** Whether a node may have copies to serve, whether they count yet or not. */
+    boolean serves(int node) {
+        Member member = root.view().members().get(node);
+        return member != null && member.up() && member.has(Role.BROKER);
     }
 
     long segmentsWhere(Predicate<IntList> holders) {
@@ -128,18 +167,117 @@ final class Copies {
 
     private Done onMade(CopyMade command) {
         int node = take(command.turn(), false);
-        IntList before = closed.holders(command.segment());
-        if (before != null && !before.contains(node)) {
-            IntList after = new IntArrayList(before);
-            after.add(node);
-            // The sort is stable, so a new copy that is not needed comes last and is the one that is left out.
-            after.sort((a, b) -> Integer.compare(worth(b), worth(a)));
-            closed.setHolders(command.segment(), after.subList(0, Math.min(after.size(), root.faults() + 1)));
-            retention.fit(node);
+        if (!lacks(command.segment(), node)) {
+            return new Done();
+        }
+        if (root.view().hasFormat(3)) {
+            admit(command.segment(), new Holder(node, true, !fits(command.segment(), node, leastRoom())));
+        } else {
+            admitInFormat2(command.segment(), node);
         }
         return new Done();
     }
 
+    private Done onFound(CopyFound command) {
+        int node = take(command.turn(), false);
+        if (lacks(command.segment(), node)) {
+            admit(command.segment(), new Holder(node, false, !fits(command.segment(), node, 0)));
+        }
+        return new Done();
+    }
+
+    private CopyPage wanted(AskWanted request) {
+        Holder offered = new Holder(request.node(), false, false);
+        return new CopyPage(Arrays.stream(request.segments())
+                .filter(segment -> counts(offered.node()) && lacks(segment, offered.node()))
+                .filter(segment -> bestWith(segment, offered).contains(offered))
+                .mapToObj(closed::get)
+                .toList());
+    }
+
+    private boolean lacks(long segment, int node) {
+        IntList holders = closed.holders(segment);
+        return holders != null && !holders.contains(node);
+    }
+
+    private void admit(long segment, Holder newcomer) {
+        List<Holder> replaced = closed.holdersInFull(segment);
+        List<Holder> best = bestWith(segment, newcomer);
+        closed.setHolders(segment, best);
+        replaced.removeAll(best);
+        replaced.forEach(holder -> onReplaced.accept(member(holder.node()), segment));
+    }
+
+    /**
+     * The best f+1 of a segment's holders and one more. Machines come first, those that are down too, so that no change leaves
+     * a segment on fewer. The newcomer is left out unless it makes things better.
+     */
+    private List<Holder> bestWith(long segment, Holder newcomer) {
+        List<Holder> best = closed.holdersInFull(segment);
+        List<Holder> all = new ArrayList<>(best);
+        all.add(newcomer);
+        if (best.size() <= root.faults()) {
+            return all;
+        }
+        Comparator<List<Holder>> merit = Comparator.<List<Holder>>comparingLong(
+                        holders -> placement().spread(members(holders)))
+                .thenComparingInt(holders ->
+                        members(holders).stream().mapToInt(this::worth).sum())
+                .thenComparingLong(holders ->
+                        members(holders).stream().map(Member::rack).distinct().count())
+                .thenComparingLong(
+                        holders -> -holders.stream().filter(Holder::standIn).count());
+        for (Holder left : all) {
+            List<Holder> others =
+                    all.stream().filter(holder -> !holder.equals(left)).toList();
+            best = merit.compare(others, best) > 0 ? others : best;
+        }
+        return best;
+    }
+
+    private int worth(Member member) {
+        if (counts(member.id())) {
+            return member.draining() ? 2 : 3;
+        }
+        return serves(member.id()) ? 1 : 0;
+    }
+
+    /** Whether a node would have so much room left under its limit with a copy of a segment. */
+    private boolean fits(long segment, int node, long leftBytes) {
+        Closed copy = closed.get(segment);
+        return copy.kind() != Kind.BATCHES
+                || retention.limitOf(node) == Setting.UNLIMITED
+                || room(node) - copy.length() >= leftBytes;
+    }
+
+    /** The next trim by size is this far off. A copy that would bring it nearer is not counted. */
+    private long leastRoom() {
+        return Math.max(
+                0,
+                root.view().members().values().stream()
+                        .filter(member -> member.has(Role.BROKER))
+                        .mapToLong(member -> room(member.id()))
+                        .min()
+                        .orElse(0));
+    }
+
+    private long room(int node) {
+        return retention.limitOf(node) - closed.batchBytesOn(node);
+    }
+
+    /** What voters of earlier releases do, which the others must match until the upgrade has ended. */
+    private void admitInFormat2(long segment, int node) {
+        List<Holder> after = closed.holdersInFull(segment);
+        after.add(new Holder(node, false, false));
+        after.sort(Comparator.comparingInt(holder -> {
+            Member member = root.view().members().get(holder.node());
+            return member == null || !member.up() ? 0 : member.draining() ? -1 : counts(member.id()) ? -3 : -2;
+        }));
+        closed.setHolders(segment, after.subList(0, Math.min(after.size(), root.faults() + 1)));
+        retention.fit(node);
+    }
+
+    /** The answer changes no state of the root, so voters of different releases need not agree on it. */
     private Surplus shed(ShedCopies command) {
         int node = take(command.turn(), false);
         return new Surplus(Arrays.stream(command.segments())
@@ -154,9 +292,11 @@ final class Copies {
     }
 
     private void strike(long segment, int node) {
-        IntList holders = closed.holders(segment);
-        if (holders != null && holders.contains(node)) {
-            closed.setHolders(segment, IntArrayList.toList(holders.intStream().filter(other -> other != node)));
+        IntList nodes = closed.holders(segment);
+        if (nodes != null && nodes.contains(node)) {
+            List<Holder> holders = closed.holdersInFull(segment);
+            holders.removeIf(holder -> holder.node() == node);
+            closed.setHolders(segment, holders);
         }
     }
 
@@ -185,11 +325,12 @@ final class Copies {
         return standing != null && standing.inventoried && root.view().isUp(node, standing.incarnation);
     }
 
-    private int worth(int node) {
-        Member member = root.view().members().get(node);
-        if (member == null || !member.up()) {
-            return 0;
-        }
-        return member.draining() ? 1 : counts(node) ? 3 : 2;
+    private List<Member> members(List<Holder> holders) {
+        return holders.stream().map(holder -> member(holder.node())).toList();
+    }
+
+    /** A node is struck off everywhere when it is removed, so every holder is a member. */
+    private Member member(int node) {
+        return Objects.requireNonNull(root.view().members().get(node));
     }
 }

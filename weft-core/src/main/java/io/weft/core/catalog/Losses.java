@@ -22,7 +22,7 @@ public final class Losses {
     private final UnclosedSegments unclosed;
     private final Copies copies;
 
-    /** A segment as far as it is referred to, and its holders. It is lost if it is closed and none of them is up. */
+    /** A segment as far as it is referred to, and its holders. It is lost if it is closed and none of them is up as a broker. */
     public record Listed(Closed segment, int[] nodes, boolean lost) {}
 
     Losses(RootState root, ClosedSegments closed, UnclosedSegments unclosed, Copies copies) {
@@ -45,7 +45,7 @@ public final class Losses {
         if (brokers.size() <= root.faults()) {
             return (root.faults() + 1) + " brokers to be up. Start some, if need be with empty folders";
         } else if (!unchecked.isEmpty()) {
-            return "brokers " + unchecked + " to check their copies";
+            return "brokers " + unchecked + " to check their copies. Stop any whose disk has failed";
         }
         boolean closing = view.unclosedSegments().values().stream()
                 .flatMap(segment -> segment.replicas().stream())
@@ -106,6 +106,12 @@ public final class Losses {
     }
 
     private boolean isAnyUp(IntList nodes) {
-        return nodes.intStream().mapToObj(root.view().members()::get).anyMatch(member -> member != null && member.up());
+        return nodes.intStream().anyMatch(root.view().hasFormat(3) ? copies::serves : this::isUp);
+    }
+
+    /** A recovery is a command, and voters of earlier releases take any node that is up for a holder. */
+    private boolean isUp(int node) {
+        Member member = root.view().members().get(node);
+        return member != null && member.up();
     }
 }

@@ -3,16 +3,19 @@ package io.weft.core.catalog;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CatalogMessages.RetireSegments;
 import io.weft.core.cluster.Member;
+import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo;
+import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.StoreMessages;
 import io.weft.core.segment.StoreSettings;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Session;
 import io.weft.protocol.net.Sessions;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
@@ -22,12 +25,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader's work of getting every closed segment back to f+1 copies on brokers that are staying.
+ * The leader's work of getting every closed segment back to enough copies on brokers that are staying.
  *
  * <p>It only gives orders: the broker that makes a copy reports it to the catalog itself. A broker has one order at a
  * time and paces itself. So has a group of holders, whose new copies go to a few brokers anywhere on the ring. Segments with
@@ -47,12 +53,12 @@ final class Repairs {
     private final Leadership leadership;
     private final RootState root;
     private final ClosedSegments closed;
-    private final Supplier<String> lossMessage;
+    private final Copies copies;
+    private final Retention retention;
     private final Sessions sessions;
     private final SettingsInForce.Follower settings;
     private final long bytesPerSecond;
-    /** Since when members have been down or draining. One that is only restarting is both, for a moment. */
-    private final Map<Integer, Long> leavingSinceNs = new HashMap<>();
+    private final Map<Integer, Absence> absences = new HashMap<>();
 
     /** The brokers that have an order, and the group that each copies from. */
     private final Map<Member, Holders> busy = new HashMap<>();
@@ -61,37 +67,60 @@ final class Repairs {
     private final Set<Member> resting = new HashSet<>();
 
     private Map<Integer, Member> members = Map.of();
-    private ReplicaPlacement placement = new ReplicaPlacement(List.of(), 1);
+    private long followedNs;
     private long delayNs;
     private boolean lossReported;
 
     /** A group that lacks a copy, and those of its holders that will do. */
     private record Need(Holders group, List<Member> staying) {}
 
-    private Repairs(
-            Leadership leadership, Settings settings, RootState root, ClosedSegments closed, Supplier<String> loss) {
+    /**
+     * For how long a member has been draining or its copies have not counted, in all, and for how long that has been over. It is
+     * forgotten only after the delay, so the absences of a node that keeps restarting add up.
+     */
+    private record Absence(long totalNs, long overNs) {}
+
+    Repairs(
+            Leadership leadership,
+            Settings settings,
+            RootState root,
+            ClosedSegments closed,
+            Copies copies,
+            Retention retention) {
         this.leadership = leadership;
         this.root = root;
         this.closed = closed;
-        this.lossMessage = loss;
+        this.copies = copies;
+        this.retention = retention;
+        this.followedNs = leadership.loop().nowNs();
         this.sessions = new Sessions(leadership.loop(), new Routes());
         this.settings =
                 new SettingsInForce.Follower(settings, inForce -> delayNs = inForce.get(StoreSettings.REPAIR_DELAY));
         this.bytesPerSecond = settings.get(StoreSettings.REPAIR_RATE);
     }
 
-    static void lead(
-            Leadership leadership, Settings settings, RootState root, ClosedSegments closed, Supplier<String> loss) {
-        Repairs repairs = new Repairs(leadership, settings, root, closed, loss);
+    void start(Supplier<String> lossMessage) {
         leadership.every(PLAN_NS, () -> {
-            repairs.closeOnDraining();
-            repairs.plan();
+            followMembers();
+            closeOnDraining();
+            if (closed.orphans() > 0 && !lossReported) {
+                LOG.error("Data is missing: {}", lossMessage.get());
+            }
+            lossReported = closed.orphans() > 0;
+            plan();
         });
-        leadership.onEnd(repairs.sessions::close);
+        copies.observe((holder, segment) -> {
+            if (copies.serves(holder.id())) {
+                storeOf(holder).tell(new StoreMessages.CopyReplaced(segment));
+            }
+        });
+        leadership.onEnd(() -> {
+            copies.observe((holder, segment) -> {});
+            sessions.close();
+        });
     }
 
     private void closeOnDraining() {
-        followMembers();
         if (members.values().stream().anyMatch(Member::draining)) {
             long[] segments = root.view().unclosedSegments().values().stream()
                     .filter(segment -> !segment.closing() && isOnDraining(segment))
@@ -110,15 +139,19 @@ final class Repairs {
     }
 
     private void followMembers() {
-        if (members != root.view().members()) {
-            members = root.view().members();
-            placement = new ReplicaPlacement(members.values(), root.faults() + 1);
-            for (Member member : members.values()) {
-                if (member.up() && !member.draining()) {
-                    leavingSinceNs.remove(member.id());
-                } else {
-                    leavingSinceNs.putIfAbsent(member.id(), leadership.loop().nowNs());
-                }
+        settings.onView(root.view());
+        members = root.view().members();
+        long passedNs = leadership.loop().nowNs() - followedNs;
+        followedNs += passedNs;
+        absences.keySet().retainAll(members.keySet());
+        for (Member member : members.values()) {
+            Absence last = absences.get(member.id());
+            if (!isPresent(member)) {
+                absences.put(member.id(), new Absence(last == null ? 0 : last.totalNs + passedNs, 0));
+            } else if (last != null && last.overNs < delayNs) {
+                absences.put(member.id(), new Absence(last.totalNs, last.overNs + passedNs));
+            } else {
+                absences.remove(member.id());
             }
         }
     }
@@ -127,12 +160,9 @@ final class Repairs {
         if (!leadership.isActive()) {
             return;
         }
-        settings.onView(root.view());
-        followMembers();
-        if (closed.orphans() > 0 && !lossReported) {
-            LOG.error("Data is missing: {}", lossMessage.get());
-        }
-        lossReported = closed.orphans() > 0;
+        members = root.view().members();
+        // Before format 3 the catalog would not take a copy in place of one that counts.
+        boolean spreads = root.view().hasFormat(3);
         List<Need> needs = new ArrayList<>();
         for (Holders group : closed.groups()) {
             List<Member> staying = group.nodes
@@ -140,7 +170,7 @@ final class Repairs {
                     .mapToObj(members::get)
                     .filter(this::isStaying)
                     .toList();
-            if (staying.size() <= root.faults()) {
+            if (spreads ? !copies.placement().isEnough(staying) : staying.size() <= root.faults()) {
                 needs.add(new Need(group, staying));
             }
         }
@@ -155,26 +185,67 @@ final class Repairs {
             if (copying.contains(need.group)) {
                 continue;
             }
-            int from = ReplicaPlacement.anywhere(need.group.nodes.hashCode() * TARGETS_FOR_A_GROUP
-                    + leadership.loop().random().nextInt(TARGETS_FOR_A_GROUP));
-            List<Member> chosen = placement.extend(need.staying, from, member -> !resting.contains(member));
-            if (chosen.size() > need.staying.size()
-                    && busy.putIfAbsent(chosen.get(need.staying.size()), need.group) == null) {
-                // At random, so that a segment that cannot be copied now does not hold up the others.
-                int index = leadership.loop().random().nextInt(need.group.size());
-                order(chosen.get(need.staying.size()), closed.get(need.group.segment(index)));
+            // At random, so that a segment that cannot be copied now does not hold up the others.
+            int index = leadership.loop().random().nextInt(need.group.size());
+            Closed segment = closed.get(need.group.segment(index));
+            Member target = target(need, segment);
+            if (target != null && busy.putIfAbsent(target, need.group) == null) {
+                order(target, segment);
             }
         }
     }
 
+    /**
+     * A broker is taken beyond its {@code retention.bytes} only if no other will do, and beyond twice that as a last resort.
+     * Before format 3 it never is, since the catalog would trim the log for it.
+     */
+    private @Nullable Member target(Need need, Closed segment) {
+        int from = ReplicaPlacement.anywhere(need.group.nodes.hashCode() * TARGETS_FOR_A_GROUP
+                + leadership.loop().random().nextInt(TARGETS_FOR_A_GROUP));
+        Predicate<Member> usable = member -> copies.counts(member.id()) && !resting.contains(member);
+        if (!root.view().hasFormat(3)) {
+            return copies.placement().next(need.staying, from, usable.and(member -> isWithin(1, member, segment)));
+        }
+        Member any = copies.placement().next(need.staying, from, usable);
+        if (any == null || isWithin(1, any, segment)) {
+            return any;
+        }
+        Predicate<Member> asGood =
+                usable.and(member -> adds(need, member, any, Member::machine) && adds(need, member, any, Member::rack));
+        Member within = copies.placement().next(need.staying, from, asGood.and(member -> isWithin(1, member, segment)));
+        if (within == null) {
+            within = copies.placement().next(need.staying, from, asGood.and(member -> isWithin(2, member, segment)));
+        }
+        return within == null ? any : within;
+    }
+
+    /** Whether a broker adds a machine or a rack to a group, if its rival does. */
+    private static boolean adds(Need need, Member member, Member rival, Function<Member, String> place) {
+        List<String> taken = need.staying.stream().map(place).toList();
+        return !taken.contains(place.apply(member)) || taken.contains(place.apply(rival));
+    }
+
+    private boolean isWithin(int limits, Member member, Closed segment) {
+        long bytes = closed.batchBytesOn(member.id()) + closed.uncountedBytesOn(member.id()) + segment.length();
+        return segment.kind() != Kind.BATCHES || bytes / limits <= retention.limitOf(member.id());
+    }
+
+    private boolean isPresent(Member member) {
+        return copies.counts(member.id()) && !member.draining();
+    }
+
     private boolean isStaying(Member member) {
-        long nowNs = leadership.loop().nowNs();
-        return nowNs - leavingSinceNs.getOrDefault(member.id(), nowNs) < delayNs;
+        Absence absence = absences.get(member.id());
+        return isPresent(member) || absence == null || absence.totalNs < delayNs;
+    }
+
+    private Session storeOf(Member broker) {
+        return sessions.to(new Endpoint(broker.address(), Service.STORE, StoreMessages.SYSTEM_LANE));
     }
 
     private void order(Member target, Closed segment) {
         long timeoutNs = ORDER_SLACK_NS + 4_000_000_000L * segment.length() / Math.min(bytesPerSecond, YIELDING_RATE);
-        sessions.to(new Endpoint(target.address(), Service.STORE, StoreMessages.SYSTEM_LANE))
+        storeOf(target)
                 .call(
                         new StoreMessages.Repair(segment.id(), segment.kind(), segment.length(), segment.mark()),
                         timeoutNs,

@@ -169,7 +169,7 @@ public final class Retention {
         return closed.batchBytesOn(node) - limit > (prepared.getAsBoolean() ? limit / GRACE_SHARE_OF_BYTES : 0);
     }
 
-    private long limitOf(int node) {
+    long limitOf(int node) {
         Settings now = inForce();
         return now.has(StoreSettings.RETENTION_BYTES) || now.values().containsKey(StoreSettings.retentionBytesKey(node))
                 ? StoreSettings.retentionBytes(now, node)

@@ -16,6 +16,7 @@ import io.weft.protocol.net.SharedQuestion;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Answers {@link Status}: from the root's leader if it answers, and otherwise from the cached view and from what the
@@ -96,27 +98,39 @@ final class StatusService {
                         .toList())));
     }
 
-    /** Only a broker knows whether it can store. Asking f+1 is enough, and more are asked only until f+1 can. */
+    /** Only a broker knows whether it can store. Those that a writer might choose are asked, and more only until enough can. */
     private void addBarredBrokers(Status.Report report, Consumer<Status.Report> onReport) {
         if (!report.ready()) {
             addUnreplayedJournals(report, onReport);
             return;
         }
-        List<Member> brokers = cluster.view().members().values().stream()
-                .filter(member -> member.takes(Role.BROKER))
+        Collection<Member> members = cluster.view().members().values();
+        ReplicaPlacement placement = new ReplicaPlacement(members, report.faults() + 1);
+        List<Member> brokers = Stream.concat(
+                        placement.extend(List.of(), 0, member -> true).stream(),
+                        members.stream().filter(member -> member.takes(Role.BROKER)))
+                .distinct()
                 .toList();
-        askForRoom(brokers, report.faults() + 1, report, onReport);
+        askForRoom(placement, brokers, report.faults() + 1, report, onReport);
     }
 
-    private void askForRoom(List<Member> brokers, int most, Status.Report report, Consumer<Status.Report> onReport) {
+    private void askForRoom(
+            ReplicaPlacement placement,
+            List<Member> brokers,
+            int most,
+            Status.Report report,
+            Consumer<Status.Report> onReport) {
         List<Member> asked = brokers.subList(0, Math.min(brokers.size(), most));
         findBarred(asked, 0, new AskRoom(), barred -> {
-            if (barred.isEmpty() || asked.size() - barred.size() > report.faults()) {
+            List<Member> withRoom = asked.stream()
+                    .filter(broker -> !barred.containsKey(broker.id()))
+                    .toList();
+            if (barred.isEmpty() || placement.isEnough(withRoom)) {
                 onReport.accept(report);
             } else if (asked.size() == brokers.size()) {
                 onReport.accept(report.notReady(describe(barred)));
             } else {
-                askForRoom(brokers, 4 * most, report, onReport);
+                askForRoom(placement, brokers, 4 * most, report, onReport);
             }
         });
     }

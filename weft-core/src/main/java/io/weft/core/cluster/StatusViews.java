@@ -1,6 +1,5 @@
 package io.weft.core.cluster;
 
-import io.weft.core.host.NodeSettings.Role;
 import io.weft.protocol.front.Status;
 import java.util.List;
 import java.util.Locale;
@@ -44,11 +43,9 @@ public final class StatusViews {
 
     /** What keeps a cluster that has a leader from taking publishes, or nothing. */
     public static String waitingFor(ClusterView view, int faults) {
-        long brokers = view.members().values().stream()
-                .filter(member -> member.takes(Role.BROKER))
-                .count();
-        if (brokers <= faults) {
-            return "more brokers: " + (faults + 1) + " must be up and not draining, and " + brokers + " are";
+        String shortfall = new ReplicaPlacement(view.members().values(), faults + 1).shortfall();
+        if (!shortfall.isEmpty()) {
+            return shortfall;
         }
         if (view.shards().isEmpty()
                 || view.shards().stream().anyMatch(shard -> !view.isUp(shard.node(), shard.incarnation()))) {

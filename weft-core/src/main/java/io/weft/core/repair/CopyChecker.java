@@ -5,8 +5,10 @@ import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.host.Disk;
 import io.weft.core.host.StoredRecords;
 import io.weft.core.replica.Copy;
+import io.weft.core.replica.DiskLoops;
 import io.weft.core.replica.LocalCopies;
 import io.weft.core.replica.SegmentFiles;
+import io.weft.protocol.wire.Done;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 
@@ -29,9 +31,27 @@ public final class CopyChecker {
     /**
      * Checks the next run of records below a length, and the header with the first. Returns the offset after the run.
      *
-     * @throws IOException if the file cannot be opened, which says nothing about the copy
+     * @throws IOException if no file can be opened now, which says nothing about the copy
      */
     int check(long segment, int length, int offset) throws IOException {
+        return blamingTheFile(() -> checkOnce(segment, length, offset), BAD);
+    }
+
+    /** A failure is the file's own if it comes again after the disk has been found working, and the process to have handles. */
+    private <T> T blamingTheFile(DiskLoops.Work<T> work, T bad) throws IOException {
+        try {
+            return work.run();
+        } catch (IOException first) {
+            localCopies.probe().run();
+            try {
+                return work.run();
+            } catch (IOException again) {
+                return bad;
+            }
+        }
+    }
+
+    private int checkOnce(long segment, int length, int offset) throws IOException {
         if (offset == 0) {
             localCopies.closeIfIdle(segment);
         }
@@ -52,15 +72,10 @@ public final class CopyChecker {
         }
     }
 
-    private int check(Disk.Reader file, long segment, int length, int offset) {
-        try {
-            if (offset == 0 && SegmentFiles.readHeader(file) != segment) {
-                return BAD;
-            }
-        } catch (IOException e) {
-            return BAD;
-        }
-        int intact = StoredRecords.intactRun(file, allocator, SegmentFiles.HEADER_BYTES, segment, offset, length);
+    private int check(Disk.Reader file, long segment, int length, int offset) throws IOException {
+        int intact = offset == 0 && SegmentFiles.readHeader(file) != segment
+                ? 0
+                : StoredRecords.intactRun(file, allocator, SegmentFiles.HEADER_BYTES, segment, offset, length);
         return intact == 0 ? BAD : offset + intact;
     }
 
@@ -82,6 +97,26 @@ public final class CopyChecker {
      * since its size says nothing: it may be from an old disk, and end in another segment's bytes.
      */
     boolean seal(Closed segment) throws IOException {
+        return blamingTheFile(() -> sealOnce(segment), false);
+    }
+
+    /** Seals a copy that has been read through. What was read may have been only in memory, if its writer crashed. */
+    Done adopt(Closed segment) throws IOException {
+        Copy copy = localCopies.pin(segment.id());
+        if (copy == null) {
+            throw new IOException("segment " + segment.id() + " was deleted meanwhile");
+        }
+        try {
+            localCopies.open(copy).sync();
+            localCopies.seal(copy, segment.length());
+            localCopies.syncFolder();
+            return new Done();
+        } finally {
+            localCopies.unpin(copy);
+        }
+    }
+
+    private boolean sealOnce(Closed segment) throws IOException {
         Copy copy = localCopies.pin(segment.id());
         if (copy == null) {
             return false;

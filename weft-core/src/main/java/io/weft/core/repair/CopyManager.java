@@ -2,6 +2,7 @@ package io.weft.core.repair;
 
 import io.weft.core.catalog.CatalogMessages.AskCopies;
 import io.weft.core.catalog.CatalogMessages.AskFates;
+import io.weft.core.catalog.CatalogMessages.AskWanted;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CatalogMessages.CopiesMissing;
 import io.weft.core.catalog.CatalogMessages.Fates;
@@ -16,12 +17,15 @@ import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * and is the only one to delete any.
  *
  * <p>A copy is deleted for one of two reasons. Its segment is gone, which is final, so it does not matter how old the
- * news is. Or the catalog has answered this node's own command that f+1 others hold it, and no repair of it has run here
+ * news is. Or the catalog has answered this node's own command that enough others hold it, and no repair or offer of it has run here
  * since that command was sent. The keeper does one step at a time, and every step can be done again.
  */
 public final class CopyManager {
@@ -43,6 +47,7 @@ public final class CopyManager {
     private final LocalCopies localCopies;
     private final CopyChecker checker;
     private final DiskLoops disk;
+    private final DiskWatch watch;
     private final long retentionBytes;
     private final Holdings listed = new Holdings();
     /** Copies whose fate has not been asked, or was not decided. */
@@ -50,7 +55,11 @@ public final class CopyManager {
 
     private final LongLinkedOpenHashSet unlisted = new LongLinkedOpenHashSet();
     private final LongLinkedOpenHashSet missing = new LongLinkedOpenHashSet();
-    /** The segments that a repair or a deletion is under way for, which shuts out the other. */
+    /** Unlisted copies that the catalog would list, and which wait to be read through and offered. */
+    private final Long2ObjectLinkedOpenHashMap<Closed> wanted = new Long2ObjectLinkedOpenHashMap<>();
+    /** Those that failed that reading, and are not offered again. */
+    private final LongLinkedOpenHashSet unfit = new LongLinkedOpenHashSet();
+    /** The segments that a repair, an offer or a deletion is under way for, which shuts out the others. */
     private final LongLinkedOpenHashSet claimed = new LongLinkedOpenHashSet();
 
     private Replica self = new Replica(0, 0);
@@ -67,11 +76,17 @@ public final class CopyManager {
 
     /** {@code disk} has one loop, so files are renamed in the order of asking. */
     public CopyManager(
-            Cluster cluster, LocalCopies localCopies, CopyChecker checker, DiskLoops disk, long retentionBytes) {
+            Cluster cluster,
+            LocalCopies localCopies,
+            CopyChecker checker,
+            DiskLoops disk,
+            DiskWatch watch,
+            long retentionBytes) {
         this.cluster = cluster;
         this.localCopies = localCopies;
         this.checker = checker;
         this.disk = disk;
+        this.watch = watch;
         this.retentionBytes = retentionBytes;
         this.nextFloorsNs = cluster.loop().nowNs();
         this.nextShedNs = nextFloorsNs;
@@ -83,6 +98,10 @@ public final class CopyManager {
     /** The copies that the catalog lists, as far as this node knows. */
     Holdings listed() {
         return listed;
+    }
+
+    boolean isInventoried() {
+        return inventoried;
     }
 
     Turn nextTurn() {
@@ -100,6 +119,28 @@ public final class CopyManager {
         if (whole) {
             missing.remove(segment);
             unlisted.remove(segment);
+            unfit.remove(segment);
+            unsettled.add(segment);
+        }
+    }
+
+    /** Claims the next copy that is to be offered to the catalog, if there is one. */
+    @Nullable
+    Closed claimWanted() {
+        while (!wanted.isEmpty()) {
+            Closed segment = wanted.removeFirst();
+            if (claim(segment.id())) {
+                return segment;
+            }
+            unsettled.add(segment.id());
+        }
+        return null;
+    }
+
+    void onOfferEnded(long segment, boolean whole) {
+        onRepairEnded(segment, whole);
+        if (!whole) {
+            unfit.add(segment);
             unsettled.add(segment);
         }
     }
@@ -112,8 +153,10 @@ public final class CopyManager {
     }
 
     /** Asks again about a listed copy, which may have been moved to another node. */
-    void reconsider(long segment) {
-        unsettled.add(segment);
+    public void reconsider(long segment) {
+        if (localCopies.has(segment)) {
+            unsettled.add(segment);
+        }
     }
 
     private void tick() {
@@ -129,7 +172,6 @@ public final class CopyManager {
                     done -> tending = false,
                     failure -> {
                         tending = false;
-                        unsettled.addAll(LongArrayList.wrap(trimmed));
                         warn(failure);
                     });
         }
@@ -144,19 +186,25 @@ public final class CopyManager {
             inventoried = false;
             inventoryAt = 0;
             listed.clear();
+            unfit.clear();
             unsettled.addAll(LongArrayList.wrap(localCopies.segments()));
         }
         unsettled.addAll(LongArrayList.wrap(localCopies.takeCreated()));
         long nowNs = cluster.loop().nowNs();
         ClusterView view = cluster.view();
         busy = false;
+        if (!watch.works()) {
+            return;
+        }
         if (!missing.isEmpty()) {
             reportMissing();
         } else if (!inventoried) {
             ask(new AskCopies(self, inventoryAt), page -> onInventoryPage(page.copies()));
-        } else if (!unlisted.isEmpty() && nowNs - nextShedNs >= 0) {
+        } else if (!unlisted.isEmpty()
+                && nowNs - nextShedNs >= 0
+                && !cluster.self().departing()) {
             nextShedNs = nowNs + ASK_AGAIN_NS;
-            shed();
+            sortUnlisted();
         } else {
             long[] closed = first(
                     unsettled,
@@ -206,9 +254,29 @@ public final class CopyManager {
         });
     }
 
-    private void shed() {
-        unlisted.removeIf((long segment) -> !localCopies.has(segment));
+    /**
+     * An unlisted copy is offered if the catalog wants it, and otherwise deleted once the catalog allows that. A node that is
+     * stopping leaves that for its return.
+     */
+    private void sortUnlisted() {
+        unlisted.removeIf((long segment) -> !localCopies.has(segment) || wanted.containsKey(segment));
+        unfit.removeIf((long segment) -> !localCopies.has(segment));
         long[] asked = first(unlisted, segment -> !claimed.contains(segment));
+        if (!cluster.view().hasFormat(3)) {
+            shed(asked);
+            return;
+        }
+        long[] fit =
+                Arrays.stream(asked).filter(segment -> !unfit.contains(segment)).toArray();
+        ask(new AskWanted(self.node(), fit), page -> {
+            page.copies().forEach(segment -> wanted.put(segment.id(), segment));
+            shed(Arrays.stream(asked)
+                    .filter(segment -> !wanted.containsKey(segment) && !claimed.contains(segment))
+                    .toArray());
+        });
+    }
+
+    private void shed(long[] asked) {
         claimed.addAll(LongArrayList.wrap(asked));
         Runnable end = () -> {
             for (long segment : asked) {
@@ -266,7 +334,7 @@ public final class CopyManager {
         });
     }
 
-    private Done discard(long[] segments) throws IOException {
+    private Done discard(long[] segments) {
         for (long segment : segments) {
             localCopies.discard(segment);
         }

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The closed segments that a broker holds, by id and by mark, so that trimming looks only at those that go. */
@@ -15,8 +16,15 @@ final class Holdings {
     private final Long2ObjectSortedMap<Closed> byId = new Long2ObjectAVLTreeMap<>();
     private final NavigableSet<Closed> byMark = new TreeSet<>(
             Comparator.comparing(Closed::kind).thenComparingLong(Closed::mark).thenComparingLong(Closed::id));
+    private long batchBytes;
+
+    long batchBytes() {
+        return batchBytes;
+    }
 
     void add(Closed segment) {
+        remove(segment.id());
+        batchBytes += segment.kind() == Kind.BATCHES ? segment.length() : 0;
         byId.put(segment.id(), segment);
         byMark.add(segment);
     }
@@ -25,11 +33,13 @@ final class Holdings {
         Closed removed = byId.remove(segment);
         if (removed != null) {
             byMark.remove(removed);
+            batchBytes -= removed.kind() == Kind.BATCHES ? removed.length() : 0;
         }
     }
 
     void clear() {
         byId.clear();
+        batchBytes = 0;
         byMark.clear();
     }
 
@@ -43,6 +53,15 @@ final class Holdings {
     Closed after(long segment) {
         Long2ObjectSortedMap<Closed> later = byId.tailMap(segment + 1);
         return later.isEmpty() ? null : byId.get(later.firstLongKey());
+    }
+
+    /** The id of any one segment, or 0 if there is none. */
+    long pick(RandomGenerator random) {
+        return byId.keySet()
+                .longStream()
+                .skip(random.nextInt(Math.max(1, byId.size())))
+                .findFirst()
+                .orElse(0);
     }
 
     boolean hasSystemSegments() {

@@ -39,6 +39,9 @@ public final class Repairer {
     private static final int MOST_STEP_BYTES = 2 << 20;
     private static final long FETCH_TIMEOUT_NS = 5_000_000_000L;
 
+    /** Repair leaves publishers room for this fraction of what the broker holds. */
+    private static final int PUBLISHERS_SHARE = 16;
+
     private final Cluster cluster;
     private final Loop loop;
     private final LocalCopies localCopies;
@@ -109,14 +112,23 @@ public final class Repairer {
                     Done::new,
                     done -> onDisk(bulkDisk, () -> checker.isIntact(segment), intact -> {
                         if (intact) {
-                            onDisk(managerDisk, this::keepOld, kept -> report());
+                            onDisk(managerDisk, () -> checker.adopt(segment), kept -> report());
                         } else {
-                            onDisk(bulkDisk, () -> localCopies.create(segment.id(), use, true), copy -> {
+                            long heldBytes = manager.listed().batchBytes();
+                            onDisk(bulkDisk, () -> create(heldBytes), copy -> {
                                 making = copy;
                                 fetch(copy, 0);
                             });
                         }
                     }));
+        }
+
+        /** A copy that replaces a damaged one here takes no more room in the end, so it may use the reserve meanwhile. */
+        private Copy create(long heldBytes) throws IOException {
+            if (!localCopies.has(segment.id())) {
+                localCopies.requireSpare(segment.length() + heldBytes / PUBLISHERS_SHARE);
+            }
+            return localCopies.create(segment.id(), use, true);
         }
 
         private void fetch(Copy copy, int offset) {
@@ -181,31 +193,15 @@ public final class Repairer {
                     Disk.File file = localCopies.open(copy);
                     file.write(0, SegmentFiles.header(segment.id()));
                     file.sync();
-                    localCopies.discard(segment.id());
                 } catch (IOException e) {
                     localCopies.abandon(copy);
                     throw e;
                 }
+                localCopies.discard(segment.id());
                 localCopies.onSynced(copy, segment.length());
                 if (!localCopies.add(copy)) {
                     throw new IOException("a late append took the place of segment " + segment.id());
                 }
-                localCopies.seal(copy, segment.length());
-                localCopies.syncFolder();
-                return new Done();
-            } finally {
-                localCopies.unpin(copy);
-            }
-        }
-
-        /** What was read back may have been only in memory, if the process that wrote it crashed. */
-        private Done keepOld() throws IOException {
-            Copy copy = localCopies.pin(segment.id());
-            if (copy == null) {
-                throw new IOException("segment " + segment.id() + " was deleted meanwhile");
-            }
-            try {
-                localCopies.open(copy).sync();
                 localCopies.seal(copy, segment.length());
                 localCopies.syncFolder();
                 return new Done();

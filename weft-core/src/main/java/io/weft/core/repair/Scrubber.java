@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Copies that a reader has complained about go first, at the rate of repair. A complaint alone changes nothing. Next
  * come the copies that have stayed open since the last pass over open ones, for half of the time at most. The rest goes to
- * closed copies, round and round. On a busy broker a round stops short of the last few GiB written, which leaves the disk
+ * closed copies, round and round. The first round starts anywhere, so that frequent restarts leave no copy out for good. On a busy broker a round stops short of the last few GiB written, which leaves the disk
  * to the writers until those copies are older.
  */
 public final class Scrubber {
@@ -59,9 +59,17 @@ public final class Scrubber {
     /** The last segment that this round has begun. */
     private long roundAt;
 
+    private Round round = Round.NONE;
+
     private long nextRoundNs;
     private long writtenBytes;
     private long writtenNs;
+
+    private enum Round {
+        NONE,
+        FIRST,
+        WHOLE
+    }
 
     /** The reading of one copy, as far as it went when that began. */
     private static final class Check {
@@ -151,8 +159,12 @@ public final class Scrubber {
     }
 
     private @Nullable Check nextOfRound() {
-        if (loop.nowNs() - nextRoundNs < 0) {
+        if (loop.nowNs() - nextRoundNs < 0 || !manager.isInventoried()) {
             return null;
+        }
+        if (round == Round.NONE) {
+            round = Round.FIRST;
+            roundAt = manager.listed().pick(loop.random()) - 1;
         }
         Closed next = manager.listed().after(roundAt);
         if (next != null && !(isBusy() && localCopies.isRecent(next.id()))) {
@@ -160,7 +172,8 @@ public final class Scrubber {
             return begin(next.id());
         }
         roundAt = 0;
-        nextRoundNs = loop.nowNs() + BETWEEN_ROUNDS_NS;
+        nextRoundNs = loop.nowNs() + (round == Round.FIRST ? 0 : BETWEEN_ROUNDS_NS);
+        round = Round.WHOLE;
         return null;
     }
 
@@ -202,7 +215,7 @@ public final class Scrubber {
         loop.schedule(Math.max(LEAST_PAUSE_NS, pauseNs), this::step);
     }
 
-    /** The process may merely be out of file handles, so the copy is left for the next round. */
+    /** The disk has failed or the process is out of file handles. That is for the {@link DiskWatch}, and no fault of this copy. */
     private void onUnopened(Check check) {
         finish(check);
         loop.schedule(IDLE_NS, this::step);

@@ -2,10 +2,8 @@ package io.weft.core.replica;
 
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.BackgroundBudget;
-import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.replica.FreeFiles.Use;
 import io.weft.core.segment.SegmentInfo;
@@ -47,7 +45,6 @@ public final class AppendLane {
 
     private static final Logger LOG = LoggerFactory.getLogger(AppendLane.class);
     private static final int DISK_LOOPS = 6;
-    private static final String TEST_FILE = "write-test";
 
     /** A session is not read while one of its segments has this much waiting for the disk, or any beyond the node's share. */
     private static final int MAX_WAITING_BYTES = 16 << 20;
@@ -69,7 +66,6 @@ public final class AppendLane {
     private final LocalCopies localCopies;
     private final Use use;
     private final MemoryShare memory;
-    private final Disk folder;
     private final DiskLoops disks;
     private final Timer syncTime;
     private final BackgroundBudget.Signal delays;
@@ -77,7 +73,6 @@ public final class AppendLane {
     private final Long2ObjectLinkedOpenHashMap<Appender> appenders = new Long2ObjectLinkedOpenHashMap<>();
     private final List<Appender> due = new ArrayList<>();
     private final @Nullable GroupCommit group;
-    private boolean hasFailed;
     /** The bytes that have arrived, halved every {@link #HALF_LIFE_NS}. */
     private long recentBytes;
 
@@ -89,7 +84,6 @@ public final class AppendLane {
         this.localCopies = localCopies;
         this.use = use;
         this.memory = host.memory().share(MemoryUse.APPENDS);
-        this.folder = host.disk();
         this.disks = new DiskLoops(host, cluster.loop(), name + "-disk", DISK_LOOPS);
         this.syncTime = host.metrics().timer("weft.store.sync", "use", use == Use.BATCHES ? "batches" : "system");
         this.delays = host.background().signal();
@@ -156,29 +150,20 @@ public final class AppendLane {
         return recentBytes < MAX_JOURNAL_RATE * 2 * HALF_LIFE_NS / 1_000_000_000L;
     }
 
+    /** A disk that has failed counts as having room only once it has synced a write again. */
     private void onAskRoom(StoreMessages.AskRoom request, Reply<Done> reply) {
-        boolean inDoubt = hasFailed;
+        String fault = localCopies.probe().fault();
+        if (fault != null) {
+            reply.fail(failure(new IOException(fault)));
+            return;
+        }
         disks.submit(
                 () -> {
                     localCopies.requireRoom(use);
-                    if (inDoubt) {
-                        tryWriting();
-                    }
                     return new Done();
                 },
-                done -> {
-                    hasFailed &= !inDoubt;
-                    reply.send(done);
-                },
+                reply::send,
                 cause -> reply.fail(failure(cause)));
-    }
-
-    /** A disk that has failed counts as having room only once it has synced a write again. */
-    private void tryWriting() throws IOException {
-        try (Disk.File file = folder.open(TEST_FILE)) {
-            file.write(0, Unpooled.wrappedBuffer(new byte[1]));
-            file.sync();
-        }
     }
 
     /** Readers go to a segment's first replica while it keeps up, so only that one spends memory on batches. */
@@ -346,7 +331,9 @@ public final class AppendLane {
                 close();
             } else if (failure != null) {
                 LOG.warn("Refusing appends to segment {}: {}", segment, failure.getMessage());
-                hasFailed |= !(failure instanceof FreeFiles.FullException);
+                if (!(failure instanceof FreeFiles.FullException)) {
+                    localCopies.probe().doubt();
+                }
                 end(failure(failure));
             } else {
                 long nowNs = cluster.loop().nowNs();

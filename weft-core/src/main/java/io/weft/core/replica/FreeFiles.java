@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The files that wait for a segment, and the disk's free space. Any loop that may block can call it.
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * seconds if none is being reused, and at once if space runs short.
  */
 public final class FreeFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(FreeFiles.class);
     private static final int EMPTY_FILES = 4;
     private static final int MAX_USED_FILES = 32;
     private static final long MAX_MARGIN_BYTES = 4 << 20;
@@ -45,7 +48,7 @@ public final class FreeFiles {
     /** An open file that no segment uses. */
     record Free(String name, Disk.File file, long bytes, boolean cached, long sinceNs) {}
 
-    /** Who wants space. Batches leave all of the reserve, repair leaves half, and the rest a quarter, for the root's log. */
+    /** Who wants space. Batches leave all of the reserve, copies that are made again leave half, and the rest a quarter, for the root's log. */
     public enum Use {
         BATCHES,
         REPAIR,
@@ -156,9 +159,38 @@ public final class FreeFiles {
         }
     }
 
-    void delete(Free free) throws IOException {
-        free.file.close();
-        disk.delete(free.name);
+    /** Throws {@link FullException} unless so many bytes would leave publishers room beyond the reserve. It claims nothing. */
+    void requireSpare(long bytes) throws IOException {
+        long reusableBytes;
+        synchronized (this) {
+            reusableBytes = used.stream().mapToLong(Free::bytes).sum();
+        }
+        if (disk.freeBytes() + reusableBytes - bytes < reservedBytes + 2 * marginBytes) {
+            throw new FullException();
+        }
+    }
+
+    void delete(Free free) {
+        close(free.file);
+        delete(free.name);
+    }
+
+    /** For a file whose bytes no longer matter. */
+    static void close(Disk.File file) {
+        try {
+            file.close();
+        } catch (IOException e) {
+            LOG.warn("Cannot close a file: {}", e.toString());
+        }
+    }
+
+    /** A file that cannot be deleted costs its space, and the next start tries again. */
+    void delete(String name) {
+        try {
+            disk.delete(name);
+        } catch (IOException e) {
+            LOG.warn("Cannot delete the file {}: {}", name, e.toString());
+        }
     }
 
     private Free create() throws IOException {

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  * <p>It has two files, and turns to the other when one is full or half a second old. A checkpoint then syncs the copies that
  * the file has entries for. A file is overwritten only after its checkpoint has succeeded, so every confirmed byte is always
  * durable in the journal or in its copy. After a failed checkpoint the journal takes nothing more until the node restarts.
+ * A file that a commit has failed in may be gone or have a bad block, so it is made anew after its checkpoint.
  *
  * <p>It belongs to the lane's loop. Between {@link #begin} and {@link #end}, whichever loop commits has it.
  */
@@ -59,6 +60,7 @@ final class Journal {
 
     private boolean committing;
     private boolean mustTurn;
+    private boolean unfit;
     private boolean stopped;
 
     Journal(Host host, Cluster cluster, LocalCopies localCopies, DiskLoops disks, int lane) {
@@ -115,10 +117,15 @@ final class Journal {
             localCopies.claim(length - fileBytes[half], Use.BATCHES);
             fileBytes[half] = length;
         }
-        if (file == null) {
-            file = folder.overwrite(JournalFiles.name(lane, half));
+        try {
+            if (file == null) {
+                file = folder.overwrite(JournalFiles.name(lane, half));
+            }
+            file.appendAndSync(pieces);
+        } catch (IOException e) {
+            unfit = true;
+            throw e;
         }
-        file.appendAndSync(pieces);
     }
 
     void end(boolean failed) {
@@ -146,7 +153,10 @@ final class Journal {
                         folder.syncFolder();
                         return new Done();
                     },
-                    done -> created = true,
+                    done -> {
+                        created = true;
+                        creating = false;
+                    },
                     failure -> creating = false);
         }
     }
@@ -157,24 +167,37 @@ final class Journal {
         }
         Disk.Appender full = file;
         Set<Copy> written = copies;
+        String doomed = unfit ? JournalFiles.name(lane, half) : null;
+        unfit = false;
         file = null;
         copies = new LinkedHashSet<>();
         half ^= 1;
         length = 0;
         mustTurn = false;
         checkpointing = true;
-        disks.submit(() -> checkpoint(full, written), done -> checkpointing = false, failure -> {
-            LOG.warn("The journal is not used until this node restarts: {}", failure.getMessage());
-            stopped = true;
-        });
+        disks.submit(
+                () -> checkpoint(full, written, doomed),
+                done -> {
+                    checkpointing = false;
+                    created &= doomed == null;
+                    create();
+                },
+                failure -> {
+                    LOG.warn("The journal is not used until this node restarts: {}", failure.getMessage());
+                    stopped = true;
+                });
     }
 
-    private Done checkpoint(Disk.@Nullable Appender full, Set<Copy> written) throws IOException {
+    private Done checkpoint(Disk.@Nullable Appender full, Set<Copy> written, @Nullable String doomed)
+            throws IOException {
         if (full != null) {
             full.close();
         }
         for (Copy copy : written) {
             localCopies.checkpoint(copy);
+        }
+        if (doomed != null) {
+            folder.delete(doomed);
         }
         return new Done();
     }

@@ -7,13 +7,17 @@ import io.weft.core.replica.FreeFiles.Free;
 import io.weft.core.replica.FreeFiles.Use;
 import io.weft.core.segment.SegmentInfo;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The copies that this node has, shared by the loops that append, serve and tend them.
@@ -22,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * methods that throw no {@link IOException} never block. Only the keeper's disk loop renames files.
  */
 public final class LocalCopies {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalCopies.class);
+
     /** Files beyond this many are closed, oldest first, unless they are pinned. */
     private static final int MAX_OPEN_FILES = 128;
 
@@ -30,18 +36,23 @@ public final class LocalCopies {
 
     private final Disk disk;
     private final FreeFiles freeFiles;
+    private final DiskProbe probe;
     private final Long2ObjectLinkedOpenHashMap<Copy> copies = new Long2ObjectLinkedOpenHashMap<>();
     private final Set<Copy> opened = new LinkedHashSet<>();
     private final Set<Copy> unsealed = new LinkedHashSet<>();
     private final List<Copy> discarded = new ArrayList<>();
+    /** Discarded copies whose files are not fit for reuse, and only wait to be closed. */
+    private final List<Copy> dropped = new ArrayList<>();
+
     private List<Copy> created = new ArrayList<>();
     private volatile long writtenBytes;
     private volatile long cachedBytes;
 
-    /** Reads the folder. */
+    /** Reads the folder. A file whose header cannot be read is left alone, so its copy is missing. */
     public LocalCopies(Disk disk, Settings settings) throws IOException {
         this.disk = disk;
         this.freeFiles = new FreeFiles(disk, settings);
+        this.probe = new DiskProbe(disk);
         List<String> names = disk.list();
         for (String name : names.stream().filter(SegmentFiles::isSealedName).toList()) {
             Copy copy = new Copy(SegmentFiles.number(name), name, Integer.MAX_VALUE);
@@ -53,9 +64,17 @@ public final class LocalCopies {
             long segment;
             try (Disk.File file = disk.open(name)) {
                 segment = SegmentFiles.readHeader(file);
+            } catch (SegmentFiles.LaterVersionException e) {
+                throw e;
+            } catch (IOException e) {
+                LOG.warn(
+                        "Cannot read the file {}, so its copy will be made again from the others: {}",
+                        name,
+                        e.toString());
+                continue;
             }
             if (segment == SegmentFiles.NO_SEGMENT || copies.containsKey(segment)) {
-                disk.delete(name);
+                freeFiles.delete(name);
             } else {
                 copies.put(segment, new Copy(segment, name, Integer.MAX_VALUE));
             }
@@ -245,10 +264,17 @@ public final class LocalCopies {
         }
     }
 
-    /** Gives a pinned copy its final name, and the disk what is left over in its file. */
+    /**
+     * Gives a pinned copy its final name, and the disk what is left over in its file. If the name cannot be had, as on a full
+     * disk, the copy counts under its old one, and the next start finds it by its header.
+     */
     public void seal(Copy copy, int length) throws IOException {
         Disk.File file = open(copy);
-        rename(copy, SegmentFiles.sealedName(copy.segment));
+        // A file that somebody has deleted can still be read through its handle, but is no copy.
+        if (!rename(copy, SegmentFiles.sealedName(copy.segment)) && !disk.list().contains(copy.name)) {
+            remove(copy, dropped);
+            throw new FileNotFoundException(copy.name);
+        }
         long keptBytes;
         synchronized (this) {
             // Bytes that another loop is sending must stay, even beyond the segment's end.
@@ -263,32 +289,31 @@ public final class LocalCopies {
         }
     }
 
-    /** Takes a copy off the local copies. Its name is free at once, and its file once nobody has it pinned. */
-    public void discard(long segment) throws IOException {
+    /**
+     * Takes a copy off the local copies. Its name is free at once, and its file once nobody has it pinned. A file that cannot be
+     * opened or renamed is deleted, which needs no space.
+     */
+    public void discard(long segment) {
         Copy copy = pin(segment);
         if (copy != null) {
-            try {
-                open(copy);
-                rename(copy, freeFiles.newName());
-                synchronized (this) {
-                    copies.remove(segment);
-                    opened.remove(copy);
-                    unsealed.remove(copy);
-                    discarded.add(copy);
-                }
-            } finally {
-                unpin(copy);
+            if (canOpen(copy) && rename(copy, freeFiles.newName())) {
+                remove(copy, discarded);
+            } else {
+                remove(copy, dropped);
+                freeFiles.delete(copy.name);
             }
+            unpin(copy);
+            closeDropped();
             if (discardedCount() >= MAX_OPEN_FILES) {
-                for (Free free : takeDiscarded(0)) {
-                    freeFiles.delete(free);
-                }
+                takeDiscarded(0).forEach(freeFiles::delete);
             }
         }
     }
 
     /** Frees the files of discarded copies, and keeps the number of open and free files within bounds. */
     public void tend(long nowNs) throws IOException {
+        closeDropped();
+        closeExcess();
         List<Free> freed = takeDiscarded(nowNs);
         try {
             if (!freed.isEmpty()) {
@@ -296,12 +321,9 @@ public final class LocalCopies {
             }
         } catch (IOException e) {
             // A file that could not be blanked is not fit for reuse.
-            for (Free free : freed) {
-                freeFiles.delete(free);
-            }
+            freed.forEach(freeFiles::delete);
         }
         freeFiles.tend(nowNs);
-        closeExcess();
     }
 
     Disk folder() {
@@ -315,6 +337,16 @@ public final class LocalCopies {
     /** Fails exactly when an append would, so what writers and status are told is what happens. */
     void requireRoom(Use use) throws IOException {
         freeFiles.claim(0, use);
+        probe.runIfDoubted();
+    }
+
+    /** Fails unless so many more bytes would leave publishers room. */
+    public void requireSpare(long bytes) throws IOException {
+        freeFiles.requireSpare(bytes);
+    }
+
+    public DiskProbe probe() {
+        return probe;
     }
 
     /** The segments of the copies that have been added since the last call. */
@@ -340,32 +372,45 @@ public final class LocalCopies {
         return writtenBytes;
     }
 
-    private void rename(Copy copy, String name) throws IOException {
+    private boolean rename(Copy copy, String name) {
         synchronized (copy) {
-            if (!copy.name.equals(name)) {
-                try {
+            try {
+                if (!copy.name.equals(name)) {
                     disk.rename(copy.name, name);
-                } catch (IOException e) {
-                    forgetIfVanished(copy);
-                    throw e;
+                    copy.name = name;
                 }
-                copy.name = name;
+                return true;
+            } catch (IOException e) {
+                LOG.warn("Cannot rename the file of segment {}: {}", copy.segment, e.toString());
+                return false;
             }
         }
     }
 
-    /** A file that somebody has deleted can still be read through its handle, but is no copy. */
-    private void forgetIfVanished(Copy copy) {
+    private boolean canOpen(Copy copy) {
         try {
-            if (!disk.list().contains(copy.name)) {
-                synchronized (this) {
-                    copies.remove(copy.segment);
-                    unsealed.remove(copy);
-                }
-            }
+            open(copy);
+            return true;
         } catch (IOException e) {
-            throw new IllegalStateException("the folder of segments is gone or unreadable: check the disk", e);
+            return false;
         }
+    }
+
+    private synchronized void remove(Copy copy, List<Copy> into) {
+        copies.remove(copy.segment);
+        opened.remove(copy);
+        unsealed.remove(copy);
+        into.add(copy);
+    }
+
+    private void closeDropped() {
+        List<Copy> idle;
+        synchronized (this) {
+            idle = dropped.stream().filter(copy -> copy.pins == 0).toList();
+            dropped.removeAll(idle);
+            idle.forEach(opened::remove);
+        }
+        idle.stream().map(copy -> copy.file).filter(Objects::nonNull).forEach(FreeFiles::close);
     }
 
     /** Closes a copy's file unless it is in use, so that the next read sees what the folder holds now. */

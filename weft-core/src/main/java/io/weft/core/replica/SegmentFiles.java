@@ -25,6 +25,15 @@ public final class SegmentFiles {
     private static final Pattern OPEN = Pattern.compile("\\d{1,18}\\.open");
     private static final Pattern SEALED = Pattern.compile("\\d{1,18}\\.segment");
 
+    /** The file is whole, and this release cannot read it. */
+    static final class LaterVersionException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        LaterVersionException() {
+            super("a segment file is from a later version of Weft: run that version");
+        }
+    }
+
     private SegmentFiles() {}
 
     static String openName(long number) {
@@ -64,7 +73,7 @@ public final class SegmentFiles {
             return NO_SEGMENT;
         }
         if (header.getInt(Records.HEADER_BYTES) != VERSION) {
-            throw new IOException("a segment file is from a later version of Weft: run that version");
+            throw new LaterVersionException();
         }
         return header.getLong(Records.HEADER_BYTES + Integer.BYTES);
     }

@@ -6,6 +6,7 @@ import io.weft.core.cluster.MemberMessages.DeclareDead;
 import io.weft.core.cluster.MemberMessages.Depart;
 import io.weft.core.cluster.MemberMessages.Join;
 import io.weft.core.cluster.MemberMessages.Joined;
+import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.cluster.Tree;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
@@ -19,6 +20,7 @@ import io.weft.protocol.wire.Wire;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -250,19 +252,42 @@ final class Members implements RootPart {
 
     private Done drain(Drain command) {
         Member member = member(command.node());
-        if (command.draining() && member.takes(Role.BROKER) && others(member, Role.BROKER) <= machine.faults()) {
+        if (command.draining() && !isDrained(member.id())) {
+            checkCanDrain(member);
+        }
+        notes.computeIfPresent(member.id(), (id, note) -> new Note(id, note.process, command.draining()));
+        setDraining(member, member.with(member.incarnation(), member.up(), command.draining()));
+        return new Done();
+    }
+
+    /**
+     * Before format 3, voters check only a node that is up and not stopping, and count no machines. Nor do machines count for a
+     * node that is down, since draining the nodes of a dead machine is how a cluster goes on without it.
+     */
+    private void checkCanDrain(Member member) {
+        boolean strict = machine.view().hasFormat(3);
+        Predicate<Role> isNeededAs = strict ? member::has : member::takes;
+        if (isNeededAs.test(Role.BROKER) && others(member, Role.BROKER) <= machine.faults()) {
             throw new Refusal(
                     Failure.Code.INVALID,
                     "without node " + member.id() + " there are too few brokers for " + (machine.faults() + 1)
                             + " copies: add a broker first");
         }
-        if (command.draining() && member.takes(Role.SEQUENCER) && others(member, Role.SEQUENCER) == 0) {
+        if (isNeededAs.test(Role.SEQUENCER) && others(member, Role.SEQUENCER) == 0) {
             throw new Refusal(
                     Failure.Code.INVALID, "node " + member.id() + " is the last sequencer: add another first");
         }
-        notes.computeIfPresent(member.id(), (id, note) -> new Note(id, note.process, command.draining()));
-        setDraining(member, member.with(member.incarnation(), member.up(), command.draining()));
-        return new Done();
+        if (strict && member.up() && member.has(Role.BROKER)) {
+            Map<Integer, Member> left = new TreeMap<>(machine.view().members());
+            left.remove(member.id());
+            String shortfall = new ReplicaPlacement(left.values(), machine.faults() + 1).shortfall();
+            if (!shortfall.isEmpty()) {
+                throw new Refusal(
+                        Failure.Code.INVALID,
+                        "without node " + member.id() + " publishers would wait for " + shortfall
+                                + ". Start the brokers that are down, or drain those first");
+            }
+        }
     }
 
     private long others(Member member, Role role) {

@@ -41,6 +41,10 @@ public final class StoreMessages {
     /** {@code end} is the offset that was asked about if there is no good record there. */
     public record Intact(int end) {}
 
+    /** The root's leader says that another broker's copy has taken the place of this one's. It needs format 3. */
+    @Tag(0x713BB1AB)
+    public record CopyReplaced(long segment) {}
+
     /** The root's leader asks a broker to copy a closed segment. The answer comes once the catalog lists the copy. */
     @Tag(0x91B10BAD)
     public record Repair(long segment, Kind kind, int length, long mark) implements Request<Done> {}

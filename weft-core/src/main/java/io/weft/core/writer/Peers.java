@@ -1,9 +1,9 @@
 package io.weft.core.writer;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.weft.core.catalog.ReplicaPlacement;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.Member;
+import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.segment.StoreMessages;

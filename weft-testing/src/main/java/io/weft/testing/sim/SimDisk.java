@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /** A machine's disk and the faults that it can suffer. Paths start with {@code data/} or {@code root/}. */
@@ -25,6 +26,16 @@ public final class SimDisk {
     private boolean greedy;
     private boolean garbles;
     private boolean forgets;
+    private BiPredicate<Operation, String> fails = (operation, path) -> false;
+
+    /** What can fail for a file. */
+    public enum Operation {
+        OPEN,
+        READ,
+        WRITE,
+        RENAME,
+        DELETE
+    }
 
     SimDisk(SimWorld world, Runnable cutPower) {
         this.world = world;
@@ -76,6 +87,16 @@ public final class SimDisk {
 
     public void failNextSyncs(int count) {
         syncsToFail = count;
+    }
+
+    /** Replaces the rule by which operations fail. An open file is known by the path that it was opened under. */
+    public void failWhere(BiPredicate<Operation, String> rule) {
+        fails = rule;
+    }
+
+    /** Makes the block at an offset of a file unreadable for as long as the file exists. */
+    public void spoilBlock(String path, long offset) {
+        Objects.requireNonNull(files().get(path), path).spoil(offset);
     }
 
     /** The paths of all files, sorted. */
@@ -164,6 +185,13 @@ public final class SimDisk {
         changesUntilPowerCut = -1;
         cutsRewrite = false;
         folders.values().forEach(folder -> folder.losePower(world.random(), garbles));
+    }
+
+    void before(Operation operation, String path) throws IOException {
+        if (fails.test(operation, path)) {
+            failed = true;
+            throw new IOException(path + ": Input/output error");
+        }
     }
 
     void beforeChange() {

@@ -1,6 +1,7 @@
 package io.weft.testing.sim;
 
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.random.RandomGenerator;
@@ -15,6 +16,7 @@ final class SimFile {
     private static final byte[] ZEROS = new byte[PAGE_BYTES];
 
     private final BitSet dirty = new BitSet();
+    private final BitSet spoiled = new BitSet();
     private byte[][] pages = {};
     private byte[][] synced = {};
     private long size;
@@ -40,16 +42,23 @@ final class SimFile {
     }
 
     /** As direct I/O does, an uncached read sees unsynced writes, and everything else as the medium has it. */
-    int read(long offset, ByteBuf into, int length, boolean cached) {
+    int read(long offset, ByteBuf into, int length, boolean cached) throws IOException {
         int total = (int) Math.max(0, Math.min(length, size - offset));
         for (int done = 0; done < total; ) {
             int start = (int) ((offset + done) % PAGE_BYTES);
             int piece = Math.min(PAGE_BYTES - start, total - done);
             int index = (int) ((offset + done) / PAGE_BYTES);
+            if (spoiled.get(index)) {
+                throw new IOException("Input/output error");
+            }
             into.writeBytes(page(cached || dirty.get(index) ? pages : synced, index), start, piece);
             done += piece;
         }
         return total;
+    }
+
+    void spoil(long offset) {
+        spoiled.set((int) (offset / PAGE_BYTES));
     }
 
     void truncate(long newSize) {

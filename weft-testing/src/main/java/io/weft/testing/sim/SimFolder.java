@@ -3,6 +3,7 @@ package io.weft.testing.sim;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
+import io.weft.testing.sim.SimDisk.Operation;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
@@ -53,23 +54,26 @@ final class SimFolder implements Disk {
     }
 
     @Override
-    public File open(String name) {
+    public File open(String name) throws IOException {
+        before(Operation.OPEN, name);
         SimFile existing = files.get(name);
         SimFile file = existing == null ? new SimFile() : existing;
         if (existing == null) {
             change(names -> names.put(name, file));
         }
-        return new Handle(file, true);
+        return new Handle(name, file, true);
     }
 
     @Override
     public Appender overwrite(String name) throws IOException {
-        return new Handle(existing(name), true);
+        before(Operation.OPEN, name);
+        return new Handle(name, existing(name), true);
     }
 
     @Override
     public Reader openUncached(String name) throws IOException {
-        return new Handle(existing(name), false);
+        before(Operation.OPEN, name);
+        return new Handle(name, existing(name), false);
     }
 
     @Override
@@ -79,12 +83,14 @@ final class SimFolder implements Disk {
 
     @Override
     public void rename(String from, String to) throws IOException {
+        before(Operation.RENAME, from);
         existing(from);
         change(names -> names.put(to, names.remove(from)));
     }
 
     @Override
-    public void delete(String name) {
+    public void delete(String name) throws IOException {
+        before(Operation.DELETE, name);
         change(names -> names.remove(name));
     }
 
@@ -97,6 +103,10 @@ final class SimFolder implements Disk {
     @Override
     public long freeBytes() {
         return disk.freeBytes();
+    }
+
+    private void before(Operation operation, String name) throws IOException {
+        disk.before(operation, path + "/" + name);
     }
 
     private SimFile existing(String name) throws IOException {
@@ -119,12 +129,14 @@ final class SimFolder implements Disk {
     }
 
     private final class Handle implements File, Appender {
+        private final String name;
         private final SimFile file;
         private final boolean cached;
         private long appendedBytes;
         private boolean closed;
 
-        Handle(SimFile file, boolean cached) {
+        Handle(String name, SimFile file, boolean cached) {
+            this.name = name;
             this.cached = cached;
             this.file = file;
         }
@@ -138,6 +150,7 @@ final class SimFolder implements Disk {
 
         @Override
         public void write(long offset, ByteBuf bytes) throws IOException {
+            before(Operation.WRITE, name);
             disk.beforeWrite(bytes.readableBytes(), offset + bytes.readableBytes() - file.size());
             file().write(offset, bytes);
         }
@@ -163,6 +176,7 @@ final class SimFolder implements Disk {
 
         @Override
         public int read(long offset, ByteBuf into, int length) throws IOException {
+            before(Operation.READ, name);
             return file().read(offset, into, length, cached);
         }
 

@@ -3,6 +3,8 @@ package io.weft.testing.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.weft.core.cluster.Upgrade;
+import io.weft.core.cluster.ViewChange;
 import io.weft.core.host.Disk;
 import io.weft.testing.sim.SimDisk;
 import java.io.IOException;
@@ -96,8 +98,26 @@ class KeepingTest {
     }
 
     @Test
-    void aBrokerThatWasReplacedDeletesItsCopiesWhenItComesBack() {
+    void aBrokerThatWasReplacedTakesItsCopiesBackAndTheOthersDeleteTheirs() {
         StoreRig rig = written(new StoreRig(3, 2, 5));
+        rig.awaitWhole();
+        List<List<String>> before =
+                rig.ids().stream().map(node -> sealedFiles(rig, node)).toList();
+        rig.machine(2).kill();
+        rig.root.declareDead(2);
+        rig.awaitWhole();
+        assertThat(rig.root.catalog().segmentsOn(2)).isZero();
+
+        rig.start(2);
+        rig.awaitWhole();
+        assertThat(rig.ids()).map(node -> sealedFiles(rig, node)).isEqualTo(before);
+        assertEverySegmentHasFiles(rig, 3);
+    }
+
+    @Test
+    void duringAnUpgradeABrokerThatWasReplacedDeletesItsCopiesWhenItComesBack() {
+        StoreRig rig = written(new StoreRig(3, 2, 5));
+        rig.root.change(ViewChange.FactSet.of(new Upgrade.Finished(2)));
         rig.machine(2).kill();
         rig.root.declareDead(2);
         rig.awaitWhole();

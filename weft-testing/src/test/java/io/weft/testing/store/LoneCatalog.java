@@ -39,7 +39,7 @@ final class LoneCatalog implements RootState, Requests {
         this.faults = faults;
         this.catalog = new Catalog(this, settings, MemoryBudget.unlimited().share(MemoryUse.CATALOG));
         catalog.register(this);
-        change(ViewChange.FactSet.of(new Upgrade.Finished(2)));
+        change(ViewChange.FactSet.of(new Upgrade.Finished(Upgrade.NEWEST_FORMAT)));
         putInForce(settings.values());
     }
 

@@ -1,6 +1,5 @@
-package io.weft.core.catalog;
+package io.weft.core.cluster;
 
-import io.weft.core.cluster.Member;
 import io.weft.core.host.NodeSettings.Role;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -46,7 +45,46 @@ public final class ReplicaPlacement {
      */
     public @Nullable List<Member> complete(List<Member> given, int from, Predicate<Member> usable) {
         List<Member> chosen = extend(given, from, usable);
-        return chosen.size() >= copies && isSpread(chosen) ? chosen : null;
+        return isEnough(chosen) ? chosen : null;
+    }
+
+    /** Whether copies on these brokers are enough: f+1, on as many machines if the cluster has them. */
+    public boolean isEnough(List<Member> holders) {
+        return holders.size() >= copies && isSpread(holders);
+    }
+
+    /** What the brokers that can take a segment now lack, as a phrase, or nothing if they are enough. */
+    public String shortfall() {
+        List<Member> up = ring.stream().filter(Member::up).toList();
+        if (up.size() < copies) {
+            return "more brokers: " + copies + " must be up and not draining, and " + up.size() + " are";
+        }
+        return isSpread(up)
+                ? ""
+                : "brokers on more machines: copies must be on " + machinesNeeded
+                        + " machines, and the brokers that are up and not draining are on " + machines(up);
+    }
+
+    /** A broker that brings holders closer to being {@link #isEnough enough}, or null. See {@link #complete}. */
+    public @Nullable Member next(List<Member> holders, int from, Predicate<Member> usable) {
+        List<Member> kept = holders;
+        Predicate<Member> helps = usable;
+        if (holders.size() >= copies) {
+            kept = new ArrayList<>();
+            for (Member holder : holders) {
+                if (isNew(kept, holder, Member::machine)) {
+                    kept.add(holder);
+                }
+            }
+            helps = usable.and(member -> isNew(holders, member, Member::machine));
+        }
+        List<Member> chosen = extend(kept, from, helps);
+        return chosen.size() > kept.size() ? chosen.get(kept.size()) : null;
+    }
+
+    /** On how many machines holders lie, up to the number that is needed. */
+    public long spread(List<Member> holders) {
+        return Math.min(machines(holders), machinesNeeded);
     }
 
     /** A start for a search that is no node's id, so that the number alone picks the place. */

@@ -1,8 +1,7 @@
-package io.weft.core.catalog;
+package io.weft.core.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.core.cluster.Member;
 import io.weft.core.host.NodeSettings.Role;
 import java.util.List;
 import java.util.function.IntFunction;

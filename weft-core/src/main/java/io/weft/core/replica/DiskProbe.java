@@ -1,0 +1,63 @@
+package io.weft.core.replica;
+
+import io.netty.buffer.Unpooled;
+import io.weft.core.host.Disk;
+import io.weft.protocol.wire.Done;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Tells a disk that has failed from one that is full or has a bad file, by opening and syncing a file of its own. */
+public final class DiskProbe {
+    private static final String FILE = "write-test";
+
+    /** With less free space, a new file or a write may be refused for that. */
+    private static final long LEAST_FREE_BYTES = 1 << 20;
+
+    private final Disk folder;
+    private volatile boolean exists;
+    private volatile boolean doubted;
+    private volatile @Nullable String fault;
+
+    DiskProbe(Disk folder) {
+        this.folder = folder;
+    }
+
+    /** Throws unless the disk works. It blocks. */
+    public Done run() throws IOException {
+        boolean mayTakeSpace = !exists;
+        try (Disk.File file = folder.open(FILE)) {
+            exists = true;
+            mayTakeSpace = true;
+            file.write(0, Unpooled.wrappedBuffer(new byte[1]));
+            file.sync();
+        } catch (IOException e) {
+            if (!mayTakeSpace || folder.freeBytes() >= LEAST_FREE_BYTES) {
+                doubted = true;
+                throw e;
+            }
+        }
+        doubted = false;
+        return new Done();
+    }
+
+    /** Why the disk counts as failed, or null. It never blocks, so it also tells of a disk that hangs. */
+    public @Nullable String fault() {
+        return fault;
+    }
+
+    public void setFault(@Nullable String cause) {
+        fault = cause;
+    }
+
+    /** Notes that something has failed which the whole disk may be to blame for. */
+    void doubt() {
+        doubted = true;
+    }
+
+    /** Runs it if anything has failed since it last succeeded. */
+    void runIfDoubted() throws IOException {
+        if (doubted) {
+            run();
+        }
+    }
+}
