@@ -32,8 +32,9 @@ final class StatusCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Prints JSON.")
     private boolean json;
 
-    /** {@code history} is empty at a node that has not joined. */
-    private record Shown(@JsonUnwrapped Status.Report report, String history, Map<String, String> settings) {}
+    /** {@code history} is empty at a node that has not joined, and {@code survives} is -1 without a leader. */
+    private record Shown(
+            @JsonUnwrapped Status.Report report, int survives, String history, Map<String, String> settings) {}
 
     @Override
     public Integer call() throws IOException {
@@ -50,7 +51,7 @@ final class StatusCommand implements Callable<Integer> {
         if (json) {
             Map<String, String> values = new TreeMap<>();
             settings.forEach(setting -> values.put(setting.key(), setting.value()));
-            Output.json(new Shown(report, history, values));
+            Output.json(new Shown(report, report.rootLeader() == 0 ? -1 : report.survives(), history, values));
         } else {
             print(report, history, settings);
         }
@@ -96,6 +97,14 @@ final class StatusCommand implements Callable<Integer> {
     private static void print(Status.Report report, String history, List<ClusterSetting> settings) {
         System.out.println("Cluster " + report.clusterId() + ", f = " + report.faults() + ": "
                 + (report.ready() ? "ready" : "not ready: " + report.waitingFor()));
+        if (report.rootLeader() != 0 && report.survives() < report.faults()) {
+            System.out.printf(
+                    "Failures that it survives: only %d, since f = %d takes %d root voters and it has %d%n",
+                    report.survives(),
+                    report.faults(),
+                    2 * report.faults() + 1,
+                    report.nodes().stream().filter(Status.Node::voter).count());
+        }
         if (report.rootLeader() != 0) {
             System.out.printf(
                     "Log from %d to %d (%,d messages). Segments short of copies: %d%n",

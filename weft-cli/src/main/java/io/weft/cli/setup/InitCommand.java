@@ -2,7 +2,9 @@ package io.weft.cli.setup;
 
 import io.weft.cli.common.UsageException;
 import io.weft.cli.keys.Secrets;
+import io.weft.core.consensus.NewLog;
 import io.weft.core.host.NodeSettings;
+import io.weft.core.host.Settings;
 import io.weft.node.Configuration;
 import io.weft.node.NodeProcess;
 import io.weft.node.ProcessSettings;
@@ -107,6 +109,8 @@ public final class InitCommand implements Callable<Integer> {
                 values.put(ProcessSettings.INSECURE.key(), "true");
             }
             values.putAll(settings);
+            String shortage = NewLog.shortage(new Settings(values));
+            UsageException.require(shortage.isEmpty(), shortage + ". --faults does both");
             all.add(values);
         }
         return all;

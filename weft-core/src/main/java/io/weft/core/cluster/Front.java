@@ -49,7 +49,8 @@ public final class Front implements FrontRoutes {
         routes.onRequest(Recover.class, this::recover);
         routes.onRequest(
                 AskRootRemains.class,
-                (AskRootRemains ask, Reply<RootRemains> reply) -> whenRestarted(reply, () -> askVoters(ask, reply)));
+                (AskRootRemains ask, Reply<RootRemains> reply) ->
+                        whenRestarted(reply, voters -> askVoters(voters, ask, reply)));
         onRequest(
                 Describe.class,
                 (Cluster joined, Describe request, Reply<Describe.Topology> reply) -> reply.send(describe()));
@@ -117,17 +118,20 @@ public final class Front implements FrontRoutes {
     }
 
     private void recover(Recover request, Reply<Done> reply) {
-        whenRestarted(reply, () -> tellVoters(request, reply));
+        whenRestarted(reply, voters -> tellVoters(voters, request, reply));
     }
 
     /** A node that joined the earlier history stops at the new one. If a voter did, the root would be left waiting again. */
-    private void whenRestarted(Reply<?> reply, Runnable task) {
-        if (!FrontRoutes.isAdmin(reply)) {
-            return;
+    private void whenRestarted(Reply<?> reply, Consumer<List<String>> task) {
+        if (FrontRoutes.isAdmin(reply)) {
+            status.findVoters(voters -> whenRestarted(voters, reply, task));
         }
-        OneCall.sendToAll(loop(), status.voters(), Service.FRONT, new Describe(), RECOVER_NS, joined -> {
+    }
+
+    private void whenRestarted(List<String> voters, Reply<?> reply, Consumer<List<String>> task) {
+        OneCall.sendToAll(loop(), voters, Service.FRONT, new Describe(), RECOVER_NS, joined -> {
             if (joined.isEmpty()) {
-                task.run();
+                task.accept(voters);
             } else {
                 reply.fail(
                         Failure.Code.INVALID,
@@ -137,10 +141,10 @@ public final class Front implements FrontRoutes {
         });
     }
 
-    private void askVoters(AskRootRemains ask, Reply<RootRemains> reply) {
+    private void askVoters(List<String> voters, AskRootRemains ask, Reply<RootRemains> reply) {
         OneCall.sendToAll(
                 loop(),
-                status.voters(),
+                voters,
                 Service.ROOT,
                 ask,
                 PREVIEW_NS,
@@ -154,8 +158,8 @@ public final class Front implements FrontRoutes {
     }
 
     /** Every voter that can be reached is told, and one that waits is enough. */
-    private void tellVoters(Recover request, Reply<Done> reply) {
-        OneCall.sendToAll(loop(), status.voters(), Service.ROOT, request, RECOVER_NS, recovering -> {
+    private void tellVoters(List<String> voters, Recover request, Reply<Done> reply) {
+        OneCall.sendToAll(loop(), voters, Service.ROOT, request, RECOVER_NS, recovering -> {
             if (recovering.isEmpty()) {
                 reply.fail(Failure.Code.INVALID, "no voter that this node can reach is waiting: see `weft status`");
             } else {

@@ -190,18 +190,28 @@ final class StatusService {
         }
     }
 
-    /** Where voters are likely to be, this node among them if it may be one. */
-    List<String> voters() {
-        Set<String> voters =
+    /** The addresses of the voters. If nobody can name them, they are taken to be where the search began. */
+    void findVoters(Consumer<List<String>> onFound) {
+        Set<String> likely =
                 new LinkedHashSet<>(LeaderFinder.voters(cluster.leader(), settings.get(NodeSettings.SEEDS)));
         if (cluster.self().has(Role.ROOT)) {
-            voters.add(cluster.self().address());
+            likely.add(cluster.self().address());
         }
-        return List.copyOf(voters);
+        VoterSearch.find(
+                cluster.loop(),
+                likely,
+                VOTERS_NS,
+                found -> onFound.accept(
+                        found.isEmpty()
+                                ? List.copyOf(likely)
+                                : found.values().stream().distinct().toList()));
     }
 
     private void askVoters(Consumer<Status.Report> onReport) {
-        List<String> voters = voters();
+        findVoters(voters -> askVoters(voters, onReport));
+    }
+
+    private void askVoters(List<String> voters, Consumer<Status.Report> onReport) {
         OneCall.sendToAll(cluster.loop(), voters, Service.ROOT, new AskWaiting(), VOTERS_NS, answers -> {
             Set<String> reasons = new LinkedHashSet<>(List.of("a leader of the root"));
             for (String voter : voters) {

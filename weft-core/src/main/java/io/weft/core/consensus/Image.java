@@ -14,6 +14,22 @@ record Image(int term, Base base, List<Piece> snapshot, List<Entry> entries) {
 
     /** How far a log goes, and whom it names. */
     record Summary(int term, int lastTerm, long lastIndex, Members members) {
+        /**
+         * The same without a term, for a node that does not hold this log. It says that the log has committed this far with these
+         * members, and so that any worse log which names the node is outdated.
+         */
+        Summary asRoster() {
+            return new Summary(0, lastTerm, lastIndex, members);
+        }
+
+        boolean isRoster() {
+            return term == 0;
+        }
+
+        int era() {
+            return lastTerm / Restart.ERA_TERMS;
+        }
+
         /** Whether it is as `weft init` wrote it. A voter raises the term before it takes its seat. */
         boolean isUnused() {
             return term == 1;

@@ -44,6 +44,7 @@ final class Leader {
     private final OncePerTurn confirm;
     private final ArrayDeque<Waiter> entries = new ArrayDeque<>();
     private final ArrayDeque<Waiter> barriers = new ArrayDeque<>();
+    private final ArrayDeque<Waiter> settling = new ArrayDeque<>();
     private final Map<Identity, Heard> heard = new HashMap<>();
     /** The rounds of the ticks' beats that no majority has echoed yet, and the fewest that there were just after an echo. */
     private final ArrayDeque<Long> unconfirmed = new ArrayDeque<>();
@@ -69,7 +70,7 @@ final class Leader {
         this.context = context;
         this.instance = instance;
         this.onChange = onChange;
-        this.seats = new Seats(instance, this);
+        this.seats = new Seats(instance, this, context.applier());
         this.eagerFollowers = new EagerFollowers(context, instance);
         this.firstIndex = instance.lastIndex();
         this.broadcast = new OncePerTurn(context.loop(), instance::broadcast);
@@ -116,6 +117,25 @@ final class Leader {
             confirm.request();
         }
         return true;
+    }
+
+    /** The same, but it begins only once the whole log so far has committed, which each tick looks for. */
+    boolean settle(Consumer<Boolean> onDone) {
+        if (!isReady() || settling.size() >= MAX_BARRIERS) {
+            return false;
+        }
+        settling.add(new Waiter(instance.lastIndex(), onDone));
+        passSettled();
+        return true;
+    }
+
+    private void passSettled() {
+        while (!settling.isEmpty() && settling.element().mark <= instance.commitIndex()) {
+            Consumer<Boolean> onDone = settling.remove().onDone;
+            if (!barrier(onDone)) {
+                onDone.accept(false);
+            }
+        }
     }
 
     void beat() {
@@ -172,12 +192,10 @@ final class Leader {
         return echoedRound(member) > 0 && silentTicks(member) < TIMEOUT_TICKS / 2;
     }
 
-    /** Whether a member on this node still answers from another address, so that a second process claims to be it. */
-    boolean isLiveElsewhere(int node, String address) {
+    /** Whether this node still answers under another identity, so that a second process claims to be it. */
+    boolean isLiveAsAnother(int node, long serial) {
         return instance.members().all().stream()
-                .anyMatch(member -> member.node() == node
-                        && isLive(member)
-                        && !context.links().address(member).equals(address));
+                .anyMatch(member -> member.node() == node && member.serial() != serial && isLive(member));
     }
 
     /** Whether the committed members leave this identity out. */
@@ -199,6 +217,7 @@ final class Leader {
             return;
         }
         heard.keySet().retainAll(members.all());
+        passSettled();
         unconfirmed.add(round + 1);
         beat();
         if (ticks % TIMEOUT_TICKS == 0 || announcedIndex < instance.lastIndex()) {
@@ -270,7 +289,9 @@ final class Leader {
     void end() {
         ended = true;
         entries.addAll(barriers);
+        entries.addAll(settling);
         barriers.clear();
+        settling.clear();
         context.loop().execute(() -> entries.forEach(waiter -> waiter.onDone.accept(false)));
     }
 }

@@ -1,6 +1,7 @@
 package io.weft.core.consensus;
 
 import io.micrometer.core.instrument.Timer;
+import io.weft.core.consensus.Image.Summary;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -88,6 +90,33 @@ final class LogStore {
 
     void read(Consumer<LogFile.Found> onFound) {
         run(imager, () -> LogFile.read(folder(), cluster), onFound);
+    }
+
+    void readRoster(Consumer<@Nullable Summary> onFound) {
+        run(imager, () -> Optional.ofNullable(RosterFile.read(folder())), found -> onFound.accept(found.orElse(null)));
+    }
+
+    /** {@code onDone} gets false if the disk has not taken it. A node that does not vote need not stop for that. */
+    void writeRoster(Summary roster, Consumer<Boolean> onDone) {
+        run(imager, () -> tryRoster(roster), onDone);
+    }
+
+    private boolean tryRoster(Summary roster) {
+        try {
+            RosterFile.write(folder(), roster);
+            return true;
+        } catch (IOException e) {
+            warn(new LogFile.NoRoomException(e));
+            return false;
+        }
+    }
+
+    void deleteRoster() {
+        Work<Boolean> delete = () -> {
+            RosterFile.delete(folder());
+            return true;
+        };
+        run(imager, delete, deleted -> {});
     }
 
     void append(Change change) {

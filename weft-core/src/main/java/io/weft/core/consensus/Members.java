@@ -2,9 +2,14 @@ package io.weft.core.consensus;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The seats, whose number is odd and never changes, and the learners that wait for one. A node has one seat at most. */
+/**
+ * The seats, whose number is odd, and the learners that wait for one. A node has one seat at most, except in an overlap: while
+ * a spare takes over from a voter that still runs, the seats end with a vacant one of that voter's, and then the spare's.
+ */
 record Members(List<Identity> seats, List<Identity> learners) {
     int majority() {
         return seats.size() / 2 + 1;
@@ -12,7 +17,47 @@ record Members(List<Identity> seats, List<Identity> learners) {
 
     @Nullable
     Identity seatOf(int node) {
-        return seats.stream().filter(seat -> seat.node() == node).findAny().orElse(null);
+        return seats.stream().filter(seat -> seat.node() == node).findFirst().orElse(null);
+    }
+
+    /** The nodes that have seats, vacant or not. */
+    List<Integer> voters() {
+        return seats.stream().map(Identity::node).distinct().toList();
+    }
+
+    boolean overlaps() {
+        return voters().size() < seats.size();
+    }
+
+    /** How many voters may lose their logs. An overlap adds nothing. */
+    int faults() {
+        return (voters().size() - 1) / 2;
+    }
+
+    /**
+     * The nodes that can have voted under these members, the ones before or the next. A vacant seat's node had the vote before,
+     * and a learner may have been given it since.
+     */
+    List<Integer> witnesses() {
+        Stream<Identity> heirs = learners.stream().filter(learner -> {
+            Identity seat = seatFor(learner);
+            return seat != null && seat.isVacant();
+        });
+        return Stream.concat(seats.stream(), heirs)
+                .map(Identity::node)
+                .distinct()
+                .toList();
+    }
+
+    /** The seat that a learner is to take, if that still exists. */
+    @Nullable
+    Identity seatFor(Identity learner) {
+        Identity own = seatOf(learner.node());
+        return own != null ? own : seatOf(learner.seat());
+    }
+
+    boolean names(int node) {
+        return all().stream().anyMatch(member -> member.node() == node);
     }
 
     List<Identity> all() {
@@ -26,6 +71,28 @@ record Members(List<Identity> seats, List<Identity> learners) {
         return new Members(
                 seats.stream().map(seat -> seat.equals(old) ? next : seat).toList(),
                 learners.stream().filter(learner -> !learner.equals(next)).toList());
+    }
+
+    /** Begins an overlap. */
+    Members withOverlap(Identity old, Identity spare) {
+        return new Members(
+                Stream.concat(seats.stream(), Stream.of(old.vacated(), spare)).toList(),
+                withoutLearner(spare.node()).learners);
+    }
+
+    /** In an overlap: the voter that is to leave. */
+    Identity leaving() {
+        return Objects.requireNonNull(seatOf(seats.get(seats.size() - 2).node()));
+    }
+
+    /** In an overlap: the spare that is to stay. */
+    Identity arriving() {
+        return seats.get(seats.size() - 1);
+    }
+
+    /** Ends an overlap, and gives the seat to one of the two. */
+    Members withoutOverlap(Identity keeper) {
+        return new Members(seats.subList(0, seats.size() - 2), learners).withSeat(leaving(), keeper);
     }
 
     /** Adds a learner, in place of any earlier one of the same node. */

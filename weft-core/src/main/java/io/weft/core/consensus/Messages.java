@@ -1,6 +1,7 @@
 package io.weft.core.consensus;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.VoterSearch;
 import io.weft.core.consensus.Change.Entry;
 import io.weft.protocol.wire.Handwritten;
 import io.weft.protocol.wire.Request;
@@ -8,11 +9,28 @@ import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** All that travels on the RAFT service. */
 final class Messages {
     private Messages() {}
+
+    /** The answer to {@link VoterSearch.AskVoters}, from the latest log that a node has heard of. */
+    static VoterSearch.Known known(int node, Image.@Nullable Summary log, Function<Identity, String> address) {
+        if (log == null) {
+            return new VoterSearch.Known(node, 0, 0, List.of());
+        }
+        List<Integer> witnesses = log.members().witnesses();
+        return new VoterSearch.Known(
+                node,
+                log.lastTerm(),
+                log.lastIndex(),
+                log.members().all().stream()
+                        .filter(member -> witnesses.contains(member.node()))
+                        .map(member -> new VoterSearch.Contact(member.node(), address.apply(member)))
+                        .toList());
+    }
 
     /** A message between two identities. A node that does not run as {@code to} drops it. */
     record Envelope(Identity from, Identity to, int term, Body body) {}
@@ -120,7 +138,8 @@ final class Messages {
      * A node's answer to a survey.
      *
      * @param boot new at every start
-     * @param lost its disk was empty or damaged when it started, and it has not had a seat since
+     * @param log its log, or its roster if that is better
+     * @param lost it has no log, or one that may lack what it has acknowledged
      * @param running the identity that it runs as, if any
      */
     record Standing(
@@ -136,7 +155,10 @@ final class Messages {
     @Tag(0xD642EC95)
     record JoinVoters(int node, long serial, String address) implements Request<Admitted> {}
 
-    /** The identity to run as, or none if the node has no seat and is not wanted for one. */
+    /**
+     * The identity to run as, or none if the node has no seat and is not wanted for one. The leader's log, as it was when the
+     * request came, has committed, and a majority has followed the leader since.
+     */
     record Admitted(@Nullable Identity identity) {}
 
     /** Asks for the changes of an image from number {@code from} on. At 0, the connection gets a new image. */

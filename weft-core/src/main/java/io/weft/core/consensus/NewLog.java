@@ -1,6 +1,8 @@
 package io.weft.core.consensus;
 
 import io.weft.core.cluster.OneCall;
+import io.weft.core.host.NodeSettings;
+import io.weft.core.host.Settings;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
@@ -49,6 +51,19 @@ public final class NewLog {
     public static void declare(
             Loop loop, List<String> seeds, long patienceNs, Runnable onDeclared, Consumer<Failure> onFailure) {
         new NewLog(loop, seeds, patienceNs, onDeclared, onFailure).tell();
+    }
+
+    /** Says why a new cluster with these settings could not survive its {@code faults}, or is empty. */
+    public static String shortage(Settings settings) {
+        long voters = settings.get(NodeSettings.SEEDS).stream().distinct().count();
+        return shortage((int) voters, settings.get(NodeSettings.FAULTS));
+    }
+
+    static String shortage(int voters, int faults) {
+        return voters > 2 * faults
+                ? ""
+                : "faults=" + faults + " takes " + (2 * faults + 1) + " root voters, but seeds names " + voters
+                        + ". List the first " + (2 * faults + 1) + " nodes in seeds, or set faults=" + (voters - 1) / 2;
     }
 
     private void tell() {

@@ -2,6 +2,7 @@ package io.weft.core.consensus;
 
 import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
+import io.weft.core.cluster.VoterSearch;
 import io.weft.core.consensus.Messages.Admitted;
 import io.weft.core.consensus.Messages.Envelope;
 import io.weft.core.consensus.Messages.FetchImage;
@@ -57,7 +58,7 @@ public final class RaftConsensus implements Consensus {
     private final Consent consent;
     private final OriginCheck origins;
     private final Voter self;
-    private final List<String> seeds;
+    private final Settings settings;
     private final List<Runnable> listeners = new ArrayList<>();
     private final Replica.Owner owner = new Lifecycle();
     private @Nullable Restart restart;
@@ -65,9 +66,6 @@ public final class RaftConsensus implements Consensus {
 
     /** The image that is being written, between a restart and its replica or between two replicas. */
     private @Nullable Image starting;
-
-    /** The disk was empty or damaged. A learner's copy does not end this, since its leader may have been deposed. */
-    private boolean lost;
 
     private long boot;
     private boolean wasLeader;
@@ -77,7 +75,7 @@ public final class RaftConsensus implements Consensus {
     private String reported = "";
 
     private RaftConsensus(Host host, Loop loop, StateMachine machine) {
-        Settings settings = host.settings();
+        this.settings = host.settings();
         long tickNs = Math.max(1, settings.get(ELECTION_TIMEOUT) / TIMEOUT_TICKS);
         int entries = settings.get(SNAPSHOT_ENTRIES);
         LogStore store = new LogStore(host, loop, (long) entries * PREALLOCATED_BYTES_AN_ENTRY);
@@ -87,14 +85,14 @@ public final class RaftConsensus implements Consensus {
         this.consent = new Consent(context);
         this.origins = new OriginCheck(machine, context.applier(), this::image, host::halt);
         this.self = new Voter(settings.get(NodeSettings.NODE_ID), NodeSettings.address(settings));
-        this.seeds = settings.get(NodeSettings.SEEDS);
         links.seen(self.node(), self.address());
     }
 
     /** Starts on a node with the root role, voter or spare. No callback runs before this returns. */
     public static Consensus start(Host host, Loop loop, StateMachine machine) {
         RaftConsensus consensus = new RaftConsensus(host, loop, machine);
-        loop.execute(() -> consensus.context.store().read(found -> consensus.onRead(host, found)));
+        LogStore store = consensus.context.store();
+        loop.execute(() -> store.read(found -> store.readRoster(roster -> consensus.onRead(host, found, roster))));
         return consensus;
     }
 
@@ -115,22 +113,27 @@ public final class RaftConsensus implements Consensus {
         if (LogFile.exists(folder)) {
             return false;
         }
+        String shortage = NewLog.shortage(settings);
+        if (!shortage.isEmpty()) {
+            throw new IllegalArgumentException(
+                    shortage + ". A node of a cluster that exists starts without `weft init`");
+        }
         LogFile file = new LogFile(folder, settings.get(NodeSettings.CLUSTER_ID), 1, Image.first(seeds), 0);
         file.publish(List.of());
         file.close();
         return true;
     }
 
-    private void onRead(Host host, LogFile.Found found) {
+    private void onRead(Host host, LogFile.Found found, Image.@Nullable Summary roster) {
         if (found.damaged()) {
             LOG.warn("The root's log on node {} is damaged. It will be restored from the other voters", self.node());
         }
         host.metrics().counter("weft.root.damaged.logs").increment(found.damaged() ? 1 : 0);
-        lost = found.image() == null || found.damaged();
-        await(found.image());
+        await(new Restart.Holdings(found.image(), found.image() == null || found.damaged(), roster));
         Routes routes = new Routes()
                 .onRequest(Survey.class, this::onSurvey)
                 .onRequest(OriginCheck.AskOrigin.class, origins::onAsked)
+                .onRequest(VoterSearch.AskVoters.class, (ask, reply) -> reply.send(knownVoters()))
                 .onRequest(JoinVoters.class, this::onJoin)
                 .onRequest(NewLog.Declare.class, this::onDeclare)
                 .onRequest(FetchImage.class, (request, reply) -> ImageCopy.serve(request, reply, this::image));
@@ -143,11 +146,9 @@ public final class RaftConsensus implements Consensus {
         context.loop().every(REPORT_TICKS * context.tickNs(), this::report);
     }
 
-    private void await(@Nullable Image own) {
-        restart = new Restart(context, self, seeds, consent, origins, own, lost, (image, identity) -> {
-            lost = Objects.requireNonNull(restart).standing().lost();
+    private void await(Restart.Holdings own) {
+        restart = new Restart(context, settings, consent, origins, own, (image, identity) -> {
             restart = null;
-            lost &= !image.summary().members().seats().contains(identity);
             run(image, identity, null);
         });
         boot = restart.standing().boot();
@@ -162,6 +163,7 @@ public final class RaftConsensus implements Consensus {
                     identity.getId(),
                     image.term(),
                     image.summary().lastIndex());
+            context.store().deleteRoster();
             starting = null;
             replica = new Replica(context, image, identity, votedFor, owner);
             replica.start();
@@ -188,26 +190,32 @@ public final class RaftConsensus implements Consensus {
         }
     }
 
-    private void onSurvey(Survey survey, Reply<Standing> reply) {
+    private Image.Summary runningLog() {
+        return replica != null
+                ? replica.instance().summary()
+                : Objects.requireNonNull(starting).summary();
+    }
 
+    private void onSurvey(Survey survey, Reply<Standing> reply) {
         if (restart != null) {
             restart.wake(survey.node(), survey.address());
             consent.adopt(survey.consentNs());
             reply.send(restart.standing());
-        } else if (replica != null) {
-            RaftInstance instance = replica.instance();
-            reply.send(new Standing(
-                    self.node(), boot, instance.summary(), lost, instance.self(), isLeader(), consent.leftNs()));
+        } else if (replica != null
+                && knownLeader == survey.node()
+                && replica.instance().isLoyal()) {
+            // The asker may be unable to reach the leader that it would stand in for.
+            reply.fail(Failure.Code.FENCED, "node " + knownLeader + " leads the root");
         } else {
-            reply.send(new Standing(
-                    self.node(),
-                    boot,
-                    Objects.requireNonNull(starting).summary(),
-                    lost,
-                    null,
-                    false,
-                    consent.leftNs()));
+            Identity running = replica == null ? null : replica.instance().self();
+            reply.send(new Standing(self.node(), boot, runningLog(), false, running, isLeader(), consent.leftNs()));
         }
+    }
+
+    private VoterSearch.Known knownVoters() {
+        return restart != null
+                ? restart.knownVoters()
+                : Messages.known(self.node(), runningLog(), context.links()::address);
     }
 
     private void onDeclare(NewLog.Declare declare, Reply<Done> reply) {
@@ -219,11 +227,18 @@ public final class RaftConsensus implements Consensus {
         }
     }
 
+    /** A leader that has been deposed without knowing must not speak for the log. */
     private void onJoin(JoinVoters join, Reply<Admitted> reply) {
         Leader leader = leading();
-        if (leader == null || !leader.isReady()) {
+        if (leader == null || !leader.settle(passed -> admit(passed ? leader : null, join, reply))) {
+            admit(null, join, reply);
+        }
+    }
+
+    private void admit(@Nullable Leader leader, JoinVoters join, Reply<Admitted> reply) {
+        if (leader == null) {
             reply.fail(Failure.Code.UNAVAILABLE, "this node does not lead the root");
-        } else if (leader.isLiveElsewhere(join.node(), join.address())) {
+        } else if (leader.isLiveAsAnother(join.node(), join.serial())) {
             reply.fail(Failure.Code.INVALID, "another process runs as node " + join.node() + ". Check node.id");
         } else {
             Identity identity = leader.seats().admit(join);
@@ -320,7 +335,7 @@ public final class RaftConsensus implements Consensus {
 
     @Override
     public @Nullable LogEnd preview(StateMachine blank) {
-        Image own = restart == null ? null : restart.image();
+        Image own = restart == null || restart.isRetired() ? null : restart.image();
         if (own == null) {
             return null;
         }
@@ -358,9 +373,10 @@ public final class RaftConsensus implements Consensus {
             wasLeader = leads;
             knownLeader = node;
             knownMembers = members;
-            lost &= replica == null || !replica.instance().isVoter();
             if (members != null) {
-                voters = members.seats().stream()
+                // A spare counts as a voter only once its overlap is over, so their number never changes.
+                Members counted = members.overlaps() ? members.withoutOverlap(members.leaving()) : members;
+                voters = counted.seats().stream()
                         .map(seat -> new Voter(seat.node(), context.links().address(seat)))
                         .toList();
             }
@@ -369,7 +385,7 @@ public final class RaftConsensus implements Consensus {
 
         @Override
         public void onUnwanted(Replica unwanted) {
-            await(stop(unwanted));
+            await(new Restart.Holdings(stop(unwanted), false, null));
         }
 
         /** The voter keeps its identity, term and vote, since it has forgotten nothing. */

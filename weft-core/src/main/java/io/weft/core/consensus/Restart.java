@@ -2,10 +2,14 @@ package io.weft.core.consensus;
 
 import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
+import io.weft.core.cluster.VoterSearch;
 import io.weft.core.consensus.Image.Summary;
 import io.weft.core.consensus.Messages.JoinVoters;
 import io.weft.core.consensus.Messages.Standing;
 import io.weft.core.consensus.Messages.Survey;
+import io.weft.core.host.NodeSettings;
+import io.weft.core.host.Settings;
+import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
@@ -27,17 +31,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node with the root role that does not run Raft yet. Its disk may be old without its knowing, so it promises nothing
- * and leaves its folder alone. It surveys the others in rounds until one of two things happens.
+ * and leaves its log alone. It surveys the others in rounds until one of two things happens.
  *
  * <ul>
- *   <li>A leader answers. The node joins as a learner under a new identity, which has forgotten nothing.
- *   <li>Every node that has a seat in the best log answers two rounds in a row, with no restart between them. The node
- *       takes its seat with that log and a term above all of theirs. A leader that holds an acknowledgement which this
+ *   <li>A leader answers. The node joins as a learner under a new identity, which has forgotten nothing. If there is no seat
+ *       for it, it stores a roster, so that it leads to the present voters whatever its disk has forgotten.
+ *   <li>Every witness of the best log answers two rounds in a row, with no restart between them: see {@link ColdStart}. The
+ *       node takes its seat with that log and a term above all of theirs. A leader that holds an acknowledgement which this
  *       node forgot has then either shown the entry, or had stopped before the second round began, so that any commit of
  *       it was already on a majority's disks.
  * </ul>
  *
- * <p>The model is {@code spec/restart.pml}.
+ * <p>A node that has lost its log stores none until it has one with every committed entry, so a restart cannot hide the loss.
+ *
+ * <p>The models are {@code spec/restart.pml} and {@code spec/succession.pml}.
  */
 final class Restart {
     private static final int PAUSE_TICKS = 2;
@@ -50,57 +57,90 @@ final class Restart {
      */
     static final int ERA_TERMS = 1 << 20;
 
-    /** For how many rounds a majority that is running gets to elect a leader undisturbed. */
-    private static final int ELECTION_ROUNDS = 20;
+    /** A round that misses a voter is followed by a search for its address at most this often. */
+    private static final int SEARCH_TICKS = 2 * TIMEOUT_TICKS;
+
+    /** What a node has. With {@code lost}, its log is missing or may lack what it has acknowledged. */
+    record Holdings(
+            @Nullable Image image, boolean lost, @Nullable Summary roster) {}
 
     private final RaftContext context;
     private final Loop loop;
     private final Consensus.Voter self;
     private final List<String> seeds;
+    private final int faults;
     private final Consent consent;
     private final OriginCheck origins;
     private final long boot;
     private final BiConsumer<Image, Identity> onDone;
     private final Sessions sessions;
     private final SortedMap<Integer, String> contacts = new TreeMap<>();
+    private final Backoff naps;
     private SortedMap<Integer, Standing> previous = new TreeMap<>();
     private @Nullable Image image;
+    private @Nullable Summary roster;
+
+    /** The first log of a leader that has admitted this node. It had every entry that this node can have forgotten. */
+    private @Nullable Summary confirmed;
+
+    /** The best log or roster in the last round that had one. */
+    private @Nullable Summary latest;
+
     private Loop.@Nullable Timer asleep;
     private String waitingFor = "the other root voters to answer";
-
-    private int leaderlessRounds;
     private boolean lost;
+    private boolean isRosterFresh;
+    private boolean searching;
 
     Restart(
             RaftContext context,
-            Consensus.Voter self,
-            List<String> seeds,
+            Settings settings,
             Consent consent,
             OriginCheck origins,
-            @Nullable Image image,
-            boolean lost,
+            Holdings own,
             BiConsumer<Image, Identity> onDone) {
         this.context = context;
         this.loop = context.loop();
-        this.self = self;
-        this.seeds = seeds;
+        this.self = new Consensus.Voter(settings.get(NodeSettings.NODE_ID), NodeSettings.address(settings));
+        this.seeds = settings.get(NodeSettings.SEEDS);
+        this.faults = settings.get(NodeSettings.FAULTS);
         this.onDone = onDone;
-        this.image = image;
-        this.lost = lost;
+        this.image = own.image;
+        this.roster = own.roster;
+        this.lost = own.lost || isRetired();
+        this.naps = new Backoff(TIMEOUT_TICKS * context.tickNs(), SPARE_TICKS * context.tickNs());
         this.boot = (loop.random().nextLong() ^ loop.wallMs()) | 2;
         this.sessions = new Sessions(loop, new Routes());
         this.consent = consent;
         this.origins = origins;
-        if (image != null) {
-            learnContacts(image.summary());
+        this.latest = shown();
+        if (latest != null) {
+            learnContacts(latest);
         }
 
         loop.execute(() -> new Round().start());
     }
 
     Standing standing() {
-        return new Standing(
-                self.node(), boot, image == null ? null : image.summary(), lost, null, false, consent.leftNs());
+        return new Standing(self.node(), boot, shown(), lost, null, false, consent.leftNs());
+    }
+
+    private @Nullable Summary shown() {
+        return image == null || isRetired() ? roster : image.summary();
+    }
+
+    /** Whether a leader has had no seat for this node since its log was written. */
+    boolean isRetired() {
+        return roster != null && (image == null || roster.isBetterThan(image.summary()));
+    }
+
+    VoterSearch.Known knownVoters() {
+        return Messages.known(
+                self.node(),
+                latest,
+                seat -> seat.node() == self.node()
+                        ? self.address()
+                        : contacts.getOrDefault(seat.node(), seat.address()));
     }
 
     @Nullable
@@ -114,7 +154,11 @@ final class Restart {
 
     /** Another node has called, so this one may have a seat after all. */
     void wake(int node, String address) {
+        if (node == self.node() && address.equals(self.address())) {
+            return;
+        }
         contacts.put(node, address);
+        naps.reset();
         if (asleep != null) {
             asleep.cancel();
             asleep = null;
@@ -128,6 +172,10 @@ final class Restart {
         if (Stream.concat(previous.values().stream(), Stream.of(standing()))
                 .anyMatch(standing -> standing.log() != null && standing.log().isFormed())) {
             return NewLog.EXISTS;
+        }
+        String shortage = NewLog.shortage(seeds.size(), faults);
+        if (!shortage.isEmpty()) {
+            return new Failure(Failure.Code.INVALID, shortage);
         }
         List<Integer> missing = IntStream.rangeClosed(1, seeds.size())
                 .filter(node -> !previous.containsKey(node))
@@ -143,11 +191,6 @@ final class Restart {
         return null;
     }
 
-    /** An unused log beside one that has formed stands for a lost disk, on which `weft init` was run again. */
-    private static boolean replacesLostLog(@Nullable Summary log, Summary other) {
-        return log != null && log.isUnused() && other.isFormed();
-    }
-
     private void learnContacts(Summary log) {
         log.members().all().forEach(member -> contacts.putIfAbsent(member.node(), member.address()));
     }
@@ -161,10 +204,11 @@ final class Restart {
         pause();
     }
 
+    /** A spare whose roster may be old or missing looks for a leader sooner. */
     private void sleep() {
         waitingFor = "";
         sessions.close();
-        asleep = loop.schedule(SPARE_TICKS * context.tickNs(), () -> {
+        asleep = loop.schedule(isRosterFresh ? SPARE_TICKS * context.tickNs() : naps.nextNs(), () -> {
             asleep = null;
             new Round().start();
         });
@@ -182,17 +226,41 @@ final class Restart {
                 admitted -> {
                     Identity identity = admitted.identity();
                     if (identity == null) {
-                        sleep();
-                    } else if (image == null || era(image.summary()) < era(leaderLog)) {
-                        copy(leader);
+                        retire(leaderLog);
                     } else {
-                        finish(image, identity);
+                        follow(leader, leaderLog, identity);
                     }
                 },
                 failure -> {
                     session.close();
                     waitFor("the leader to admit it: " + failure.message());
                 });
+    }
+
+    private void follow(int leader, Summary leaderLog, Identity identity) {
+        confirmed = confirmed == null ? leaderLog : confirmed;
+        lost &= image == null || confirmed.isBetterThan(image.summary());
+        if (image == null || lost || image.summary().era() < leaderLog.era()) {
+            copy(leader);
+        } else {
+            finish(image, identity);
+        }
+    }
+
+    private void retire(Summary leaderLog) {
+        if (leaderLog.members().names(self.node())) {
+            // It was removed between the two answers.
+            pause();
+        } else if (isRosterFresh && roster != null && roster.members().equals(leaderLog.members())) {
+            sleep();
+        } else {
+            roster = leaderLog.asRoster();
+            lost |= isRetired();
+            context.store().writeRoster(roster, written -> {
+                isRosterFresh = written;
+                sleep();
+            });
+        }
     }
 
     /** Taking a better log is always safe. The rounds then go on, since it may name other voters. */
@@ -215,97 +283,71 @@ final class Restart {
 
     /** No leader has answered. {@code heard} includes this node, and so does {@code before}, the round before it. */
     private void considerColdStart(Map<Integer, Standing> before, SortedMap<Integer, Standing> heard) {
-        Summary best = image == null ? null : image.summary();
-        int holder = self.node();
-        int highestTerm = 0;
-        for (Standing standing : heard.values()) {
-            Summary log = standing.log();
-            highestTerm = Math.max(highestTerm, log == null ? 0 : log.term());
-            if (log != null && (best == null || log.isBetterThan(best))) {
-                best = log;
-                holder = standing.node();
-            }
+        ColdStart start = ColdStart.of(heard);
+        if (start == null && roster != null) {
+            sleep();
+            return;
         }
-        if (best == null) {
+        if (start == null) {
             waitFor("a root voter that has the cluster's log, but nodes " + heard.keySet()
                     + " have none. Check their data folders. Only `weft init` creates a new cluster");
             return;
         }
-        Members members = best.members();
-        Identity seat = members.seatOf(self.node());
-        List<Integer> nodes = members.seats().stream().map(Identity::node).toList();
-        List<Standing> seated = heard.values().stream()
-                .filter(standing -> nodes.contains(standing.node()))
-                .toList();
-        long running = seated.stream()
-                .filter(s -> s.running() != null && members.seats().contains(s.running()))
-                .count();
-        leaderlessRounds = running >= members.majority() ? leaderlessRounds + 1 : 0;
-        String obstacle = obstacle(nodes, seated, best);
+        Summary best = start.best();
+        Identity seat = best.members().seatOf(self.node());
+        String shortage =
+                best.isFormed() ? "" : NewLog.shortage(best.members().voters().size(), faults);
         if (seat == null) {
             sleep();
-        } else if (seat.isVacant() || (leaderlessRounds > 0 && leaderlessRounds < ELECTION_ROUNDS)) {
+        } else if (!shortage.isEmpty()) {
+            waitFor("an operator to create the cluster again, in empty folders: " + shortage);
+        } else if (seat.isVacant() || start.canOthersElect()) {
             waitFor("the other root voters to elect a leader");
-        } else if (!obstacle.isEmpty() && (consent.leftNs() == 0 || seated.size() < members.majority())) {
-            waitFor(obstacle);
-        } else if (holder != self.node()) {
-            copy(holder);
-        } else if (seated.stream().allMatch(now -> isSameBoot(before.get(now.node()), now))) {
-            int term = Math.max(
-                    highestTerm + 1,
-                    obstacle.isEmpty()
-                            ? 0
-                            : Math.multiplyExact(Math.max(era(best) + 1, Consensus.FIRST_OWN_ERA), ERA_TERMS));
-            finish(Objects.requireNonNull(image).withTermAtLeast(term), seat);
+        } else if (!start.obstacle().isEmpty() && (consent.leftNs() == 0 || !start.isRecoverable())) {
+            search(start.missing());
+            waitFor(start.obstacle());
+        } else if (image == null || best.isBetterThan(image.summary())) {
+            copy(start.holder());
+        } else if (start.confirms(before)) {
+            finish(image.withTermAtLeast(start.term()), seat);
         } else {
             loop.execute(() -> new Round().start());
         }
     }
 
-    private static int era(Summary log) {
-        return log.lastTerm() / ERA_TERMS;
+    /** The log may have no address for a voter, or an old one, while a node that it has called knows the present one. */
+    private void search(List<Integer> missing) {
+        if (searching || missing.isEmpty()) {
+            return;
+        }
+        searching = true;
+        VoterSearch.find(loop, seeds, ANSWER_TICKS * context.tickNs(), found -> {
+            found.keySet().retainAll(missing);
+            contacts.putAll(found);
+            loop.schedule(SEARCH_TICKS * context.tickNs(), () -> searching = false);
+        });
     }
 
-    private static boolean isSameBoot(@Nullable Standing before, Standing now) {
-        return before != null && before.boot() == now.boot();
-    }
-
-    /** Says why these answers do not allow a cold start, or is empty. */
-    private static String obstacle(List<Integer> nodes, List<Standing> seated, Summary best) {
-        int majority = best.members().majority();
-        List<Integer> answered = seated.stream().map(Standing::node).toList();
-        List<Integer> missing =
-                nodes.stream().filter(node -> !answered.contains(node)).toList();
-        List<Integer> empty = seated.stream()
-                .filter(standing -> standing.lost() || replacesLostLog(standing.log(), best))
-                .map(Standing::node)
-                .toList();
-        if (answered.size() < majority) {
-            return "root voters " + missing + ". Start them, if need be with empty folders";
-        }
-
-        if (!missing.isEmpty()) {
-            return "root voters " + missing
-                    + ". Start them, if need be with empty folders, or run `weft admin recover`,"
-                    + " which may lose what only they had";
-        }
-        if (empty.size() >= majority) {
-            return "an operator: root voters " + empty + " have lost their logs, and acknowledged messages may have"
-                    + " gone with them. Restore their folders, or run `weft admin recover` to go on with what is left";
-        }
-        return "";
-    }
-
-    /** Asks every seed and contact once. It ends when all have answered or failed, or when a leader answers. */
+    /**
+     * Asks every seed and contact once, and this node's own address, where another process may answer. It ends when all have
+     * answered or failed, or when a leader answers.
+     */
     private final class Round {
-        private final SortedMap<Integer, Standing> heard = new TreeMap<>();
+        private final SortedMap<Integer, Standing> heard = new TreeMap<>(Map.of(self.node(), standing()));
         private int open = 1;
         private boolean ended;
+
+        /** The nodes that two processes claim to be. */
+        private final SortedSet<Integer> doubled = new TreeSet<>();
 
         void start() {
             SortedSet<String> addresses = new TreeSet<>(seeds);
             addresses.addAll(contacts.values());
-            addresses.remove(self.address());
+            if (latest != null) {
+                latest.members().all().forEach(member -> addresses.add(member.address()));
+            }
+            addresses.add(self.address());
+            addresses.remove("");
             addresses.forEach(this::ask);
             settle();
         }
@@ -318,6 +360,9 @@ final class Restart {
                     ANSWER_TICKS * context.tickNs(),
                     standing -> origins.check(session, standing, () -> onAnswer(address, standing), this::settle),
                     failure -> {
+                        if (failure.code() == Failure.Code.FENCED) {
+                            doubled.add(self.node());
+                        }
                         session.close();
                         settle();
                     });
@@ -325,6 +370,10 @@ final class Restart {
 
         private void onAnswer(String address, Standing standing) {
             int node = standing.node();
+            Standing first = heard.get(node);
+            if (first != null && first.boot() != standing.boot()) {
+                doubled.add(node);
+            }
             if (!ended && node != self.node()) {
                 contacts.put(node, address);
                 heard.put(node, standing);
@@ -332,11 +381,12 @@ final class Restart {
                 context.links().seen(node, address);
                 if (standing.log() != null) {
                     learnContacts(standing.log());
-                    lost |= replacesLostLog(standing().log(), standing.log());
+                    lost |= ColdStart.replacesLostLog(shown(), standing.log());
                 }
                 if (standing.leads()) {
                     ended = true;
                     previous = new TreeMap<>();
+                    latest = standing.log();
                     join(node, Objects.requireNonNull(standing.log()));
                 }
             }
@@ -349,7 +399,19 @@ final class Restart {
                 heard.put(self.node(), standing());
                 Map<Integer, Standing> before = previous;
                 previous = heard;
-                considerColdStart(before, heard);
+                latest = heard.values().stream()
+                        .map(Standing::log)
+                        .filter(Objects::nonNull)
+                        .reduce((one, other) -> other.isBetterThan(one) ? other : one)
+                        .orElse(latest);
+                List<Integer> witnesses =
+                        latest == null ? List.of() : latest.members().witnesses();
+                doubled.removeIf(node -> node != self.node() && !witnesses.contains(node));
+                if (doubled.isEmpty()) {
+                    considerColdStart(before, heard);
+                } else {
+                    waitFor("one of the two processes that run as node " + doubled.first() + " to stop. Check node.id");
+                }
             }
         }
     }

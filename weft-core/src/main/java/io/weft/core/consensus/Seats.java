@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each step adds or removes one real voter, so any two quorums overlap, and the quorum keeps its size. The vacant seat
  * also keeps the library from seeing an even number of voters, with which it commits on half of them.
+ *
+ * <p>Vacating the seat of a voter that still runs would use up a fault that has not happened. So its spare is seated beside it
+ * first, with a vacant seat to keep the number odd, and the voter and that seat then go. The quorum is one larger in between.
  */
 final class Seats {
     private static final int CAUGHT_UP_ENTRIES = 256;
@@ -22,6 +25,7 @@ final class Seats {
 
     private final RaftInstance instance;
     private final Leader leader;
+    private final Applier applier;
 
     /** By node: those admitted but not yet learners. There are at most two for each seat. */
     private final SortedMap<Integer, Identity> admitted = new TreeMap<>();
@@ -29,7 +33,8 @@ final class Seats {
     /** By the node whose seat they are to take: spares that are called until they ask to join. */
     private final SortedMap<Integer, Identity> invited = new TreeMap<>();
 
-    Seats(RaftInstance instance, Leader leader) {
+    Seats(RaftInstance instance, Leader leader, Applier applier) {
+        this.applier = applier;
         this.instance = instance;
         this.leader = leader;
     }
@@ -45,8 +50,7 @@ final class Seats {
 
     void invite(int oldNode, Consensus.Voter spare) {
         Members members = instance.members();
-        if (members.seatOf(oldNode) != null
-                && members.all().stream().noneMatch(member -> member.node() == spare.node())) {
+        if (members.seatOf(oldNode) != null && !members.names(spare.node())) {
             invited.values().removeIf(other -> other.node() == spare.node());
             invited.put(oldNode, new Identity(spare.node(), 0, spare.address(), oldNode));
         }
@@ -82,6 +86,10 @@ final class Seats {
         Members members = instance.members();
         invited.keySet().removeIf(node -> members.seatOf(node) == null);
         admitted.values().removeAll(members.all());
+        if (members.overlaps()) {
+            endOverlap(members);
+            return;
+        }
         if (!admitted.isEmpty()) {
             instance.changeMembers(
                     members.withLearner(admitted.values().iterator().next()));
@@ -96,9 +104,21 @@ final class Seats {
         }
     }
 
+    /** The voter keeps its seat if the spare has fallen silent. */
+    private void endOverlap(Members members) {
+        Identity leaving = members.leaving();
+        Identity arriving = members.arriving();
+        if (leader.silentTicks(arriving) >= TIMEOUT_TICKS && leader.isLive(leaving)) {
+            instance.changeMembers(members.withoutOverlap(leaving));
+        } else if (leaving.equals(instance.self())) {
+            leader.handOver(node -> true);
+        } else if (leader.isLive(arriving) || !leader.isLive(leaving)) {
+            instance.changeMembers(members.withoutOverlap(arriving));
+        }
+    }
+
     private @Nullable Members stepFor(Identity learner, Members members) {
-        Identity own = members.seatOf(learner.node());
-        Identity seat = own != null ? own : members.seatOf(learner.seat());
+        Identity seat = members.seatFor(learner);
         if (seat == null || leader.silentTicks(learner) > ABANDONED_TICKS) {
             return members.withoutLearner(learner.node());
         }
@@ -109,13 +129,16 @@ final class Seats {
         if (seat.isVacant()) {
             return members.withSeat(seat, learner);
         }
+        long others = members.seats().stream()
+                .filter(voter -> !voter.equals(seat) && leader.isLive(voter))
+                .count();
+        if (seat.node() != learner.node() && leader.isLive(seat) && applier.allowsOverlap()) {
+            return others < members.faults() ? null : members.withOverlap(seat, learner);
+        }
         if (seat.equals(instance.self())) {
             leader.handOver(node -> true);
             return null;
         }
-        long others = members.seats().stream()
-                .filter(voter -> !voter.equals(seat) && leader.isLive(voter))
-                .count();
         return others < members.majority() ? null : members.withSeat(seat, seat.vacated());
     }
 }

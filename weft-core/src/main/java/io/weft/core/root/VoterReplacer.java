@@ -49,9 +49,10 @@ final class VoterReplacer {
                 .ifPresent(node -> replace(node, voters));
     }
 
+    /** A node that has come back without the root role is as good as dead. */
     private boolean isUp(int node) {
         Member member = state.view().members().get(node);
-        return member != null && member.up();
+        return member != null && member.up() && member.has(Role.ROOT);
     }
 
     private void replace(int node, List<Integer> voters) {
@@ -67,7 +68,7 @@ final class VoterReplacer {
                         .mapToInt(voter -> ShardPlacement.closeness(voter, member))
                         .sum()))
                 .orElse(null);
-        if (spare != null && node == consensus.leader()) {
+        if (spare != null && node == consensus.leader() && voters.size() > 1) {
             consensus.handOver(done -> {});
         } else if (spare != null) {
             consensus.replaceVoter(node, new Voter(spare.id(), spare.address()));

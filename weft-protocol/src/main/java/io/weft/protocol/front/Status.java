@@ -30,6 +30,12 @@ public record Status() implements Request<Status.Report> {
             int wantedShards,
             long underReplicatedSegments,
             List<Integer> absentVoters) {
+        /** How many failures the cluster survives when it is whole: {@code faults}, or fewer if it has too few voters. */
+        public int survives() {
+            long voters = nodes.stream().filter(Node::voter).count();
+            return (int) Math.min(faults, (voters - 1) / 2);
+        }
+
         public Report withAbsentVoters(List<Integer> absent) {
             return with(ready, waitingFor, absent);
         }

@@ -37,6 +37,7 @@ final class Group {
     private final List<Long> history = new ArrayList<>();
 
     private String seeds;
+    private int faults;
     private boolean lossAllowed;
     private int snapshotPadding;
     private int snapshotEntries = 64;
@@ -47,6 +48,7 @@ final class Group {
 
     Group(long seed, int voters, int spares) {
         world = new SimWorld(seed);
+        faults = voters / 2;
         seeds = IntStream.rangeClosed(1, voters).mapToObj(Group::address).collect(Collectors.joining(","));
         nodes = IntStream.rangeClosed(1, voters + spares)
                 .mapToObj(id -> new Node(id, address(id)))
@@ -78,6 +80,10 @@ final class Group {
 
     void setSeeds(List<Node> named) {
         seeds = named.stream().map(node -> node.machine.address()).collect(Collectors.joining(","));
+    }
+
+    void setFaults(int count) {
+        faults = count;
     }
 
     void setEntryBytes(int bytes) {
@@ -148,15 +154,27 @@ final class Group {
         });
     }
 
+    /** Has a spare take a voter's seat, and waits for health. */
+    void replace(Node old, Node spare) {
+        for (int i = 0; i < 10 && voters().contains(old); i++) {
+            leader().tell(consensus -> consensus.replaceVoter(old.id, spare.asVoter()));
+            world.run(Duration.ofMillis(500));
+        }
+        assertThat(voters()).doesNotContain(old);
+        awaitHealth();
+    }
+
     /** One machine. */
     final class Node {
         final int id;
         final SimMachine machine;
+        String advertised;
         private @Nullable Process process;
 
         Node(int id, String address) {
             this.id = id;
             this.machine = world.machine(address);
+            this.advertised = address;
         }
 
         Settings settings() {
@@ -167,6 +185,10 @@ final class Group {
                     String.valueOf(id),
                     "listen",
                     machine.address(),
+                    "advertise",
+                    advertised,
+                    "faults",
+                    String.valueOf(faults),
                     "seeds",
                     seeds,
                     "root.snapshot.entries",

@@ -258,9 +258,9 @@ class RestartRuleTest {
         Group group = Group.running(info.getCurrentRepetition(), 3, 2);
         Node dead = group.followers().get(0);
         dead.machine.cutPower();
-        replace(group, dead, group.nodes.get(3));
+        group.replace(dead, group.nodes.get(3));
         Node leader = group.leader();
-        replace(group, leader, group.nodes.get(4));
+        group.replace(leader, group.nodes.get(4));
         assertThat(group.voters()).hasSize(3).contains(group.nodes.get(3), group.nodes.get(4));
 
         // The new voters start cold without the old ones, and one of them without its disk.
@@ -295,7 +295,7 @@ class RestartRuleTest {
     void seedsNeedNotBeTheFirstVoters() {
         Group group = Group.running(1, 3, 1);
         Node spare = group.nodes.get(3);
-        replace(group, group.nodes.get(0), spare);
+        group.replace(group.nodes.get(0), spare);
         group.setSeeds(group.nodes.subList(1, 4));
         group.nodes.forEach(node -> node.machine.kill());
         spare.machine.disk().wipe();
@@ -317,14 +317,5 @@ class RestartRuleTest {
         group.awaitHealth();
         assertThat(group.leader().consensus().voters())
                 .allMatch(voter -> voter.address().startsWith("moved"));
-    }
-
-    private static void replace(Group group, Node old, Node spare) {
-        for (int i = 0; i < 10 && group.voters().contains(old); i++) {
-            group.leader().tell(consensus -> consensus.replaceVoter(old.id, spare.asVoter()));
-            group.world.run(Duration.ofMillis(500));
-        }
-        assertThat(group.voters()).doesNotContain(old);
-        group.awaitHealth();
     }
 }

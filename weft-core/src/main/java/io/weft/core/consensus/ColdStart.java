@@ -1,0 +1,162 @@
+package io.weft.core.consensus;
+
+import io.weft.core.consensus.Image.Summary;
+import io.weft.core.consensus.Messages.Standing;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one round of answers, with no leader among them, says about starting from the best log in it.
+ *
+ * <p>If that log lacks a committed entry, f+1 of its {@linkplain Members#witnesses witnesses} have acknowledged something that
+ * it lacks. At most f have an old or empty disk, so one shows a better log, or a later roster if it has retired since.
+ */
+final class ColdStart {
+    private final SortedMap<Integer, Standing> heard;
+    private final Summary best;
+    private final int holder;
+
+    /** The best log, or the last of the rosters that lead on from it. */
+    private final Summary latest;
+
+    private ColdStart(SortedMap<Integer, Standing> heard, Summary best, int holder) {
+        this.heard = heard;
+        this.best = best;
+        this.holder = holder;
+        this.latest = follow(best);
+    }
+
+    private Summary follow(Summary from) {
+        return answersOf(from).stream()
+                .map(Standing::log)
+                .filter(shown -> shown != null && shown.isBetterThan(from))
+                .findFirst()
+                .map(this::follow)
+                .orElse(from);
+    }
+
+    /** Null if nobody has a log. */
+    static @Nullable ColdStart of(SortedMap<Integer, Standing> heard) {
+        Summary best = null;
+        int holder = 0;
+        for (Standing standing : heard.values()) {
+            Summary log = standing.log();
+            if (log != null && !log.isRoster() && (best == null || log.isBetterThan(best))) {
+                best = log;
+                holder = standing.node();
+            }
+        }
+        return best == null ? null : new ColdStart(heard, best, holder);
+    }
+
+    /** An unused log beside one that has formed stands for a lost disk, on which `weft init` was run again. */
+    static boolean replacesLostLog(@Nullable Summary log, Summary other) {
+        return log != null && log.isUnused() && other.isFormed() && !other.isRoster();
+    }
+
+    Summary best() {
+        return best;
+    }
+
+    int holder() {
+        return holder;
+    }
+
+    /** Those who have to answer, and have not. */
+    List<Integer> missing() {
+        return latest.members().witnesses().stream()
+                .filter(node -> !heard.containsKey(node))
+                .toList();
+    }
+
+    /** Whether those that run can elect a leader by themselves. A seat is then only ever taken through that leader. */
+    boolean canOthersElect() {
+        return heard.values().stream().anyMatch(this::canBeElected);
+    }
+
+    /** A candidate goes by the members in its own log, which need not be the best. */
+    private boolean canBeElected(Standing candidate) {
+        Summary log = candidate.log();
+        if (log == null || !isSeatedIn(log, candidate)) {
+            return false;
+        }
+        long votes = heard.values().stream()
+                .filter(voter -> isSeatedIn(log, voter)
+                        && !Objects.requireNonNull(voter.log()).isBetterThan(log))
+                .count();
+        return votes >= log.members().majority();
+    }
+
+    private static boolean isSeatedIn(Summary log, Standing node) {
+        return node.running() != null && log.members().seats().contains(node.running());
+    }
+
+    /** Whether enough voters have answered for an operator's consent to override the {@link #obstacle}. */
+    boolean isRecoverable() {
+        return hasMajority(best) && hasMajority(latest);
+    }
+
+    private boolean hasMajority(Summary log) {
+        return log.members().voters().stream().filter(heard::containsKey).count()
+                >= log.members().majority();
+    }
+
+    /** Says why these answers do not allow a cold start, or is empty. */
+    String obstacle() {
+        List<Integer> missing = missing();
+        if (!missing.isEmpty()) {
+            return "root voters " + missing + ". Start them, if need be with empty folders"
+                    + (isRecoverable() ? ", or run `weft admin recover`, which may lose what only they had" : "");
+        }
+        if (!latest.equals(best)) {
+            return lostLogs(latest.members().voters());
+        }
+        List<Integer> empty = answersOf(best).stream()
+                .filter(this::hasLostItsLog)
+                .map(Standing::node)
+                .toList();
+        return empty.size() > best.members().faults() ? lostLogs(empty) : "";
+    }
+
+    /** A spare that still has its roster has yet to store a log, so it has lost none. */
+    private boolean hasLostItsLog(Standing witness) {
+        Summary shown = witness.log();
+        boolean isSpare = shown != null && shown.isRoster() && best.members().seatOf(witness.node()) == null;
+        return !isSpare && (witness.lost() || replacesLostLog(shown, best));
+    }
+
+    private static String lostLogs(List<Integer> nodes) {
+        return "an operator: root voters " + nodes + " have lost their logs, and acknowledged messages may have"
+                + " gone with them. Restore their folders, or run `weft admin recover` to go on with what is left";
+    }
+
+    /** Whether every witness that has answered did so in the round before too, and has not restarted since. */
+    boolean confirms(Map<Integer, Standing> before) {
+        return answersOf(best).stream().allMatch(now -> {
+            Standing earlier = before.get(now.node());
+            return earlier != null && earlier.boot() == now.boot();
+        });
+    }
+
+    /** The term to start in. Past an obstacle, it begins an era. */
+    int term() {
+        int highest = heard.values().stream()
+                .map(Standing::log)
+                .mapToInt(log -> log == null ? 0 : log.term())
+                .max()
+                .orElse(0);
+        int era = obstacle().isEmpty() ? 0 : Math.max(latest.era() + 1, Consensus.FIRST_OWN_ERA);
+        return Math.max(highest + 1, Math.multiplyExact(era, Restart.ERA_TERMS));
+    }
+
+    private Collection<Standing> answersOf(Summary log) {
+        List<Integer> witnesses = log.members().witnesses();
+        return heard.values().stream()
+                .filter(standing -> witnesses.contains(standing.node()))
+                .toList();
+    }
+}

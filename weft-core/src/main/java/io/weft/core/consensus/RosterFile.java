@@ -1,0 +1,57 @@
+package io.weft.core.consensus;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.weft.core.consensus.Image.Summary;
+import io.weft.core.host.Disk;
+import io.weft.protocol.record.Records;
+import io.weft.protocol.wire.Wire;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node without a seat stores in place of a log: a {@linkplain Summary#asRoster roster}, in one checksummed record. A
+ * damaged one counts as missing, which is what an old disk would show. Every call blocks.
+ */
+final class RosterFile {
+    private static final String NAME = "roster";
+    private static final String NEXT = "roster.next";
+    private static final long KEY = 0x524F_5354_4552L;
+
+    private RosterFile() {}
+
+    static @Nullable Summary read(Disk folder) throws IOException {
+        if (!folder.list().contains(NAME)) {
+            return null;
+        }
+        try (Disk.File file = folder.open(NAME)) {
+            int size = (int) Math.min(file.size(), Change.PAGE_BYTES);
+            ByteBuf bytes = Unpooled.buffer(size);
+            int length = file.read(0, bytes, size);
+            return length > Records.HEADER_BYTES && new Records().isIntact(bytes, 0, length, KEY, 0)
+                    ? Wire.read(bytes.skipBytes(Records.HEADER_BYTES), Summary.class)
+                    : null;
+        }
+    }
+
+    static void write(Disk folder, Summary roster) throws IOException {
+        ByteBuf bytes = Unpooled.buffer().writeZero(Records.HEADER_BYTES);
+        Wire.write(bytes, Summary.class, roster);
+        int length = bytes.readableBytes() - Records.HEADER_BYTES;
+        Records.setHeader(bytes, 0, KEY, 0, length, new Records().crc(bytes, Records.HEADER_BYTES, length));
+        try (Disk.File file = folder.open(NEXT)) {
+            file.truncate(0);
+            file.write(0, bytes);
+            file.sync();
+        }
+        folder.rename(NEXT, NAME);
+        folder.syncFolder();
+    }
+
+    static void delete(Disk folder) throws IOException {
+        if (folder.list().contains(NAME)) {
+            folder.delete(NAME);
+            folder.syncFolder();
+        }
+    }
+}
