@@ -1,5 +1,6 @@
 package io.weft.kafka;
 
+import io.weft.kafka.produce.IssuedIds;
 import io.weft.client.Log;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
@@ -34,7 +35,7 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
                 new Producer.Context(
                         loop,
                         weft,
-                        options.history(),
+                        IssuedIds.of(weft, options.history()),
                         control.listeners,
                         control.topics,
                         new Unpacker(),

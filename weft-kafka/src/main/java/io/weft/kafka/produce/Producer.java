@@ -46,7 +46,7 @@ public final class Producer {
     public record Context(
             Loop loop,
             Weft weft,
-            HistoryGate history,
+            IssuedIds ids,
             Listeners listeners,
             TopicTable topics,
             Unpacker unpacker,
@@ -137,12 +137,7 @@ public final class Producer {
     }
 
     private Sequence sequence(Principal principal, Append append) {
-        if (ProducerIds.isFromBefore(
-                append.batch.producerId(), context.history().firstSerial())) {
-            throw Errors.PRODUCER_FENCED.exception(
-                    "the cluster has been recovered or restored, and has another history than "
-                            + "when this producer began: open a new producer");
-        }
+        context.ids().check(append.batch.producerId());
         Key key = new Key(append.batch.producerId(), append.topic, append.partition);
         Sequence known = sequences.get(key);
         if (known != null) {

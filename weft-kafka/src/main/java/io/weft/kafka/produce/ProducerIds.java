@@ -21,10 +21,10 @@ final class ProducerIds {
                 | (long) (hour >>> Buckets.SLOT_BITS) << HIGH_SHIFT;
     }
 
-    /** Whether an id was issued before a serial, unless that is 0. An id keeps only a serial's low bits, so they wrap. */
-    static boolean isFromBefore(long id, long serial) {
+    /** How far the serial of an id or an identity is above another. An id keeps only a serial's low bits, so they wrap. */
+    static long serialsAfter(long serial, long id) {
         long distance = (id >>> Buckets.BITS + Buckets.SLOT_BITS) - serial;
-        return serial != 0 && distance << Long.SIZE - SERIAL_BITS < 0;
+        return distance << Long.SIZE - SERIAL_BITS >> Long.SIZE - SERIAL_BITS;
     }
 
     /**
