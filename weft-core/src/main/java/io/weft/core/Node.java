@@ -1,5 +1,7 @@
 package io.weft.core;
 
+import io.weft.core.cluster.Upgrade;
+import io.weft.protocol.net.Loop;
 import io.weft.core.access.Authenticator;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
@@ -133,6 +135,21 @@ public final class Node {
     /** The newest format that the cluster may use, as far as this node knows. For any thread. */
     public int format() {
         return agent.format();
+    }
+
+    /** Runs a task once on a loop, when the node has joined and the cluster may use the newest format. */
+    public void onNewestFormat(Loop loop, Runnable task) {
+        CompletableFuture<Void> reached = new CompletableFuture<>();
+        reached.thenRun(task);
+        agent.onJoined(loop, cluster -> {
+            Runnable check = () -> {
+                if (!reached.isDone() && cluster.view().hasFormat(Upgrade.NEWEST_FORMAT)) {
+                    reached.complete(null);
+                }
+            };
+            cluster.onChange(check);
+            check.run();
+        });
     }
 
     /** For the host's own requests, which it adds before {@link #start}. */

@@ -16,7 +16,10 @@ import java.util.regex.Pattern;
  * <p>The mark of ownership is the name of an empty file, so no torn write or flipped bit in a file can change it.
  */
 final class DataFolder implements AutoCloseable {
-    private static final int VERSION = 1;
+    /** The releases that know formats 1 and 2 take only this. */
+    private static final int FIRST_VERSION = 1;
+
+    private static final int NEWEST_VERSION = 3;
     private static final Pattern MARK = Pattern.compile("weft\\.v(\\d{1,9})\\.(.+)\\.node(\\d{1,9})");
     /** A killed process can hold its lock for a moment longer. */
     private static final int LOCK_TRIES = 40;
@@ -25,9 +28,11 @@ final class DataFolder implements AutoCloseable {
 
     private final Disk disk;
     private final FileChannel lock;
+    private final String owner;
 
     DataFolder(Path path, String clusterId, int node) throws IOException {
         disk = new FileDisk(path);
+        owner = clusterId + ".node" + node;
         lock = FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             takeLock(path);
@@ -35,6 +40,14 @@ final class DataFolder implements AutoCloseable {
         } catch (IOException e) {
             lock.close();
             throw e;
+        }
+    }
+
+    /** Has earlier releases refuse the folder, since it may now hold what they would misread. */
+    void shutOutEarlierReleases() throws IOException {
+        if (disk.list().contains(markOf(FIRST_VERSION))) {
+            disk.rename(markOf(FIRST_VERSION), markOf(NEWEST_VERSION));
+            disk.syncFolder();
         }
     }
 
@@ -63,9 +76,10 @@ final class DataFolder implements AutoCloseable {
             if (!mark.matches()) {
                 continue;
             }
-            if (Integer.parseInt(mark.group(1)) != VERSION) {
-                throw new IOException(path + " holds data of format " + mark.group(1) + ", and this Weft reads format "
-                        + VERSION + ". Run the version that wrote it, or a later one");
+            int version = Integer.parseInt(mark.group(1));
+            if (version != FIRST_VERSION && version != NEWEST_VERSION) {
+                throw new IOException(path + " holds data of format " + version + ", and this Weft reads up to format "
+                        + NEWEST_VERSION + ". Run the version that wrote it, or a later one");
             }
             if (!mark.group(2).equals(clusterId) || Integer.parseInt(mark.group(3)) != node) {
                 throw new IOException(path + " belongs to node " + mark.group(3) + " of cluster " + mark.group(2)
@@ -73,7 +87,13 @@ final class DataFolder implements AutoCloseable {
                         + ". Check data.dir, node.id and cluster.id");
             }
         }
-        disk.open("weft.v" + VERSION + "." + clusterId + ".node" + node).close();
-        disk.syncFolder();
+        if (!disk.list().contains(markOf(NEWEST_VERSION))) {
+            disk.open(markOf(FIRST_VERSION)).close();
+            disk.syncFolder();
+        }
+    }
+
+    private String markOf(int version) {
+        return "weft.v" + version + "." + owner;
     }
 }

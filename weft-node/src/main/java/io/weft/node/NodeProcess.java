@@ -38,7 +38,9 @@ public final class NodeProcess {
     /** Fills a node's empty folders from a backup. */
     public static Restore.Restored restore(Configuration configuration, Path backup) throws IOException {
         try (ProcessHost host = new ProcessHost(configuration)) {
-            return Restore.node(host, new BackupFolder(new FileDisk(backup)));
+            Restore.Restored restored = Restore.node(host, new BackupFolder(new FileDisk(backup)));
+            host.shutOutEarlierReleases();
+            return restored;
         }
     }
 
@@ -67,6 +69,7 @@ public final class NodeProcess {
         KafkaRole.startIfSet(host, configuration, gate, node);
         Site site = new Site(host, host.metrics(), node);
         host.serveHttp(new HttpHandler(site, gate, exposure(configuration)));
+        node.onNewestFormat(host.newLoop("folder-marks"), () -> shutOutEarlierReleases(host));
         node.start();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, site), "stop"));
         LOG.info(
@@ -74,6 +77,15 @@ public final class NodeProcess {
                 host.settings().get(NodeSettings.NODE_ID),
                 host.settings().get(NodeSettings.CLUSTER_ID),
                 host.settings().get(NodeSettings.LISTEN));
+    }
+
+    /** The next start tries again. Until then the root refuses an earlier release, only later than the folder would. */
+    private static void shutOutEarlierReleases(ProcessHost host) {
+        try {
+            host.shutOutEarlierReleases();
+        } catch (IOException e) {
+            LOG.warn("Cannot mark this node's folders with their format: {}", e.getMessage());
+        }
     }
 
     private static HttpHandler.Exposure exposure(Configuration configuration) {

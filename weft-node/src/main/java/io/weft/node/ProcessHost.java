@@ -140,6 +140,13 @@ public final class ProcessHost implements Host, AutoCloseable {
         return transport.historyGate();
     }
 
+    /** See {@link DataFolder#shutOutEarlierReleases}. */
+    void shutOutEarlierReleases() throws IOException {
+        for (DataFolder folder : folders) {
+            folder.shutOutEarlierReleases();
+        }
+    }
+
     Transport transport() {
         return transport;
     }

@@ -27,6 +27,18 @@ class DataFolderTest {
         assertThatThrownBy(() -> new DataFolder(path, "ours", 1)).hasMessageContaining("format 2");
     }
 
+    /** They take no mark but that of version 1. */
+    @Test
+    void earlierReleasesAreShutOutForGood() throws IOException {
+        try (DataFolder folder = new DataFolder(path, "ours", 1)) {
+            folder.shutOutEarlierReleases();
+        }
+        new DataFolder(path, "ours", 1).close();
+
+        assertThat(new FileDisk(path).list()).containsExactly("lock", "weft.v3.ours.node1");
+        assertThatThrownBy(() -> new DataFolder(path, "ours", 2)).hasMessageContaining("belongs to node 1");
+    }
+
     @Test
     void filesBehaveAsTheDiskInterfaceSays() throws IOException {
         Disk disk = new FileDisk(path.resolve("missing/too")).folder("inner");
