@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
         name = "backup",
         description = {
             "Copies the running cluster, as it is at one moment, into a folder.",
-            "If that has an earlier backup, only what is new is copied, and the earlier one is replaced."
+            "If that has an earlier backup, that is checked, only what is new or damaged is copied, and the earlier one is replaced."
         })
 final class BackupCommand implements Callable<Integer> {
     @Mixin

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies a running cluster into a {@link BackupFolder}, as one of its clients. It takes the root's state at one moment,
  * and then the bytes that this refers to, which never change. So it holds nothing up, and copies only what the folder
- * lacks. If a segment is deleted before it has been copied, it goes round again with a later state.
+ * lacks, or no longer has undamaged. If a segment is deleted before it has been copied, it goes round again with a later state.
  */
 public final class Backup {
     private static final int MOST_ROUNDS = 20;
@@ -74,7 +74,7 @@ public final class Backup {
     private CompletableFuture<Snapshot> run() {
         snapshot = onDisk(() -> Optional.ofNullable(folder.manifest())).orElse(null);
         if (snapshot != null) {
-            snapshot.segments().forEach(segment -> copied.put(segment.id(), segment.length()));
+            snapshot.segments().forEach(segment -> copied.put(segment.id(), folder.intactBytes(segment)));
         }
         return Steps.repeat(loop, this::round)
                 .thenApply(done -> onDisk(() -> {
@@ -129,9 +129,6 @@ public final class Backup {
     private CompletableFuture<Void> copy(SegmentCopy segment) {
         int[] offset = {copied.getOrDefault(segment.id(), 0)};
         Disk.File file = onDisk(() -> folder.open(segment.id()));
-        if (onDisk(file::size) < offset[0]) {
-            offset[0] = 0;
-        }
         return Steps.repeat(
                         loop,
                         () -> offset[0] >= segment.length()

@@ -1,5 +1,7 @@
 package io.weft.core.recovery;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * for each segment. Only the manifest says what counts, and it is replaced last and at once. Every call blocks.
  */
 public final class BackupFolder {
+    private static final Logger LOG = LoggerFactory.getLogger(BackupFolder.class);
     private static final int VERSION = 1;
     private static final String MANIFEST = "manifest";
     private static final String NEXT_MANIFEST = "manifest.new";
@@ -99,6 +102,17 @@ public final class BackupFolder {
                 offset += intact;
             }
         }
+    }
+
+    /** How much of a segment a restore would find on the medium, before its file is damaged, unreadable or at its end. */
+    int intactBytes(SegmentCopy segment) {
+        int[] end = {0};
+        try {
+            read(segment, (offset, records) -> end[0] = offset + records.readableBytes());
+        } catch (IOException e) {
+            LOG.warn("Segment {} must be copied again from offset {}: {}", segment.id(), end[0], e.getMessage());
+        }
+        return end[0];
     }
 
     private static String name(long segment) {

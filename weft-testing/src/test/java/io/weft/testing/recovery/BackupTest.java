@@ -4,6 +4,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
+import io.weft.testing.sim.SimDisk;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.core.recovery.Backup;
@@ -104,6 +106,29 @@ class BackupTest {
                 .flipBit(
                         "backup/%016x.records".formatted(taken.segments().get(0).id()), 20);
         assertThatThrownBy(() -> restore(cluster, holder)).hasMessageContaining("is damaged");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRepeatedBackupCopiesAgainWhatIsDamaged(boolean underCache) {
+        Site site = new Site(new SimCluster(6, 1).start());
+        SortedMap<Long, String> acknowledged = site.publish("kept", 100);
+        SimDisk vault = site.cluster.clientMachine("vault").disk();
+        for (SegmentCopy segment : site.backUp("backup").segments()) {
+            String path = "backup/%016x.records".formatted(segment.id());
+            if (underCache) {
+                vault.flipBitUnderCache(path, segment.length() / 2);
+            } else {
+                vault.flipBit(path, segment.length() / 2);
+            }
+        }
+
+        site.backUp("backup");
+
+        site.wipeAll();
+        site.restore("backup", 1, 2, 3);
+        site.restartAll();
+        assertThat(site.read()).isEqualTo(acknowledged);
     }
 
     private static CompletableFuture<Snapshot> backUp(SimCluster cluster) {
