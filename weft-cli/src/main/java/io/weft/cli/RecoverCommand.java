@@ -110,8 +110,7 @@ final class RecoverCommand implements Callable<Integer> {
         weft.admin().recover().join();
         System.err.println(
                 "The voters that are running will go on in a new history if they are a majority. If `weft status`"
-                        + " then says that segments are lost too, run this again. During an upgrade from release 0.1"
-                        + " the new history begins only when that ends, so restart all clients now.");
+                        + " then says that segments are lost too, run this again.");
     }
 
     private void requireConsent(String id, String state) {

@@ -1,7 +1,5 @@
 package io.weft.core;
 
-import io.weft.core.cluster.Upgrade;
-import io.weft.protocol.net.Loop;
 import io.weft.core.access.Authenticator;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
@@ -16,6 +14,7 @@ import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.Health;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.NodeAgent;
+import io.weft.core.cluster.Upgrade;
 import io.weft.core.consensus.RaftConsensus;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.group.Coordinator;
@@ -45,6 +44,7 @@ import io.weft.core.summary.SummaryService;
 import io.weft.core.summary.SummaryTable;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Loop;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package io.weft.kafka;
 
-import io.weft.kafka.produce.IssuedIds;
 import io.weft.client.Log;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
@@ -8,6 +7,7 @@ import io.weft.kafka.common.Futures;
 import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.fetch.Fetcher;
 import io.weft.kafka.fetch.PartitionSummaries;
+import io.weft.kafka.produce.IssuedIds;
 import io.weft.kafka.produce.OpenQueues;
 import io.weft.kafka.produce.Producer;
 import io.weft.kafka.produce.Unpacker;

@@ -1,7 +1,5 @@
 package io.weft.core.recovery;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
@@ -15,6 +13,8 @@ import java.util.HexFormat;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A backup on disk: a manifest, which is one checked record with a version and a {@link Snapshot}, and a file of records

@@ -37,6 +37,13 @@ final class Histories implements RootPart {
     @Tag(0x10DEF7CB)
     record BeginHistory(int era, long log) implements Request<Done> {}
 
+    /**
+     * The same for the first era of a recovery in a cluster of release 0.1, which cannot store a history. It ends the upgrade
+     * from that release, whose nodes then stop, and are refused until they have been upgraded.
+     */
+    @Tag(0x0D93B6E7)
+    record BeginRecoveredHistory(int era, long log) implements Request<Done> {}
+
     /** In the first entry of a restored log, whatever the backup's format, since one release restores all voters. */
     @Tag(0x6F24D8A2)
     record SetOrigin(Origin origin) implements Request<Done>, Upgrade.Format3 {}
@@ -63,6 +70,7 @@ final class Histories implements RootPart {
     @Override
     public void register(Requests requests) {
         requests.command(BeginHistory.class, this::begin);
+        requests.command(BeginRecoveredHistory.class, this::beginRecovered);
         requests.command(SetOrigin.class, command -> {
             machine.change(ViewChange.FactSet.of(command.origin));
             return new Done();
@@ -79,7 +87,7 @@ final class Histories implements RootPart {
     void onElected(int leaderEra) {
         Lineage known = machine.view().fact(Lineage.class);
         era = leaderEra;
-        pending = known == null ? isNew() : known.era() < era;
+        pending = known == null ? isNew() || era >= Consensus.FIRST_OWN_ERA : known.era() < era;
     }
 
     /** Whether the leader must answer nobody yet. */
@@ -90,9 +98,13 @@ final class Histories implements RootPart {
     @Override
     public void lead(Leadership leadership) {
         Runnable check = () -> {
-            if (pending || (machine.view().upgraded() && machine.view().fact(Lineage.class) == null)) {
+            boolean unnamed = machine.view().fact(Lineage.class) == null;
+            if (pending || (machine.view().upgraded() && unnamed)) {
+                long log = leadership.loop().random().nextLong(1, Long.MAX_VALUE);
                 leadership.submit(
-                        new BeginHistory(era, leadership.loop().random().nextLong(1, Long.MAX_VALUE)));
+                        pending && unnamed && !isNew()
+                                ? new BeginRecoveredHistory(era, log)
+                                : new BeginHistory(era, log));
             }
         };
         check.run();
@@ -118,7 +130,7 @@ final class Histories implements RootPart {
         } else if (known == null) {
             set(Lineage.inherited(members.clusterId(), command.era));
             if (command.era >= Consensus.FIRST_OWN_ERA) {
-                // It was recovered during the upgrade, when no history could be stored.
+                // Release 0.2 recovered it during the upgrade, when no history could be stored.
                 branch(command.log);
             }
         } else if (known.era() < command.era) {
@@ -127,6 +139,16 @@ final class Histories implements RootPart {
         }
         pending &= command.era < era;
         return new Done();
+    }
+
+    private Done beginRecovered(BeginRecoveredHistory command) {
+        if (!machine.view().upgraded()) {
+            machine.change(ViewChange.FactSet.of(new Upgrade.Finished(2)));
+        }
+        if (machine.view().fact(Lineage.class) == null) {
+            set(Lineage.inherited(members.clusterId(), 0));
+        }
+        return begin(new BeginHistory(command.era, command.log));
     }
 
     /** From a command: begins a history that the nodes follow without stopping. It is drawn, in case this is a restored copy. */

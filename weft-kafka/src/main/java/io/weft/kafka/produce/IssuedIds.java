@@ -1,8 +1,8 @@
 package io.weft.kafka.produce;
 
-import io.weft.protocol.net.HistoryGate;
 import io.weft.client.Weft;
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.publish.OpenPublisher;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -84,7 +84,9 @@ public final class IssuedIds {
             asking.clear(bucket);
             if (thrown == null && askedIn == first) {
                 issued[bucket] = ProducerIds.serialsAfter(first, latest);
-                if (ProducerIds.serialsAfter(first, id) > issued[bucket] && foreign.add(id) && foreign.size() > MAX_FOREIGN) {
+                if (ProducerIds.serialsAfter(first, id) > issued[bucket]
+                        && foreign.add(id)
+                        && foreign.size() > MAX_FOREIGN) {
                     foreign.remove(foreign.iterator().next());
                 }
             }

@@ -5,7 +5,6 @@ import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.TopicTable;
-import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;

@@ -1,9 +1,9 @@
 package io.weft.testing.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Weft;
+import io.weft.protocol.net.History;
 import io.weft.testing.cluster.SimCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,23 +78,26 @@ class FormatsTest {
         assertThat(cluster.metric("weft.root.damaged.logs")).isOne();
     }
 
-    /** Node 3 has not run this release yet, so the upgrade ends only when it is back. */
+    /** Node 3 has not run this release yet, so the upgrade would otherwise end only when it is back. */
     @Test
-    void aRecoveryDuringAnUpgradeBeginsItsHistoryWhenTheUpgradeEnds() throws IOException {
+    void aRecoveryDuringAnUpgradeBeginsItsHistoryAtOnce() throws IOException {
         SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0.1.0.zip")));
+        History inherited = History.inherited("simulated");
         List.of(1, 2).forEach(cluster::start);
         cluster.world().run(Duration.ofSeconds(2));
         cluster.await(cluster.client("operator").admin().recover());
         cluster.awaitStatus("it has recovered", report -> report.rootLeader() != 0);
         cluster.world().run(Duration.ofSeconds(2));
         Weft early = cluster.client("early");
-        String inherited = cluster.await(early.historyAsync());
+        String recovered = cluster.await(early.historyAsync());
+
+        assertThat(recovered).isNotEqualTo(inherited.toString());
 
         cluster.start(3);
         cluster.world().run(Duration.ofSeconds(5));
-        assertThat(cluster.await(cluster.client("late").historyAsync())).isNotEqualTo(inherited);
-        assertThatThrownBy(() -> cluster.await(early.log().boundsAsync()))
-                .hasMessageContaining("replaced or recovered");
+        assertThat(cluster.await(cluster.client("late").historyAsync())).isEqualTo(recovered);
+        assertThat(cluster.await(early.log().boundsAsync()).end()).isPositive();
+        assertThat(cluster.node(3).format()).isEqualTo(3);
         StoredCluster.check(cluster);
     }
 
