@@ -7,6 +7,7 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,6 +25,8 @@ final class Joiner {
 
     /** In failure timeouts: the longest pause, and how long an id may be taken before this process gives up. */
     private static final int PATIENCE = 16;
+
+    private static final long LONGEST_SELF_CALL_NS = 2_000_000_000L;
 
     private final Host host;
     private final Loop loop;
@@ -69,6 +72,10 @@ final class Joiner {
         return self;
     }
 
+    PeerMessages.Process process() {
+        return new PeerMessages.Process(self.id(), (int) process);
+    }
+
     /** The latest incarnation that this process was given, which the view may not show yet. */
     long granted() {
         return granted;
@@ -97,7 +104,32 @@ final class Joiner {
             boolean soonAfterJoining = loop.nowNs() - joinedAtNs < PATIENCE * timeoutNs;
             pauseNs = soonAfterJoining ? Math.min(PATIENCE * timeoutNs, Math.max(timeoutNs, 2 * pauseNs)) : 0;
         }
-        joinAfter(pauseNs, cluster);
+        whenAddressIsOwn(() -> joinAfter(pauseNs, cluster));
+    }
+
+    /**
+     * The root takes a join from a member's address for that member's restart, so two processes that advertise one address would
+     * end each other's incarnations for ever. A node need not be able to reach itself, so no answer is no objection.
+     */
+    private void whenAddressIsOwn(Runnable task) {
+        if (self.address().equals(host.settings().get(NodeSettings.LISTEN))) {
+            task.run();
+            return;
+        }
+        OneCall.send(
+                loop,
+                new Endpoint(self.address(), Service.PEER),
+                new PeerMessages.AskProcess(),
+                Math.min(4 * timeoutNs, LONGEST_SELF_CALL_NS),
+                there -> {
+                    if (there.equals(process())) {
+                        task.run();
+                    } else {
+                        host.halt("another process, which runs as node " + there.node() + ", answers at "
+                                + self.address() + ". Check advertise and node.id");
+                    }
+                },
+                failure -> task.run());
     }
 
     private void joinAfter(long delayNs, Cluster cluster) {

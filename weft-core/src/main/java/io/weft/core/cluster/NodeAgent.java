@@ -79,6 +79,7 @@ public final class NodeAgent implements Agent {
                         session.tell(new Pong(finder.leader().leaderTerm()));
                     }
                 })
+                .onRequest(PeerMessages.AskProcess.class, (ask, reply) -> reply.send(joiner.process()))
                 .onRequest(CompareLeaders.class, (compare, reply) -> {
                     finder.learn(compare.known());
                     reply.send(finder.leader());

@@ -32,6 +32,13 @@ public final class PeerMessages {
     @Tag(0xEAEA2805)
     public record CompareLeaders(Leader known) implements Request<Leader> {}
 
+    /** A node asks this at the address that it advertises, to find out whether it is the one that answers there. */
+    @Tag(0x2E94B7C3)
+    public record AskProcess() implements Request<Process> {}
+
+    /** {@code number} is drawn at each start. */
+    public record Process(int node, int number) {}
+
     /** Asks for {@link News} of all that follows a version, for good. */
     @Tag(0xFE008616)
     public record FollowView(long version) {}

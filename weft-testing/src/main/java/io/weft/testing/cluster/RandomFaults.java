@@ -56,9 +56,12 @@ final class RandomFaults {
     private final List<Kind> kinds;
     private final List<Integer> fragile;
     private final Map<Integer, SimDisk.Backup> backups = new HashMap<>();
+    private final boolean drains;
     private int staged;
 
-    RandomFaults(SimCluster cluster, SimLoad load) {
+    /** With {@code drains}, an operator drains nodes and takes that back, beside the faults. */
+    RandomFaults(SimCluster cluster, SimLoad load, boolean drains) {
+        this.drains = drains;
         this.cluster = cluster;
         this.load = load;
         this.world = cluster.world();
@@ -76,6 +79,9 @@ final class RandomFaults {
     void run(Duration duration) {
         int meanGapMs = 100 << random.nextInt(4);
         for (long endNs = world.nowNs() + duration.toNanos(); world.nowNs() < endNs; staged++) {
+            if (drains) {
+                drainOrUndrain();
+            }
             stage(pick(kinds));
             world.run(Duration.ofMillis(random.nextInt(2 * meanGapMs)));
             for (int id : cluster.ids()) {
@@ -96,6 +102,18 @@ final class RandomFaults {
             machine.disk().setSyncTime(USUAL_SYNC);
             machine.resume();
             revive(id);
+        }
+    }
+
+    /** The next fault follows after about as long as the seat takes to move. */
+    private void drainOrUndrain() {
+        int id = pick(cluster.ids());
+        if (random.nextBoolean()) {
+            LOG.debug("{} ms: draining node {}", world.nowNs() / 1_000_000, id);
+            operator.admin().drain(id);
+            world.run(upToMs(700));
+        } else {
+            operator.admin().undrain(id);
         }
     }
 

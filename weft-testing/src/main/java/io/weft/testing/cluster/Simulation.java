@@ -10,7 +10,8 @@ import java.util.stream.LongStream;
 
 /**
  * One seed's run: a cluster of a random shape takes load and random faults. Then the faults heal, the cluster must make
- * progress and become whole, and the history must keep every promise.
+ * progress and become whole, and the history must keep every promise. With a negative seed the cluster also has two
+ * more spares, dead voters are soon replaced, and nodes are drained at random.
  */
 public final class Simulation {
     private static final Duration FAULTY_TIME = Duration.ofSeconds(6);
@@ -49,11 +50,18 @@ public final class Simulation {
 
     public static Result run(long seed) {
         SplittableRandom random = new SplittableRandom(~seed);
-        SimCluster cluster = shape(seed, random).start();
+        SimCluster cluster = shape(seed, random);
+        boolean votersChange = seed < 0;
+        if (votersChange) {
+            cluster.addNode("broker,sequencer,root");
+            cluster.addNode("broker,sequencer,root");
+            cluster.set("voter.replace.after", "1s");
+        }
+        cluster.start();
         Duration deliveryTimeout = Duration.ofMillis(random.nextBoolean() ? 30_000 : 100 + random.nextInt(1000));
         SimLoad load = new SimLoad(cluster, 3 + random.nextInt(12), 50 << random.nextInt(3), deliveryTimeout);
         cluster.world().run(Duration.ofMillis(random.nextInt(1000)));
-        RandomFaults faults = new RandomFaults(cluster, load);
+        RandomFaults faults = new RandomFaults(cluster, load, votersChange);
         faults.run(FAULTY_TIME);
         faults.heal();
         Verdict verdict = load.finish();

@@ -14,6 +14,13 @@ class SimulationTest {
     }
 
     @Test
+    void soDoesOneInWhichVotersChange() {
+        assertThat(LongStream.range(-20, 0).parallel().mapToObj(Simulation::run))
+                .allSatisfy(
+                        result -> assertThat(result.verdict().acknowledged()).isPositive());
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         for (long seed : new long[] {1, 2}) {
             assertThat(Simulation.run(seed)).isEqualTo(Simulation.run(seed));
