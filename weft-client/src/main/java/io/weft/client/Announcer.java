@@ -16,7 +16,7 @@ final class Announcer {
     private final GroupListener listener;
     private Slots announced = Slots.NONE;
     private boolean calling;
-    private @Nullable RuntimeException thrown;
+    private @Nullable Throwable thrown;
 
     Announcer(Reader reader, GroupListener listener) {
         this.reader = reader;
@@ -48,13 +48,18 @@ final class Announcer {
         call(listener::onLost, withdraw(slots));
     }
 
-    /** Throws what the listener has thrown since the last call. */
+    /** Throws what the listener has thrown since the last call, as it is. In other languages that can be a checked exception. */
     void rethrow() {
-        RuntimeException first = thrown;
+        Throwable first = thrown;
         if (first != null) {
             thrown = null;
-            throw first;
+            Announcer.<RuntimeException>throwUnchecked(first);
         }
+    }
+
+    @SuppressWarnings("unchecked")
+    private static <T extends Throwable> void throwUnchecked(Throwable thrown) throws T {
+        throw (T) thrown;
     }
 
     private Slots withdraw(Slots slots) {
@@ -69,7 +74,7 @@ final class Announcer {
             if (!slots.isEmpty()) {
                 method.accept(reader, toSet(slots));
             }
-        } catch (RuntimeException e) {
+        } catch (Throwable e) {
             thrown = thrown == null ? e : thrown;
         } finally {
             calling = false;

@@ -56,9 +56,9 @@ final class Cursor implements MessageView {
         if (next.firstPosition() != position) {
             throw new IllegalStateException("expected position " + position + " but got " + next.firstPosition());
         }
-        chunk = next;
         keyView.begin(next);
         valueView.begin(next);
+        chunk = next;
         nextBatch = 0;
         messages = 0;
         message = 0;

@@ -9,6 +9,7 @@ import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
 import io.weft.client.read.Share;
 import io.weft.client.read.Subscription;
+import io.weft.protocol.batch.Header;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
@@ -24,6 +25,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +40,13 @@ import org.jspecify.annotations.Nullable;
  * sees no message that another such member sees, unless one of them fails between its work and its commit.
  */
 public final class Reader implements AutoCloseable {
-    /** A poll returns after about this much, even if there is more. */
+    /** A poll returns once it has gone through about this much of the log, or has copied as much, even if there is more. */
     private static final int POLL_BYTES = 4 << 20;
+
+    /** About what the copy of a message, or of a header, takes besides its bytes. */
+    private static final int OBJECT_BYTES = 96;
+
+    private static final long NOWHERE = -1;
 
     private final Weft weft;
     private final ReadLoop home;
@@ -52,8 +60,15 @@ public final class Reader implements AutoCloseable {
     private @Nullable Subscription subscription;
 
     /** Where the last seek went. That may be past the end of the log, until something beyond it has been read. */
-    private long soughtPosition = -1;
+    private long soughtPosition = NOWHERE;
 
+    /** What {@link #position} has returned since the last poll. */
+    private long toldPosition = NOWHERE;
+
+    /** Where the log began, if the last poll threw because the next position had been deleted. */
+    private long keptPosition = NOWHERE;
+
+    private boolean polled;
     private boolean polling;
     private boolean closed;
 
@@ -81,7 +96,8 @@ public final class Reader implements AutoCloseable {
     }
 
     /**
-     * Returns the next messages, and waits up to the timeout if there are none yet.
+     * Returns the next messages, a few MiB at most, and waits up to the timeout if there are none yet. If it throws, the
+     * next poll begins with the same message.
      *
      * @throws TrimmedException if the next position has been deleted
      * @throws WeftException if it lacks a right, or was sent past the end of the log
@@ -91,8 +107,32 @@ public final class Reader implements AutoCloseable {
     }
 
     public List<Message> poll(Duration timeout, int maxMessages) {
+        return copy(timeout, maxMessages, MessageView::toMessage);
+    }
+
+    /** Polls for copies. They count as handed to the application only once all have been made. */
+    List<Message> copy(Duration timeout, int maxMessages, Function<MessageView, Message> copier) {
         List<Message> messages = new ArrayList<>();
-        poll(timeout, maxMessages, view -> messages.add(view.toMessage()));
+        int[] bytes = {0};
+        Predicate<MessageView> gather = view -> {
+            Message message = copier.apply(view);
+            messages.add(message);
+            bytes[0] += heapBytes(message);
+            return bytes[0] < POLL_BYTES;
+        };
+        try {
+            read(timeout, maxMessages, gather);
+        } catch (RuntimeException | Error e) {
+            if (!messages.isEmpty()) {
+                long first = messages.get(0).position();
+                messages.clear();
+                subscribe(first, false);
+            }
+            throw e;
+        }
+        if (!messages.isEmpty()) {
+            share.hand(messages.get(messages.size() - 1).position());
+        }
         return messages;
     }
 
@@ -105,6 +145,15 @@ public final class Reader implements AutoCloseable {
     }
 
     public int poll(Duration timeout, int maxMessages, Consumer<MessageView> handler) {
+        return read(timeout, maxMessages, view -> {
+            share.hand(view.position());
+            handler.accept(view);
+            return true;
+        });
+    }
+
+    /** {@code taker} says whether it has room for another message. */
+    private int read(Duration timeout, int maxMessages, Predicate<MessageView> taker) {
         checkIdle();
         if (maxMessages < 1) {
             throw new IllegalArgumentException("maxMessages is " + maxMessages + ": it must be at least 1");
@@ -115,14 +164,16 @@ public final class Reader implements AutoCloseable {
         }
         long startNs = home.loop().nowNs();
         polling = true;
+        polled = true;
+        keptPosition = NOWHERE;
         try {
             while (true) {
                 adoptAssignment();
                 announcer.hold(share.slots());
                 announcer.rethrow();
                 boolean held = membership != null && !membership.hasLease();
-                int count = held ? 0 : deliver(maxMessages, handler);
-                if (count > 0 || isFinished()) {
+                int count = held ? 0 : deliver(maxMessages, taker);
+                if (count > 0 || cursor.position() >= until) {
                     return count;
                 }
                 checkEnding();
@@ -134,17 +185,23 @@ public final class Reader implements AutoCloseable {
             }
         } finally {
             polling = false;
+            toldPosition = NOWHERE;
         }
     }
 
     /** Every wanted message below this position has been returned. It also moves over messages that are not wanted. */
     public long position() {
+        share.tell(cursor.position());
+        toldPosition = polled && !polling ? cursor.position() : NOWHERE;
         return cursor.position();
     }
 
     /** Whether it has reached the position at which it was told to stop. */
     public boolean isFinished() {
-        return position() >= until;
+        if (cursor.position() == until) {
+            share.tell(until);
+        }
+        return cursor.position() >= until;
     }
 
     /** False for a standby, and for a member that has no keys for the moment. It changes only during a poll. */
@@ -160,12 +217,22 @@ public final class Reader implements AutoCloseable {
     /**
      * Goes on from another position. If that lies outside the log, the next polls throw. In a group this moves the keys
      * that the reader has now, and the next commit stores that.
+     *
+     * <p>Two seeks only carry on after a poll, and leave slots that are further ahead where they are: {@code
+     * seek(position())}, and one to what is kept after a {@link TrimmedException}.
      */
     public void seek(long position) {
-        seek(share.slots(), position);
+        if (toldPosition != NOWHERE && position == toldPosition) {
+            checkIdle();
+            subscribe(position, true);
+        } else {
+            boolean onward = keptPosition != NOWHERE && position >= keptPosition;
+            seek(onward ? share.notBeyond(position) : share.slots(), position);
+            share.tell(position);
+        }
     }
 
-    /** The same for some of its slots, as for positions that the application stores itself. The others stay where they are. */
+    /** Moves just these slots, back or forth, as for positions that the application stores itself. */
     public void seek(Set<Integer> slots, long position) {
         Slots moved = Slots.where(slot -> slots.contains(slot) && share.slots().has(slot));
         if (moved.size() != slots.size()) {
@@ -176,7 +243,7 @@ public final class Reader implements AutoCloseable {
 
     /** Goes on from the first message that was ordered at or after a time. */
     public void seek(Instant time) {
-        seek(weft.log().positionAt(time));
+        seek(share.slots(), weft.log().positionAt(time));
     }
 
     /**
@@ -192,7 +259,7 @@ public final class Reader implements AutoCloseable {
     /** Commits take effect in the order in which they were asked for. */
     public CompletableFuture<Void> commitAsync() {
         checkInGroup();
-        List<Progress> progress = share.finishAll(position());
+        List<Progress> progress = share.finishAll(cursor.position());
         return progress.isEmpty() ? CompletableFuture.completedFuture(null) : store(progress);
     }
 
@@ -211,7 +278,7 @@ public final class Reader implements AutoCloseable {
 
     public CompletableFuture<Void> commitAsync(long position) {
         checkInGroup();
-        List<Progress> progress = share.finishUpTo(checkPosition(position), position());
+        List<Progress> progress = share.finishUpTo(checkPosition(position), cursor.position());
         return progress.isEmpty()
                 ? CompletableFuture.failedFuture(new WeftException(
                         Failure.Code.FENCED,
@@ -228,24 +295,28 @@ public final class Reader implements AutoCloseable {
     /** Frees its buffers and leaves its group. It commits nothing, but its listener hears that its keys are revoked. */
     @Override
     public void close() {
-        weft.awaitIfAllowed(closeAsync());
+        if (!closed) {
+            weft.awaitIfAllowed(leave());
+            announcer.rethrow();
+        }
     }
 
     /** If the group cannot be told, this completes all the same, and the group drops the reader after its timeout. */
     public CompletableFuture<Void> closeAsync() {
-        if (closed) {
-            return CompletableFuture.completedFuture(null);
-        }
+        return closed ? CompletableFuture.completedFuture(null) : leave().thenRun(announcer::rethrow);
+    }
+
+    private CompletableFuture<?> leave() {
         checkNotPolling();
         if (!weft.isClosed()) {
             announcer.revoke(share.slots());
         }
         closed = true;
-        stop(position());
+        stop(cursor.position());
         CompletableFuture<?> left = membership == null || weft.isClosed()
                 ? CompletableFuture.completedFuture(null)
                 : Weft.start(home.loop(), membership.leave());
-        return left.handle((done, failure) -> true).thenRun(announcer::rethrow);
+        return left.handle((done, failure) -> true);
     }
 
     private void seek(Slots moved, long position) {
@@ -254,6 +325,8 @@ public final class Reader implements AutoCloseable {
             checkNotPolling();
         }
         checkPosition(position);
+        toldPosition = NOWHERE;
+        keptPosition = NOWHERE;
         if (!moved.isEmpty()) {
             soughtPosition = moved.equals(share.slots()) ? position : Math.max(soughtPosition, position);
             restart(moved, position, true);
@@ -262,17 +335,18 @@ public final class Reader implements AutoCloseable {
 
     private CompletableFuture<Void> store(List<Progress> progress) {
         Call<Done> commit = Objects.requireNonNull(membership)
-                .commit(Objects.requireNonNull(share.assignment()), progress, position() <= soughtPosition);
+                .commit(Objects.requireNonNull(share.assignment()), progress, cursor.position() <= soughtPosition);
         return Weft.start(home.loop(), commit).thenAccept(done -> {});
     }
 
-    private int deliver(int maxMessages, Consumer<MessageView> handler) {
+    private int deliver(int maxMessages, Predicate<MessageView> taker) {
         int count = 0;
         int bytes = 0;
-        while (count < maxMessages) {
+        boolean room = true;
+        while (room && count < maxMessages) {
             if (cursor.find()) {
                 if (share.wants(cursor.routing(), cursor.position())) {
-                    handler.accept(cursor);
+                    room = taker.test(cursor);
                     count++;
                 }
                 cursor.pass();
@@ -294,10 +368,11 @@ public final class Reader implements AutoCloseable {
             return;
         }
         Slots lost = share.lostBy(next);
+        share.abandon(lost);
         announcer.lose(lost);
         share.disown(lost);
         announcer.revoke(share.revokedBy(next));
-        if (share.adopt(next, position())) {
+        if (share.adopt(next, cursor.position())) {
             subscribe(share.lowest(), share.lowest() <= soughtPosition);
         }
         if (!next.revoked().isEmpty()) {
@@ -306,7 +381,7 @@ public final class Reader implements AutoCloseable {
     }
 
     private void restart(Slots moved, long position, boolean check) {
-        share.seek(moved, position, position());
+        share.seek(moved, position, cursor.position());
         subscribe(share.lowest(), check);
     }
 
@@ -316,17 +391,29 @@ public final class Reader implements AutoCloseable {
             Filter filter = new Filter(options.topics(), share.slots());
             cursor.use(filter);
             subscription = new Subscription(home, options, filter, position, until, inbox);
-            subscription.open(check);
+            subscription.open(check, Math.max(position, share.highest()));
         }
     }
 
     private void stop(long position) {
+        inbox.newRound();
+        cursor.reset(position);
         if (subscription != null) {
             subscription.close();
             subscription = null;
         }
-        inbox.newRound();
-        cursor.reset(position);
+    }
+
+    private static int heapBytes(Message message) {
+        int bytes = OBJECT_BYTES + length(message.key()) + length(message.value());
+        for (Header header : message.headers()) {
+            bytes += OBJECT_BYTES + header.name().length() + length(header.value());
+        }
+        return bytes;
+    }
+
+    private static int length(byte @Nullable [] bytes) {
+        return bytes == null ? 0 : bytes.length;
     }
 
     private void checkEnding() {
@@ -334,6 +421,7 @@ public final class Reader implements AutoCloseable {
         if (ending instanceof Ending.Failed failed) {
             throw new WeftException(failed.cause());
         } else if (ending instanceof Ending.Outside outside) {
+            keptPosition = outside.position() < outside.start() ? outside.start() : NOWHERE;
             new Bounds(outside.start(), outside.end()).check(outside.position());
         }
     }

@@ -144,9 +144,17 @@ public final class ReaderBuilder {
 
     /** Opens a reader, or throws {@link WeftException}. */
     public Reader open() {
-        return weft.await(openAsync());
+        CompletableFuture<Reader> opening = openAsync();
+        try {
+            return weft.await(opening);
+        } catch (RuntimeException e) {
+            // After an interrupt the open goes on, and nobody else could close its reader.
+            opening.thenAccept(Reader::closeAsync);
+            throw e;
+        }
     }
 
+    /** If the future is cancelled or timed out, the reader is closed as soon as it has opened. */
     public CompletableFuture<Reader> openAsync() {
         check(!shared || !group.isEmpty(), "sharedByKey needs a group");
         check(listener == null || !group.isEmpty(), "a listener needs a group");
@@ -158,10 +166,19 @@ public final class ReaderBuilder {
         ToLongFunction<Bounds> end = until;
         ReadLoop home = weft.nextReadLoop();
         Log log = new Log(weft, home);
-        return log.boundsAsync()
+        CompletableFuture<Reader> opened = new CompletableFuture<>();
+        log.boundsAsync()
                 .thenCompose(bounds -> first.find(log, bounds, options.group())
                         .thenCompose(
-                                position -> Reader.open(weft, home, options, told, position, end.applyAsLong(bounds))));
+                                position -> Reader.open(weft, home, options, told, position, end.applyAsLong(bounds))))
+                .whenComplete((reader, failure) -> {
+                    if (failure != null) {
+                        opened.completeExceptionally(failure);
+                    } else if (!opened.complete(reader)) {
+                        reader.closeAsync();
+                    }
+                });
+        return opened;
     }
 
     private CompletableFuture<Long> checkStart(String groupName, Bounds bounds, long position) {

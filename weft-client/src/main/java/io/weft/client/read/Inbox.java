@@ -16,6 +16,9 @@ public final class Inbox {
     private @Nullable Ending failure;
     private @Nullable Ending groupFailure;
     private @Nullable Assignment assignment;
+    /** The assignment whose revoked slots the application is giving up, until the group has answered. */
+    private @Nullable Assignment releasing;
+
     private boolean news;
     private boolean woken;
 
@@ -78,9 +81,20 @@ public final class Inbox {
         signal();
     }
 
-    synchronized void assign(Assignment latest) {
+    /** Returns false, and drops the assignment, if its member is in the middle of a release. */
+    synchronized boolean assign(Assignment latest) {
+        if (releasing != null && releasing.member() == latest.member()) {
+            return false;
+        }
         assignment = latest;
         signal();
+        return true;
+    }
+
+    synchronized void released(long member) {
+        if (releasing != null && releasing.member() == member) {
+            releasing = null;
+        }
     }
 
     synchronized void signal() {
@@ -95,10 +109,13 @@ public final class Inbox {
         return ++round;
     }
 
-    /** The assignment that arrived last, once. */
+    /** The assignment that arrived last, once. If it revokes slots, a release must follow. */
     public synchronized @Nullable Assignment takeAssignment() {
         Assignment latest = assignment;
         assignment = null;
+        if (latest != null && !latest.revoked().isEmpty()) {
+            releasing = latest;
+        }
         return latest;
     }
 

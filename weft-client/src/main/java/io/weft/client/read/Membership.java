@@ -14,23 +14,22 @@ import io.weft.protocol.index.IndexMessages;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
-import io.weft.protocol.wire.Request;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a reader in its group, on the reader's loop. It sends heartbeats, leaves each new assignment in the inbox, and
- * joins again under a new identity if it was dropped. Commits, releases and the leave go out one at a time and in
- * order, so a slot is never handed over before a commit that was asked for earlier.
+ * joins again under a new identity if it was dropped. Commits, releases and the leave go out as {@link Steps}.
+ *
+ * <p>Once the application has taken an assignment that revokes slots, it gets only assignments that were asked for after
+ * the release was answered. An earlier one could give those slots back at positions from before their last commit.
  *
  * <p>Any thread may call the public methods. The calls that they return are to be started on the loop.
  */
 public final class Membership {
     private static final long MAX_BEAT_NS = 250_000_000;
     private static final long LEAVE_TIMEOUT_NS = 3_000_000_000L;
-    private static final int MAX_WAITING = 4096;
     private static final long NOT_ASKING = Long.MIN_VALUE;
 
     private final ReadLoop home;
@@ -38,10 +37,13 @@ public final class Membership {
     private final ReadOptions options;
     private final long timeoutNs;
     private final Inbox inbox;
-    private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
+    private final Steps steps;
     private long start;
     private long member;
     private long sequence;
+    /** How many releases have been answered. */
+    private long releases;
+
     private @Nullable Assignment latest;
     private Loop.@Nullable Timer nextBeat;
     private boolean leaving;
@@ -50,12 +52,16 @@ public final class Membership {
     /** When the first heartbeat that is still unanswered was sent. */
     private volatile long askedNs = NOT_ASKING;
 
+    /** A commit replaces what an earlier one stores, and fares as that would, if both agree in all of this. */
+    private record Subject(long member, long generation, Slots slots, boolean check) {}
+
     public Membership(ReadLoop home, ReadOptions options, Inbox inbox) {
         this.home = home;
         this.loop = home.loop();
         this.options = options;
         this.timeoutNs = options.sessionTimeoutMs() * 1_000_000L;
         this.inbox = inbox;
+        this.steps = new Steps(loop, ReadLoop.TIMEOUT_NS);
     }
 
     /** Completes once the first assignment is in the inbox. {@code newGroupStart} counts only if the group is new. */
@@ -87,16 +93,48 @@ public final class Membership {
 
     /** {@code check} is for positions that may lie past the end of the log, where the group would skip what comes. */
     public Call<Done> commit(Assignment under, List<Progress> progress, boolean check) {
-        return inTurn((onDone, onFailure) -> {
-            CommitSlots commit =
-                    new CommitSlots(options.group(), under.member(), ++sequence, under.generation(), progress);
-            if (!check) {
-                ask(commit, onDone, onFailure);
+        Slots slots = Slots.where(
+                slot -> progress.stream().anyMatch(part -> part.slots().has(slot)));
+        Subject subject = new Subject(under.member(), under.generation(), slots, check);
+        Steps.Action store = (leftNs, onDone, onFailure) -> home.client()
+                .ask(
+                        new CommitSlots(options.group(), under.member(), ++sequence, under.generation(), progress),
+                        leftNs,
+                        onDone,
+                        onFailure);
+        return (onDone, onFailure) -> steps.add(subject, check ? ifInLog(progress, store) : store, onDone, onFailure);
+    }
+
+    /** Says that the application has stopped reading an assignment's revoked slots. */
+    public Call<Done> release(Assignment under) {
+        Steps.Action release = (leftNs, onDone, onFailure) ->
+                release(new ReleaseSlots(options.group(), under.member(), ++sequence, under.revoked()), onDone);
+        return (onDone, onFailure) -> steps.add(null, release, onDone, onFailure);
+    }
+
+    public Call<Done> leave() {
+        Steps.Action leave = (leftNs, onDone, onFailure) ->
+                home.client().ask(new LeaveGroup(options.group(), member), LEAVE_TIMEOUT_NS, onDone, onFailure);
+        return (onDone, onFailure) -> {
+            leaving = true;
+            forgetClose.run();
+            if (nextBeat != null) {
+                nextBeat.cancel();
+            }
+            steps.add(null, leave, onDone, onFailure);
+        };
+    }
+
+    private Steps.Action ifInLog(List<Progress> progress, Steps.Action store) {
+        return (leftNs, onDone, onFailure) -> {
+            if (leftNs <= 0) {
+                loop.execute(() -> onFailure.accept(Steps.OVERDUE));
                 return;
             }
+            long deadlineNs = loop.nowNs() + leftNs;
             Consumer<IndexMessages.Bounds> onBounds = bounds -> {
                 if (progress.stream().allMatch(part -> part.position() <= bounds.end())) {
-                    ask(commit, onDone, onFailure);
+                    store.start(deadlineNs - loop.nowNs(), onDone, onFailure);
                 } else {
                     onFailure.accept(new Failure(
                             Failure.Code.INVALID,
@@ -104,53 +142,23 @@ public final class Membership {
                 }
             };
             home.askIndex(new IndexMessages.AskBounds(), onBounds, onFailure);
+        };
+    }
+
+    /** Asks until it is answered, since a copy that is still on its way could hand over slots that have come back. */
+    private void release(ReleaseSlots release, Consumer<Done> onEnd) {
+        Consumer<Done> end = done -> {
+            releases++;
+            inbox.released(release.member());
+            onEnd.accept(done);
+        };
+        home.client().ask(release, leaving ? LEAVE_TIMEOUT_NS : ReadLoop.TIMEOUT_NS, end, failure -> {
+            if (failure.isPassing() && !leaving) {
+                release(release, onEnd);
+            } else {
+                end.accept(new Done());
+            }
         });
-    }
-
-    /** Says that the application has stopped reading an assignment's revoked slots. If that is lost, they are taken. */
-    public Call<Done> release(Assignment under) {
-        return inTurn((onDone, onFailure) ->
-                ask(new ReleaseSlots(options.group(), under.member(), ++sequence, under.revoked()), onDone, onFailure));
-    }
-
-    public Call<Done> leave() {
-        Call<Done> leave =
-                inTurn((onDone, onFailure) -> ask(new LeaveGroup(options.group(), member), onDone, onFailure));
-        return (onDone, onFailure) -> {
-            leaving = true;
-            forgetClose.run();
-            if (nextBeat != null) {
-                nextBeat.cancel();
-            }
-            leave.start(onDone, onFailure);
-        };
-    }
-
-    private void ask(Request<Done> request, Consumer<Done> onDone, Consumer<Failure> onFailure) {
-        home.client().ask(request, leaving ? LEAVE_TIMEOUT_NS : ReadLoop.TIMEOUT_NS, onDone, onFailure);
-    }
-
-    private Call<Done> inTurn(Call<Done> step) {
-        return (onDone, onFailure) -> {
-            if (steps.size() >= MAX_WAITING) {
-                onFailure.accept(new Failure(Failure.Code.FULL, "too many commits are waiting: commit less often"));
-                return;
-            }
-            steps.add(() -> step.start(thenNextStep(onDone), thenNextStep(onFailure)));
-            if (steps.size() == 1) {
-                steps.element().run();
-            }
-        };
-    }
-
-    private <T> Consumer<T> thenNextStep(Consumer<T> callback) {
-        return outcome -> {
-            steps.remove();
-            if (!steps.isEmpty()) {
-                steps.element().run();
-            }
-            callback.accept(outcome);
-        };
     }
 
     private void join(Runnable onJoined, Consumer<Failure> onFailure) {
@@ -173,20 +181,28 @@ public final class Membership {
         }
         long sentNs = loop.nowNs();
         KeepMember keep = new KeepMember(options.group(), member, known.generation());
-        home.client().ask(keep, timeoutNs, news -> hear(sentNs, news), this::onTrouble);
+        long releasesBefore = releases;
+        Consumer<News> onNews = news -> {
+            if (news.assignment() == null || releases == releasesBefore) {
+                hear(sentNs, news);
+            } else if (!leaving) {
+                beat();
+            }
+        };
+        home.client().ask(keep, timeoutNs, onNews, this::onTrouble);
     }
 
     private void hear(long sentNs, News news) {
         Assignment assignment = news.assignment();
-        if (assignment != null) {
-            latest = assignment;
-            inbox.assign(assignment);
-        }
         askedNs = NOT_ASKING;
-        boolean lapsed = !hasLease();
-        leaseEndNs = sentNs + timeoutNs;
-        if (lapsed) {
-            inbox.signal();
+        // An assignment that must wait may take slots away, so it renews no lease.
+        if (assignment == null || inbox.assign(assignment)) {
+            latest = assignment == null ? latest : assignment;
+            boolean lapsed = !hasLease();
+            leaseEndNs = sentNs + timeoutNs;
+            if (lapsed) {
+                inbox.signal();
+            }
         }
         beatLater();
     }

@@ -2,81 +2,79 @@ package io.weft.client.read;
 
 import io.weft.protocol.feed.Slots;
 import java.util.ArrayDeque;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A member that gains slots goes back to where they were left, so it can pass one position several times, each time with
- * other slots. An application that is behind with its work may then commit a position from an earlier pass, which says
- * nothing of the slots gained since. This keeps the passes that a commit can still mean.
+ * A member goes back for the slots that it gains, and a seek can go back too, so it can pass one position several times,
+ * each time with other slots. An application that is behind with its work may then commit a position from an earlier
+ * pass, which says nothing of the slots gained since. This keeps the passes that a commit can still mean.
  *
- * <p>Positions are committed in the order in which they were passed. So taking the earliest pass that fits never claims
- * more than the application meant.
+ * <p>Positions are committed in the order in which they were given. So taking the earliest pass that gave a position never
+ * claims more than the application meant. Only a commit makes a pass obsolete: a seek does not end the work in hand.
  */
 final class Passes {
-    private static final int MAX_ENDED = 64;
+    /** Beyond so many, the two oldest become one. */
+    private static final int MAX_PASSES = 64;
+
+    /** The oldest first. The last is the current one. */
+    private final ArrayDeque<Pass> passes = new ArrayDeque<>();
+
+    private Pass current = new Pass(0, Slots.NONE, new long[0], 0);
+
+    Passes() {
+        passes.add(current);
+    }
+
+    Pass current() {
+        return current;
+    }
+
+    /** Ends the current pass, which has got to {@code reached}, and begins the next. */
+    void begin(long reached, Slots slots, long[] floors, long start) {
+        current.reach(reached);
+        if (current.isBlank()) {
+            passes.removeLast();
+        }
+        current = new Pass(current.number + 1, slots, floors, start);
+        passes.add(current);
+        if (passes.size() > MAX_PASSES) {
+            Pass oldest = passes.remove();
+            oldest.absorb(passes.remove());
+            passes.addFirst(oldest);
+        }
+    }
+
+    void abandon(Slots gone) {
+        passes.forEach(pass -> pass.abandon(gone));
+    }
+
+    /** Everything before a position of a pass is done with. */
+    void finishUpTo(Pass pass, long position) {
+        while (passes.element() != pass) {
+            passes.remove();
+        }
+        pass.finishUpTo(position);
+    }
 
     /**
-     * A pass that has ended.
+     * The pass that a committed position is from, or null if a later position has been committed already.
      *
-     * @param floors where each of its slots began
-     * @param low the lowest position that a commit can still mean by it
-     */
-    record Pass(long number, Slots slots, long[] floors, long low, long end) {}
-
-    private final ArrayDeque<Pass> ended = new ArrayDeque<>();
-    private long number;
-    private long start;
-    private long low;
-
-    long current() {
-        return number;
-    }
-
-    /** Ends the current pass at a position. */
-    void end(Slots slots, long[] floors, long position) {
-        if (position > start) {
-            ended.add(new Pass(number, slots, floors.clone(), low, position));
-        }
-        if (ended.size() > MAX_ENDED) {
-            // Two as one, which stands only for the slots that have been held since the first.
-            Pass first = ended.remove();
-            Pass second = ended.remove();
-            long least = Math.min(first.low, second.low);
-            ended.addFirst(new Pass(first.number, Slots.NONE, first.floors, least, Math.max(first.end, second.end)));
-        }
-        number++;
-    }
-
-    void begin(long position) {
-        start = position;
-        low = position;
-    }
-
-    /** Everything up to a position of the current pass is done with. */
-    void forgetUpTo(long position) {
-        ended.clear();
-        low = position;
-    }
-
-    /**
-     * The pass that a committed position is from, or null for the current one, which has got to {@code reached}. What came
-     * before that position is forgotten.
+     * @param reached where the current pass has got to
      */
     @Nullable
     Pass find(long position, long reached) {
-        Pass meant = ended.stream()
-                .filter(pass -> pass.low <= position && position <= pass.end)
-                .findFirst()
-                .orElse(null);
-        if (meant != null) {
-            ended.removeIf(pass -> pass.number <= meant.number);
-            ended.addFirst(new Pass(meant.number, meant.slots, meant.floors, position, meant.end));
-        } else if (position > reached) {
+        current.reach(reached);
+        Pass giver = first(pass -> pass.gave(position));
+        Pass meant = giver == null ? first(pass -> pass.crossed(position)) : giver;
+        if (meant == null && position > current.end()) {
             throw new IllegalArgumentException("cannot commit position " + position
                     + ", since the reader has only got to " + reached + ": to pass over messages, seek first");
-        } else if (position >= low) {
-            forgetUpTo(position);
         }
         return meant;
+    }
+
+    private @Nullable Pass first(Predicate<Pass> fits) {
+        return passes.stream().filter(fits).findFirst().orElse(null);
     }
 }

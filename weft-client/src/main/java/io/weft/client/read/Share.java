@@ -4,19 +4,23 @@ import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.Progress;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The slots that a reader reads, and for each the position below which it wants nothing. A member's slots were left at
  * different positions by their earlier owners, so it reads from the lowest and passes over what is below a slot's floor.
  * It belongs to the application's thread.
+ *
+ * <p>It keeps true that no commit passes a message that the application has not said it has dealt with, except by a seek.
+ * Where a commit can mean two things, it stores the lesser.
  */
 public final class Share {
     private final long[] floors = new long[Slots.COUNT];
     /** Below these, the application has said that all is dealt with, or the slot was another's. */
     private final long[] done = new long[Slots.COUNT];
-    /** For each slot, the pass since which it has been read without a break. */
-    private final long[] heldSince = new long[Slots.COUNT];
+    /** For each slot, the pass since which it has been read without a break or a seek. */
+    private final long[] readSince = new long[Slots.COUNT];
 
     private final Passes passes = new Passes();
     private Slots slots;
@@ -40,15 +44,28 @@ public final class Share {
         return position >= floors[Slots.ofRouting(routing)];
     }
 
+    /** The application has been handed the message at this position, and those before it. */
+    public void hand(long position) {
+        passes.current().hand(position + 1);
+    }
+
+    /** The application has learnt that reading has got to this position, and so may commit it at any later time. */
+    public void tell(long position) {
+        if (assignment != null && !slots.isEmpty()) {
+            passes.current().tell(position);
+        }
+    }
+
     /** Moves some of its slots, when reading has got to {@code reached}. Reading must start afresh, at {@link #lowest}. */
     public void seek(Slots moved, long position, long reached) {
-        passes.end(slots.without(moved), floors, reached);
         slots.stream().forEach(slot -> floors[slot] = Math.max(floors[slot], reached));
         moved.stream().forEach(slot -> begin(slot, position));
-        passes.begin(lowest());
-        if (moved.equals(slots)) {
-            passes.forgetUpTo(position);
-        }
+        passes.begin(reached, slots, floors, lowest());
+    }
+
+    /** Its slots that have not got beyond a position. */
+    public Slots notBeyond(long position) {
+        return Slots.where(slot -> slots.has(slot) && floors[slot] <= position);
     }
 
     /** Its slots that it is asked to release, but still owns. */
@@ -59,6 +76,11 @@ public final class Share {
     /** Its slots that have had another owner, or none. */
     public Slots lostBy(Assignment next) {
         return Slots.where(slot -> slots.has(slot) && !hasOwnedAllAlong(slot, next));
+    }
+
+    /** The application may drop its work on these slots, so what it commits of that later says nothing of them. */
+    public void abandon(Slots gone) {
+        passes.abandon(gone);
     }
 
     /** Leaves slots out of commits until the next assignment is adopted, so that those are not fenced for them. */
@@ -74,11 +96,11 @@ public final class Share {
         Slots kept = Slots.where(slot -> next.slots().has(slot) && hasOwnedAllAlong(slot, next));
         boolean changed = slots.isEmpty() || !kept.equals(slots) || !kept.equals(next.slots());
         if (changed) {
-            passes.end(slots, floors, slots.isEmpty() ? -1 : position);
+            abandon(slots.without(kept));
             kept.stream().forEach(slot -> floors[slot] = Math.max(floors[slot], position));
             Slots.ALL.without(kept).stream().forEach(slot -> begin(slot, next.positions()[slot]));
             slots = next.slots();
-            passes.begin(lowest());
+            passes.begin(position, slots, floors, lowest());
         }
         lost = Slots.NONE;
         assignment = next;
@@ -87,17 +109,18 @@ public final class Share {
 
     /** The lowest floor of its slots, or of all slots if it has none. */
     public long lowest() {
-        return (slots.isEmpty() ? Slots.ALL : slots)
-                .stream().mapToLong(slot -> floors[slot]).min().orElseThrow();
+        return floors().min().orElseThrow();
+    }
+
+    public long highest() {
+        return floors().max().orElseThrow();
     }
 
     /** What to commit when all that has been returned, which is all below a position, has been dealt with. */
     public List<Progress> finishAll(long position) {
-        passes.forgetUpTo(position);
-        for (int slot = 0; slot < Slots.COUNT; slot++) {
-            done[slot] = slots.has(slot) ? Math.max(floors[slot], position) : done[slot];
-        }
-        return progress(lost.isEmpty() ? slots : slots.without(lost));
+        passes.finishUpTo(passes.current(), position);
+        slots.stream().forEach(slot -> done[slot] = Math.max(done[slot], Math.max(floors[slot], position)));
+        return progress(slots.without(lost));
     }
 
     /**
@@ -105,17 +128,22 @@ public final class Share {
      * none of the slots that it had then.
      */
     public List<Progress> finishUpTo(long position, long reached) {
-        Passes.Pass pass = passes.find(position, reached);
-        Slots meant = Slots.where(slot -> slots.has(slot)
-                && !lost.has(slot)
-                && (pass == null || heldSince[slot] <= pass.number() || isRereading(slot, pass, position, reached)));
-        meant.stream().forEach(slot -> done[slot] = Math.max(done[slot], position));
+        Slots held = slots.without(lost);
+        Pass pass = passes.find(position, reached);
+        if (pass == null) {
+            return progress(held);
+        }
+        passes.finishUpTo(pass, position);
+        Slots meant = Slots.where(slot -> held.has(slot) && (readSince[slot] <= pass.number || pass.had(slot)));
+        meant.stream()
+                .filter(slot -> readSince[slot] <= pass.number || isRereading(slot, pass, position))
+                .forEach(slot -> done[slot] = Math.max(done[slot], position));
         return progress(meant);
     }
 
-    /** Whether a slot has come back, and the position holds for it whichever pass it is from. */
-    private boolean isRereading(int slot, Passes.Pass pass, long position, long reached) {
-        return pass.slots().has(slot) && done[slot] >= pass.floors()[slot] && position <= reached;
+    /** Whether a slot has come back or been sought, and the position holds for it whichever pass it is from. */
+    private boolean isRereading(int slot, Pass pass, long position) {
+        return pass.covers(slot, done[slot]) && position <= passes.current().end();
     }
 
     private boolean hasOwnedAllAlong(int slot, Assignment next) {
@@ -127,10 +155,15 @@ public final class Share {
                 && next.since()[slot] <= last.generation();
     }
 
+    /** Has a slot begin with the next pass. */
     private void begin(int slot, long position) {
         floors[slot] = position;
         done[slot] = position;
-        heldSince[slot] = passes.current();
+        readSince[slot] = passes.current().number + 1;
+    }
+
+    private LongStream floors() {
+        return (slots.isEmpty() ? Slots.ALL : slots).stream().mapToLong(slot -> floors[slot]);
     }
 
     private List<Progress> progress(Slots of) {

@@ -43,6 +43,7 @@ public final class Subscription implements ChunkSource.Listener {
     private Loop.@Nullable Timer watcher;
     private Runnable forgetClose = () -> {};
     private long movingNs;
+    private boolean probing;
     private boolean counted;
     private boolean joined;
     private boolean unsuited;
@@ -62,6 +63,11 @@ public final class Subscription implements ChunkSource.Listener {
 
     /** {@code check} is for a position that may lie outside the log. */
     public void open(boolean check) {
+        open(check, nextPosition);
+    }
+
+    /** The same if some slots begin further on. {@code highest} is where the last of them does. */
+    public void open(boolean check, long highest) {
         home.loop().execute(() -> {
             movingNs = home.loop().nowNs();
             watcher = home.loop()
@@ -72,7 +78,7 @@ public final class Subscription implements ChunkSource.Listener {
                             this::watch);
             forgetClose = home.onClose(this::fail);
             if (check) {
-                askBounds(this::startWithin);
+                askBounds(bounds -> startWithin(bounds, highest));
             } else {
                 start();
             }
@@ -103,7 +109,7 @@ public final class Subscription implements ChunkSource.Listener {
         }
         askBounds(bounds -> {
             if (nextPosition < bounds.start()) {
-                endOutside(bounds);
+                endOutside(nextPosition, bounds);
             } else if (!closed) {
                 home.loop().schedule(PlannedSource.WATCH_NS, this::readAlone);
             }
@@ -165,9 +171,11 @@ public final class Subscription implements ChunkSource.Listener {
         }
     }
 
-    private void startWithin(Bounds bounds) {
-        if (nextPosition < bounds.start() || nextPosition > bounds.end()) {
-            endOutside(bounds);
+    private void startWithin(Bounds bounds, long highest) {
+        if (highest > bounds.end()) {
+            endOutside(highest, bounds);
+        } else if (nextPosition < bounds.start()) {
+            endOutside(nextPosition, bounds);
         }
         start();
     }
@@ -242,6 +250,8 @@ public final class Subscription implements ChunkSource.Listener {
                 : joined && tail != null && tail.isMoving();
         if (moving) {
             movingNs = nowNs;
+        } else if (options.stallTimeoutNs() != Long.MAX_VALUE && !probing) {
+            probe();
         }
         if (nowNs - movingNs > options.stallTimeoutNs()) {
             fail(new Failure(
@@ -249,6 +259,17 @@ public final class Subscription implements ChunkSource.Listener {
                     "could not read position " + nextPosition + " for " + (nowNs - movingNs) / 1_000_000_000
                             + " s: check the cluster with `weft status`"));
         }
+    }
+
+    /** A feed server that has nothing new looks like one that cannot read, for a while. The end of the log tells which. */
+    private void probe() {
+        probing = true;
+        askBounds(bounds -> {
+            probing = false;
+            if (nextPosition == bounds.end()) {
+                movingNs = home.loop().nowNs();
+            }
+        });
     }
 
     /** Asks until it is answered, the cluster refuses, or the subscription ends. */
@@ -267,9 +288,9 @@ public final class Subscription implements ChunkSource.Listener {
         inbox.fail(round, new Ending.Failed(cause));
     }
 
-    private void endOutside(Bounds bounds) {
+    private void endOutside(long position, Bounds bounds) {
         stop();
-        inbox.fail(round, new Ending.Outside(nextPosition, bounds.start(), bounds.end()));
+        inbox.fail(round, new Ending.Outside(position, bounds.start(), bounds.end()));
     }
 
     private void stop() {

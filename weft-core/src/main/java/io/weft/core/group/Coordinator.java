@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers requests about groups in the shards. It checks each against the bucket's state and records the change, if
- * there is one. Every answer that tells anything waits for a commit, so a deposed shard assigns and confirms nothing.
+ * there is one. Every answer waits for the root, so a deposed shard assigns, confirms and renews nothing.
  */
 public final class Coordinator implements Tenant<GroupTable> {
     /** The quota: what the groups of one bucket may take. That is 64 groups with no named offsets. */
@@ -139,7 +139,7 @@ public final class Coordinator implements Tenant<GroupTable> {
             try {
                 R answer = handler.apply(bucket, request);
                 if (answer instanceof News news && news.assignment() == null) {
-                    reply.send(answer); // No news promises nothing, and so heartbeats cost the root nothing.
+                    bucket.replyIfOwner(reply, answer);
                 } else {
                     bucket.reply(reply, answer);
                 }

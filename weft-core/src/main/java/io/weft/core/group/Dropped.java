@@ -14,9 +14,6 @@ final class Dropped {
     /** Stands for the topics that a group read without naming them. */
     private static final String UNNAMED = PREFIX + "*";
 
-    /** The note of a mark that a reset has moved. */
-    private static final String RESET = "reset";
-
     private Dropped() {}
 
     static boolean isMark(Offset offset) {
@@ -40,25 +37,27 @@ final class Dropped {
 
     /** The marks of what it may read again. */
     static List<Offset> takenBack(JoinGroup join, List<String> topics, Collection<Offset> offsets) {
+        // A topic's own mark says when it was last read, so the mark for unnamed topics does not stand for it.
+        List<String> names =
+                offsets.stream().filter(Dropped::isMark).map(Offset::name).toList();
         return offsets.stream()
                 .filter(Dropped::isMark)
                 .filter(mark -> join.topics().isEmpty()
                         || (mark.name().equals(UNNAMED)
-                                ? !topics.containsAll(join.topics())
+                                ? join.topics().stream()
+                                        .anyMatch(topic -> !topics.contains(topic) && !names.contains(PREFIX + topic))
                                 : join.topics().contains(mark.name().substring(PREFIX.length()))))
                 .toList();
     }
 
     /** A reset says where to read from, but not that the group may skip what comes after. So the mark stays, and moves. */
     static Offset afterReset(Offset mark, long position) {
-        return new Offset(mark.name(), position, RESET);
+        return new Offset(mark.name(), position, "");
     }
 
-    /** Whether a mark that it takes back is done with: it reads again all that the mark stands for, or follows a reset. */
+    /** Whether a mark that it takes back is done with: it reads again all that the mark stands for. */
     static boolean clears(JoinGroup join, Offset mark) {
-        return readsAll(join)
-                || mark.note().equals(RESET)
-                || (!join.topics().isEmpty() && !mark.name().equals(UNNAMED));
+        return readsAll(join) || (!join.topics().isEmpty() && !mark.name().equals(UNNAMED));
     }
 
     private static boolean readsAll(JoinGroup join) {

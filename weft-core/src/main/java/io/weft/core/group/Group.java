@@ -309,7 +309,9 @@ final class Group {
     }
 
     void release(ReleaseSlots release) {
-        Objects.requireNonNull(members.get(release.member())).sequence = release.sequence();
+        Member member = Objects.requireNonNull(members.get(release.member()));
+        member.sequence = release.sequence();
+        member.holdingTicks = 0;
         generation++;
         revoked(release.member()).stream().filter(release.slots()::has).forEach(this::handOver);
     }

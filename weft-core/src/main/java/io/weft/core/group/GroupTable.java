@@ -42,6 +42,9 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     /** Timeouts count the shard's ticks, so a pause of the shard itself drops nobody. */
     private static final int TICK_MS = 100;
 
+    /** A member hears that slots are revoked only at its next heartbeat, and has its whole timeout from then. */
+    private static final int NOTICE_TICKS = 3;
+
     /** No group has this name. All forgotten groups keep one fence under it. */
     private static final String FORGOTTEN = "";
 
@@ -224,7 +227,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
                 member.holdingTicks = revoked.isEmpty() ? 0 : member.holdingTicks + 1;
                 if (++member.silentTicks > member.timeoutMs / TICK_MS) {
                     due.add(new LeaveGroup(name, member.id));
-                } else if (member.holdingTicks > member.timeoutMs / TICK_MS) {
+                } else if (member.holdingTicks > member.timeoutMs / TICK_MS + NOTICE_TICKS) {
                     due.add(new ReleaseSlots(name, member.id, member.sequence, revoked));
                 }
             }

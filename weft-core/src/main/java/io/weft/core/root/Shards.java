@@ -3,6 +3,7 @@ package io.weft.core.root;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.ConfirmShard;
 import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
@@ -72,6 +73,14 @@ final class Shards implements RootPart {
         requests.command(SlowNodes.DeclareSlow.class, this::declareSlow);
         requests.command(Reshard.class, this::reshard);
         requests.command(MoveShard.class, this::pin);
+        requests.query(ConfirmShard.class, this::confirm);
+    }
+
+    private Done confirm(ConfirmShard asked) {
+        if (state.view().shards().stream().noneMatch(shard -> shard.generation() == asked.generation())) {
+            throw new Refusal(Failure.Code.FENCED, "the shard has another owner");
+        }
+        return new Done();
     }
 
     /** How many shards there should be, or 0 before the first have been made. */

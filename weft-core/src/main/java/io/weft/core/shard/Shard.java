@@ -22,6 +22,7 @@ final class Shard {
     private final SequencerContext context;
     private final OpenSegments segments;
     private final Slices slices;
+    private final Tenure tenure;
     private final ShardMemory memory;
     private final Checkpointer checkpointer;
     private final Loop.Timer ticks;
@@ -36,6 +37,7 @@ final class Shard {
         this.memory = new ShardMemory(context, buckets);
         this.segments = new OpenSegments(context.cluster().view());
         this.slices = new Slices(context, info, segments);
+        this.tenure = new Tenure(context.cluster(), info.generation(), slices);
         this.orderer = new Orderer(context, buckets, memory, slices, segments, startNs);
         this.identities = new Identities(context, buckets, memory, slices, startNs);
         this.checkpointer = new Checkpointer(context, info, buckets, slices, identities, follower.stalestBucket());
@@ -77,6 +79,10 @@ final class Shard {
     private void onTick() {
         slices.onTick();
         memory.count(orderer.holds());
+        tenure.onTick();
+        if (tenure.isInDoubt()) {
+            return; // Whoever waits for an answer is silent through no fault of its own.
+        }
         for (int bucket = buckets.first(); bucket < buckets.end() && !isFull(); bucket++) {
             if (buckets.get(bucket).hasTenantState()) {
                 tick(buckets.get(bucket).tenantState(), bucket);
@@ -123,6 +129,11 @@ final class Shard {
         @Override
         public <R> void reply(Reply<R> reply, R value) {
             slices.reply(reply, () -> value);
+        }
+
+        @Override
+        public <R> void replyIfOwner(Reply<R> reply, R value) {
+            tenure.reply(reply, value);
         }
 
         @Override

@@ -170,7 +170,7 @@ final class Slices {
         waiters.forEach(waiter -> waiter.onDeposed().run());
     }
 
-    private void await(SealedSlice.Waiter waiter) {
+    void await(SealedSlice.Waiter waiter) {
         if (stopped) {
             waiter.onDeposed().run();
         } else {

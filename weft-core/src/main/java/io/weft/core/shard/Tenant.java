@@ -44,7 +44,10 @@ public interface Tenant<S extends Tenant.State<S>> {
         /** What it holds, each with its position or {@code SetBack.OFFSETS}, for a recovery's plan. */
         Map<String, Long> positions();
 
-        /** Runs about every 100 ms on the owner alone, for timeouts. Soft state starts afresh with each owner. */
+        /**
+         * Runs about every 100 ms on the owner alone, for timeouts, except while the root does not confirm it. Soft state
+         * starts afresh with each owner.
+         */
         void onTick(Owned<S> bucket);
     }
 
@@ -81,5 +84,8 @@ public interface Tenant<S extends Tenant.State<S>> {
 
         /** Refuses, after the same wait. */
         void refuse(Reply<?> reply, Failure failure);
+
+        /** Replies once the root has confirmed that the shard is still the owner. It is for answers that tell of no change. */
+        <R> void replyIfOwner(Reply<R> reply, R value);
     }
 }

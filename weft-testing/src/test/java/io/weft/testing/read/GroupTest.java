@@ -259,7 +259,14 @@ class GroupTest {
 
         scene.cluster.await(groups.resetAsync("g", 7));
         readOn(scene, "fifth", List.of("topic-1", "topic-2"));
-        readOn(scene, "sixth", List.of("topic-1", "topic-2", "topic-3"));
+        List<String> three = List.of("topic-1", "topic-2", "topic-3");
+        if (both.isEmpty()) {
+            // It once read topic-3 too, and has gone on without it since the reset.
+            assertThatThrownBy(() -> readOn(scene, "sixth", three)).hasMessageContaining("--to 7 to read all");
+            assertThatThrownBy(() -> readOn(scene, "seventh", both)).hasMessageContaining("--to 7 to read all");
+        } else {
+            readOn(scene, "sixth", three);
+        }
     }
 
     @Test

@@ -1,0 +1,244 @@
+package io.weft.testing.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weft.client.GroupListener;
+import io.weft.client.Message;
+import io.weft.client.Publisher;
+import io.weft.client.Reader;
+import io.weft.client.TrimmedException;
+import io.weft.protocol.wire.Failure;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a chosen position stands for after keys have moved or the reader has sought, and what the advised seeks move. */
+class ChosenCommitTest {
+    private final Scene scene = new Scene(1, 0).start();
+    private App laggard;
+
+    @Test
+    void anIdleMembersPositionDoesNotCountForKeysGainedSince() {
+        App slow = member("slow");
+        App quick = member("quick");
+        scene.run(1_000);
+        scene.publish(300);
+        scene.awaitEnd(quick);
+        scene.cluster.await(quick.reader.commitAsync());
+        scene.cluster.await(quick.close());
+        scene.cluster.await(slow.close());
+        // A member that joins second gets the same half again.
+        App lagging = member("lagging");
+        App idle = member("idle");
+        scene.run(1_000);
+        assertThat(idle.messages).isEmpty();
+        long noted = idle.reader.position();
+        scene.cluster.await(lagging.close());
+        scene.runUntil("it has the backlog", () -> idle.messages.size() == scene.end() - quick.messages.size());
+
+        scene.cluster.await(idle.reader.commitAsync(noted));
+
+        assertThat(leftAfter(idle)).isEqualTo(idle.positions()).isNotEmpty();
+    }
+
+    @Test
+    void aLateCommitAfterTheSeekThatFollowsATrimDoesNotCountForKeysGainedSince() {
+        App worker = besideALaggard();
+        List<Long> own = worker.positions();
+        long late = own.get(own.size() - 1) + 1;
+        scene.cluster.await(scene.cluster.client("admin").admin().trim(10));
+        scene.run(1_000);
+        scene.cluster.await(laggard.close());
+        scene.runUntil("it meets the trim", () -> worker.failure instanceof TrimmedException);
+
+        worker.reader.seek(((TrimmedException) worker.failure).start());
+        scene.run(1_000);
+        scene.cluster.await(worker.reader.commitAsync(late));
+
+        List<Long> others = scene.log.tailMap(10L).keySet().stream()
+                .filter(position -> !own.contains(position))
+                .toList();
+        assertThat(leftAfter(worker)).isEqualTo(others);
+        assertThat(worker.positions()).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateCommitAfterARewindDoesNotCountForKeysGainedSince(boolean bySlots) {
+        App worker = besideALaggard();
+        List<Long> own = worker.positions();
+        scene.cluster.await(laggard.close());
+        scene.runUntil("it has everything", () -> worker.messages.size() == scene.end());
+
+        if (bySlots) {
+            worker.reader.seek(worker.reader.slots(), 0);
+        } else {
+            worker.reader.seek(0);
+        }
+        scene.runUntil("it has everything again", () -> worker.messages.size() == 2 * scene.end());
+        scene.cluster.await(worker.reader.commitAsync(own.get(own.size() - 1) + 1));
+
+        assertThat(leftAfter(worker))
+                .isEqualTo(scene.log.keySet().stream()
+                        .filter(position -> !own.contains(position))
+                        .toList());
+    }
+
+    @Test
+    void commitsCountWhileItReadsAgainAfterARewind() {
+        scene.publish(300);
+        App app = member("app");
+        scene.awaitEnd(app);
+        app.reader.seek(0);
+        scene.awaitEnd(app);
+
+        scene.cluster.await(app.reader.commitAsync(120));
+
+        assertThat(leftAfter(app)).first().isEqualTo(120L);
+    }
+
+    @Test
+    void aPromptCommitCountsWhereTheMemberHadOnlyMovedOverAnothersMessages() {
+        App stays = member("stays");
+        App leaves = member("leaves").polling(false);
+        scene.run(1_000);
+        int key = 0;
+        while (stays.reader.slots().contains(Message.slotOf(new byte[] {(byte) key}))) {
+            key++;
+        }
+        Publisher publisher =
+                scene.cluster.await(scene.cluster.client("burst").publisher().openAsync());
+        for (int i = 0; i < 20; i++) {
+            publisher.publish("t", new byte[] {(byte) key}, new byte[1]);
+        }
+        scene.run(1_000);
+        assertThat(stays.reader.position()).isEqualTo(20);
+        scene.cluster.await(leaves.close());
+        scene.runUntil("it has them", () -> stays.messages.size() == 20);
+
+        stays.positions().forEach(position -> scene.cluster.await(stays.reader.commitAsync(position + 1)));
+
+        assertThat(leftAfter(stays)).isEmpty();
+    }
+
+    @Test
+    void aLateCommitDoesNotCountForKeysWhoseWorkWasDroppedAndThatHaveComeBack() {
+        scene.publish(300);
+        App worker = member("worker");
+        scene.awaitEnd(worker);
+        worker.polling(false);
+        App other = member("other");
+        scene.runUntil("the slots are taken", () -> other.reader.isActive());
+        Set<Integer> lost = other.reader.slots();
+        scene.cluster.await(other.close());
+        worker.polling(true);
+        scene.run(1_000);
+
+        scene.cluster.await(worker.reader.commitAsync(scene.end()));
+
+        assertThat(leftAfter(worker))
+                .isEqualTo(scene.log.keySet().stream()
+                        .filter(at ->
+                                lost.contains(Message.slotOf(scene.log.get(at).key())))
+                        .toList());
+    }
+
+    @Test
+    void seekingToItsOwnPositionRepeatsNothing() {
+        App worker = besideALaggard().polling(false);
+        scene.cluster.await(worker.reader.commitAsync());
+        scene.cluster.await(laggard.close());
+        scene.run(1_000);
+        assertThat(worker.reader.poll(Duration.ZERO)).isEmpty();
+
+        worker.reader.seek(worker.reader.position());
+
+        scene.awaitEnd(worker.polling(true));
+        assertThat(worker.positions()).containsExactlyInAnyOrderElementsOf(scene.log.keySet());
+    }
+
+    @Test
+    void aSeekToWhereTheLowestSlotHappensToBeRewindsAllSlots() {
+        App worker = besideALaggard();
+        scene.cluster.await(worker.reader.commitAsync());
+        scene.cluster.await(worker.close());
+        scene.cluster.await(laggard.close());
+        App replay = member("replay");
+        assertThat(replay.reader.position()).isZero();
+
+        replay.reader.seek(0);
+
+        scene.assertReadAll(replay);
+    }
+
+    @Test
+    void aHandlerCanCommitItsOwnMessage() {
+        scene.publish(20);
+        App app = member("app").polling(false);
+        scene.run(500);
+
+        app.reader.poll(Duration.ZERO, 1, view -> {
+            app.reader.commitAsync(view.position() + 1);
+            assertThatThrownBy(() -> app.reader.commitAsync(view.position() + 2))
+                    .isInstanceOf(IllegalArgumentException.class);
+        });
+
+        assertThat(leftAfter(app)).first().isEqualTo(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void slotsThatAreSentPastTheEndAreRefused(boolean inListener) {
+        scene.publish(20);
+        GroupListener listener = new GroupListener() {
+            @Override
+            public void onAssigned(Reader reader, Set<Integer> slots) {
+                if (inListener) {
+                    reader.seek(Set.of(7), scene.end() + 50);
+                    reader.seek(Set.of(8), 1);
+                }
+            }
+        };
+        App app = scene.app("app", builder -> builder.group("g").listener(listener));
+        if (!inListener) {
+            app.reader.seek(Set.of(7), scene.end() + 50);
+        }
+        scene.run(1_000);
+
+        assertThat(app.failure).isNotNull().hasMessageContaining("past the end");
+        assertThat(app.failure.code()).isEqualTo(Failure.Code.INVALID);
+        app.reader.seek(0);
+        scene.assertReadAll(app);
+    }
+
+    /** A member that has been handed all messages of its half, while {@link #laggard} commits none of the other half. */
+    private App besideALaggard() {
+        laggard = member("laggard");
+        App worker = member("worker");
+        scene.run(1_000);
+        scene.publish(300);
+        scene.run(1_000);
+        return worker;
+    }
+
+    /** Closes the only member, and returns what the next one gets. */
+    private List<Long> leftAfter(App only) {
+        scene.cluster.await(only.close());
+        App next = member("next");
+        scene.run(1_000);
+        if (next.failure instanceof TrimmedException trimmed) {
+            next.reader.seek(trimmed.start());
+        }
+        scene.run(1_000);
+        assertThat(next.failure).isNull();
+        return next.positions();
+    }
+
+    private App member(String name) {
+        return scene.app(name, builder -> builder.group("g").sharedByKey().sessionTimeout(Duration.ofSeconds(1)));
+    }
+}
