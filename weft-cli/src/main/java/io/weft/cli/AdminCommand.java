@@ -10,6 +10,7 @@ import io.weft.protocol.front.Status;
 import io.weft.protocol.net.netty.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -111,7 +112,13 @@ final class AdminCommand {
                     "Ends the access of a certificate's key, for good. Removed and replaced nodes' keys end by themselves.")
     void revoke(@Mixin ServerOptions server, @Parameters(paramLabel = "CERTIFICATE") Path certificate)
             throws IOException {
-        KeyId key = KeyId.of(certificate);
+        X509Certificate revoked = KeyId.read(certificate);
+        if (revoked.getBasicConstraints() >= 0) {
+            throw new UsageException(certificate
+                    + " is a CA's certificate, and revoking its key would end nobody's access."
+                    + " Revoke those that it signed, or change the CA");
+        }
+        KeyId key = KeyId.of(revoked);
         try (Weft weft = server.connect()) {
             weft.admin().change(new RevokeKey(key)).join();
         }

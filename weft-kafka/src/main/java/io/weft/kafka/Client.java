@@ -59,7 +59,6 @@ import org.slf4j.LoggerFactory;
 final class Client extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Client.class);
     private static final int MAX_REQUESTS = 64;
-    private static final int MAX_PRODUCE_BYTES = 32 << 20;
     private static final int MAX_OTHER_BYTES = 4 << 20;
     private static final long CHECK_NS = 10_000_000_000L;
     private static final long UNREAD_NS = 2_000_000_000L;
@@ -210,8 +209,12 @@ final class Client extends ChannelInboundHandlerAdapter {
         return exchanges.isEmpty();
     }
 
-    int maxRequestBytes() {
-        return login.mayBeTrusted() ? MAX_PRODUCE_BYTES : Framer.SMALL_BYTES;
+    /** If it has not, this begins the login, after which the framer goes on. */
+    boolean hasLoggedIn() {
+        if (!login.isDone()) {
+            login.principal().thenRun(framer::resume);
+        }
+        return login.isDone();
     }
 
     void abort(Throwable cause) {
@@ -270,14 +273,14 @@ final class Client extends ChannelInboundHandlerAdapter {
             String software = versions.data().clientSoftwareName();
             librdkafka = software.equals("librdkafka") || software.startsWith("confluent-kafka");
             producer.setLibrdkafka(librdkafka);
-            return completedFuture(exchange.encode(Apis.versions()));
+            return (login.needsCredentials() ? completedFuture(null) : login.principal())
+                    .thenApply(any -> exchange.encode(Apis.versions()));
         } else if (request instanceof SaslHandshakeRequest handshake) {
             return completedFuture(exchange.encode(login.handshake(handshake)));
         } else if (request instanceof SaslAuthenticateRequest authenticate) {
             return login.authenticate(authenticate.data()).thenApply(exchange::encode);
         }
-        Principal known = login.principal();
-        return (known == null ? login.check("") : completedFuture(known)).thenCompose(principal -> {
+        return login.principal().thenCompose(principal -> {
             List<String> unresolved = Apis.topics(request.data())
                     .filter(topic -> !lane.control().topics.isResolved(topic) && TopicTable.maySee(principal, topic))
                     .toList();
@@ -365,7 +368,7 @@ final class Client extends ChannelInboundHandlerAdapter {
                 if (--unsentResponses == 0 && framer.hasUnread()) {
                     lane.loop().execute(framer::resume);
                 }
-                if (written.isSuccess() && login.principal() != null) {
+                if (written.isSuccess() && login.isDone()) {
                     usedNs = lane.loop().nowNs();
                 }
             });
@@ -405,8 +408,7 @@ final class Client extends ChannelInboundHandlerAdapter {
         boolean waitsForUs = !exchanges.isEmpty() && channel.isWritable();
         if (draining && unusedNs > DRAIN_NS) {
             end();
-        } else if (framer.isStalled()
-                || (login.mayBeTrusted() ? unusedNs > IDLE_NS && !waitsForUs : unusedNs > LOGIN_NS)) {
+        } else if (framer.isStalled() || (login.isDone() ? unusedNs > IDLE_NS && !waitsForUs : unusedNs > LOGIN_NS)) {
             channel.close();
         }
     }

@@ -10,11 +10,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Cuts a socket's bytes into requests. It stops reading while its connection wants no more, or while the lane has no room
  * for the next request. A small request on a connection with none under way does not wait behind large ones, and
- * heartbeats always pass.
+ * heartbeats always pass. A large request is not read before the login.
  */
 final class Framer {
     static final int SMALL_BYTES = 64 << 10;
 
+    private static final int MAX_BYTES = 32 << 20;
     private static final int LEAST_BYTES = 8;
     private static final int TINY_BYTES = 2 << 10;
     /** A client that stops in the middle of a request would hold its room for good. */
@@ -93,9 +94,11 @@ final class Framer {
             return true;
         }
         if (frame == null) {
-            if (size < LEAST_BYTES || size > client.maxRequestBytes()) {
+            if (size < LEAST_BYTES || size > MAX_BYTES) {
                 throw new MalformedException(
                         "a request of " + size + " bytes is out of bounds. Is security.protocol right?");
+            } else if (size > SMALL_BYTES && !client.hasLoggedIn()) {
+                return false;
             } else if (!mayOvertake() && !lane.requests().hasRoomOrElse(resume)) {
                 return false;
             }

@@ -19,6 +19,7 @@ import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.netty.ConnectionLimit;
 import io.weft.protocol.net.netty.Gate;
+import io.weft.protocol.net.netty.Lobby;
 import io.weft.protocol.net.netty.NettyLoop;
 import io.weft.protocol.net.netty.Sockets;
 import io.weft.protocol.net.netty.Tls;
@@ -38,8 +39,8 @@ import org.slf4j.LoggerFactory;
  * A port that speaks Kafka's protocol, and is itself an ordinary client of a Weft cluster. It keeps nothing that the
  * cluster does not have, so any listener can stand in for any other.
  *
- * <p>Its loops present credentials with every right, and it checks each client's own rights itself. At its limit of
- * connections it closes new ones.
+ * <p>Its loops present credentials with every right, and it checks each client's own rights itself. A connection takes a
+ * client's place when it logs in, and is closed if there is none.
  */
 public final class KafkaListener {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaListener.class);
@@ -52,6 +53,7 @@ public final class KafkaListener {
     private final List<Lane> lanes = new ArrayList<>();
     private final Channel socket = Sockets.newServerSocket();
     private final AtomicInteger connections = new AtomicInteger();
+    private final Lobby lobby;
     private int nextLane;
 
     /**
@@ -82,6 +84,7 @@ public final class KafkaListener {
         Unpacker.loadCodecs();
         this.options = options;
         controlLoop = newLoop.apply("kafka-control");
+        lobby = new Lobby(controlLoop, socket, options.clients());
         control = new Control(controlLoop, options);
         List<NettyLoop> readLoops = IntStream.range(0, options.threads())
                 .mapToObj(i -> newLoop.apply("kafka-read-" + i))
@@ -127,11 +130,18 @@ public final class KafkaListener {
         if (tls != null) {
             channel.pipeline().addLast(tls);
         }
-        channel.pipeline()
-                .addLast(new Client(channel, lane, writers, new Login(channel, lane.loop(), options.gate(), tls)));
+        Login login = new Login(channel, lane.loop(), options.gate(), tls, () -> seat(channel));
+        channel.pipeline().addLast(new Client(channel, lane, writers, login));
         lane.loop().eventLoop().register(channel);
+        lobby.enter(channel);
         connections.incrementAndGet();
         channel.closeFuture().addListener(closed -> connections.decrementAndGet());
+    }
+
+    /** From any thread. Returns whether there is room for one more client. */
+    private boolean seat(Channel channel) {
+        controlLoop.execute(() -> lobby.leave(channel));
+        return options.clients().admit(channel) == null;
     }
 
     private final class Acceptor extends ChannelInboundHandlerAdapter {
@@ -139,16 +149,11 @@ public final class KafkaListener {
         public void channelRead(ChannelHandlerContext context, Object message) {
             Channel channel = (Channel) message;
             try {
-                if (options.clients().admit(channel) == null) {
-                    accept(channel);
-                    return;
-                }
+                accept(channel);
             } catch (RuntimeException e) {
                 LOG.info("Cannot set up a Kafka connection: {}", e.toString());
                 controlLoop.eventLoop().register(channel).addListener(ChannelFutureListener.CLOSE);
-                return;
             }
-            channel.unsafe().closeForcibly();
         }
 
         @Override

@@ -12,7 +12,7 @@ import io.weft.protocol.net.netty.Hello;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import javax.net.ssl.SSLPeerUnverifiedException;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLSession;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
@@ -27,33 +27,44 @@ import org.jspecify.annotations.Nullable;
  */
 final class Login {
     private static final String PLAIN = "PLAIN";
+    private static final Failure NO_ROOM = new Failure(Failure.Code.UNAVAILABLE, "this node takes no more clients");
 
     private final Channel channel;
     private final Loop loop;
     private final Gate gate;
     private final @Nullable SslHandler tls;
+    private final BooleanSupplier takeSeat;
     private @Nullable Principal principal;
+    private @Nullable CompletableFuture<Principal> byCertificate;
     private boolean offered;
 
-    Login(Channel channel, Loop loop, Gate gate, @Nullable SslHandler tls) {
+    /** {@code takeSeat} counts the connection as a client's, or returns false if there is no room for it. */
+    Login(Channel channel, Loop loop, Gate gate, @Nullable SslHandler tls, BooleanSupplier takeSeat) {
+        this.takeSeat = takeSeat;
         this.channel = channel;
         this.loop = loop;
         this.gate = gate;
         this.tls = tls;
     }
 
-    @Nullable
-    Principal principal() {
-        return principal;
+    /** Until then it counts for nothing, whatever certificate it has shown. */
+    boolean isDone() {
+        return principal != null;
     }
 
-    /** Whether it has logged in, needs no login, or has shown a certificate of the cluster's CA. */
-    boolean mayBeTrusted() {
-        try {
-            return principal != null || tls == null || tls.engine().getSession().getPeerPrincipal() != null;
-        } catch (SSLPeerUnverifiedException e) {
-            return false;
+    boolean needsCredentials() {
+        return tls != null;
+    }
+
+    /** Who it is. One that has given no token by now is judged by its certificate, and closed if that fails. */
+    CompletableFuture<Principal> principal() {
+        if (principal != null) {
+            return CompletableFuture.completedFuture(principal);
         }
+        if (byCertificate == null) {
+            byCertificate = check("");
+        }
+        return byCertificate;
     }
 
     /** A token is never invited without TLS. Version 0 would send it outside any request, and is not taken. */
@@ -86,15 +97,19 @@ final class Login {
     }
 
     /** Clients give up after a failed login, so one that cannot be checked now closes the connection instead. */
-    CompletableFuture<Principal> check(String token) {
+    private CompletableFuture<Principal> check(String token) {
         CompletableFuture<Principal> decided = new CompletableFuture<>();
         SSLSession session = tls == null ? null : tls.engine().getSession();
         gate.check(new Hello("", Service.FRONT, 0, token), session, new Gate.Visitor() {
             @Override
             public void admit(Principal admitted) {
                 loop.execute(() -> {
-                    principal = admitted;
-                    decided.complete(admitted);
+                    if (takeSeat.getAsBoolean()) {
+                        principal = admitted;
+                        decided.complete(admitted);
+                    } else {
+                        refuse(NO_ROOM);
+                    }
                 });
             }
 

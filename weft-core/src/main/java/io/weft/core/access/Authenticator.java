@@ -22,8 +22,10 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Credentials that the copy lacks are denied only after the root has been asked since they arrived, so a new token works
  * at once on every node. While anyone is admitted the copy is refreshed twice a second, and the connections of a revoked
  * user end then. With nobody admitted it is not kept up, and not believed. A node that cannot reach the root goes on with
- * the copy that it has. Too many undecided clients are refused as unavailable.
+ * its copy for 15 s, and then ends its users' connections. Too many undecided clients are refused as unavailable.
  *
  * <p>Every node keeps all users, so the one that is asked to add a user refuses if its own memory would not hold them.
  */
@@ -42,9 +44,15 @@ public final class Authenticator {
     /** Wrong credentials cannot make a node ask the root more often than this. */
     private static final long ASK_PAUSE_NS = 20_000_000;
 
+    /** From when the root was asked. A revocation that this node has missed is older than that by no more. */
+    private static final long TRUST_NS = 15_000_000_000L;
+
     private static final int MAX_WAITING = 50_000;
     private static final String WITHOUT_ROOT =
             ". Users are kept by the root. While that has no leader, `weft status` and `weft admin recover` work with a node's certificate in place of a token: --tls-cert node-1.pem --tls-key node-1.key";
+
+    private static final Failure UNKNOWN = new Failure(
+            Failure.Code.DENIED, "the token or certificate is not known here, or was revoked. See `weft tokens list`");
 
     // What a user takes on the heap, here and in the root together.
     private static final int USER_BYTES = 1024;
@@ -58,6 +66,7 @@ public final class Authenticator {
     private @Nullable Cluster cluster;
     private long version = -1;
     private boolean keptUp;
+    private long confirmedNs;
     private boolean asking;
 
     /** One connection of a client. */
@@ -89,6 +98,9 @@ public final class Authenticator {
         agent.onJoined(loop, joined -> {
             cluster = joined;
             loop.every(REFRESH_NS, () -> {
+                if (isStale()) {
+                    dismiss(visit -> true, cannotCheck("it has not heard from the root for 15 s" + WITHOUT_ROOT));
+                }
                 keptUp &= !admitted.isEmpty();
                 if (keptUp) {
                     ask(joined);
@@ -156,13 +168,17 @@ public final class Authenticator {
     }
 
     private boolean admit(Visit visit) {
-        UserPrincipal principal = keptUp ? byProof.get(visit.proof) : null;
+        UserPrincipal principal = keptUp && !isStale() ? byProof.get(visit.proof) : null;
         if (principal != null && !visit.gone) {
             visit.principal = principal;
             admitted.add(visit);
             visit.onAdmitted.accept(principal);
         }
         return principal != null;
+    }
+
+    private boolean isStale() {
+        return loop.nowNs() - confirmedNs > TRUST_NS;
     }
 
     private void ask(Cluster joined) {
@@ -172,16 +188,13 @@ public final class Authenticator {
         asking = true;
         List<Visit> asked = waiting;
         waiting = new ArrayList<>();
+        long askedNs = loop.nowNs();
         refresh(
                 joined,
                 () -> {
                     keptUp = true;
-                    decide(
-                            joined,
-                            asked,
-                            new Failure(
-                                    Failure.Code.DENIED,
-                                    "the token or certificate is not known here, or was revoked. See `weft tokens list`"));
+                    confirmedNs = askedNs;
+                    decide(joined, asked, isStale() ? cannotCheck("the root answers too slowly") : UNKNOWN);
                 },
                 failure -> decide(joined, asked, cannotCheck(failure.message() + WITHOUT_ROOT)));
     }
@@ -221,13 +234,15 @@ public final class Authenticator {
         for (User user : users.users()) {
             byProof.put(proof(user.tokenHash(), user.name()), new UserPrincipal(user));
         }
-        for (Visit visit : List.copyOf(admitted)) {
-            UserPrincipal now = byProof.get(visit.proof);
-            if (now == null || !now.equals(visit.principal)) {
-                admitted.remove(visit);
-                visit.onRefused.accept(
-                        new Failure(Failure.Code.DENIED, "the credentials were revoked. Ask for new ones"));
-            }
+        dismiss(
+                visit -> !Objects.equals(byProof.get(visit.proof), visit.principal),
+                new Failure(Failure.Code.DENIED, "the credentials were revoked. Ask for new ones"));
+    }
+
+    private void dismiss(Predicate<Visit> chosen, Failure why) {
+        for (Visit visit : admitted.stream().filter(chosen).toList()) {
+            admitted.remove(visit);
+            visit.onRefused.accept(why);
         }
     }
 

@@ -96,7 +96,14 @@ public final class GroupRoutes {
 
     private void join(Cluster cluster, JoinAt at, Reply<?> reply, Consumer<Joined> onAnswer) {
         HistoryMark mark = HistoryMark.of(cluster, reply);
-        JoinGroup completed = at.join().from(reply.session().connection().principal());
+        Principal sender = reply.session().connection().principal();
+        for (String topic : at.join().topics()) {
+            if (!sender.may(Right.READ, topic)) {
+                reply.fail(Failure.Code.DENIED, "no right to read topic " + topic + ": use credentials that have it");
+                return;
+            }
+        }
+        JoinGroup completed = at.join().from(sender);
         Consumer<Joined> marking = joined -> {
             Assignment assignment = joined.assignment();
             onAnswer.accept(assignment == null ? joined : new Joined(mark.marked(assignment), joined.revision()));

@@ -6,6 +6,7 @@ import io.weft.core.cluster.Member;
 import io.weft.core.cluster.Tree;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
@@ -51,8 +52,13 @@ final class SegmentLocator implements Fetcher.Locator {
     SegmentLocator(Cluster cluster, Routes routes) {
         this.cluster = cluster;
         this.parents = new Sessions(cluster.loop(), new Routes());
-        routes.onRequest(
-                Locate.class, (Locate locate, Reply<Locate.Replicas> reply) -> find(locate, reply::send, reply::fail));
+        routes.onRequest(Locate.class, (Locate locate, Reply<Locate.Replicas> reply) -> {
+            if (reply.session().connection().principal().mayAll(Principal.Right.READ)) {
+                find(locate, reply::send, reply::fail);
+            } else {
+                reply.fail(Failure.Code.DENIED, "finding a segment needs the right to read every topic");
+            }
+        });
     }
 
     @Override

@@ -104,6 +104,9 @@ public final class FetchLane {
         private final Connection connection;
         private final boolean allowed;
 
+        /** Other segments than those of batches hold every user's groups, names and notes. */
+        private final boolean mayHaveAnyKind;
+
         /** Ranges, and the definitions of filters between them. */
         private final ArrayDeque<Object> queued = new ArrayDeque<>();
 
@@ -118,6 +121,7 @@ public final class FetchLane {
             this.session = session;
             this.connection = session.connection();
             this.allowed = connection.principal().mayAll(Principal.Right.READ);
+            this.mayHaveAnyKind = connection.principal().mayAll(Principal.Right.ADMIN);
         }
 
         void onFetch(ByteBuf body) {
@@ -207,7 +211,7 @@ public final class FetchLane {
             busyBytes += cost(fetch);
             readBytes.increment(fetch.length);
             Disk.File file = copy.file;
-            if (fetch.end > copy.readableBytes) {
+            if (fetch.end > copy.readableBytes || !(copy.batches || mayHaveAnyKind)) {
                 sendNotHere(fetch);
                 finish(fetch, copy);
             } else if (file == null

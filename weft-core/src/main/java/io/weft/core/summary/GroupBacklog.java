@@ -11,6 +11,7 @@ import io.weft.core.summary.Backlog.Key;
 import io.weft.core.summary.Backlog.Marks;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.group.GroupMessages.GroupState;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.summary.SummaryMessages.Lag;
 import io.weft.protocol.summary.SummaryMessages.NamedCount;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
@@ -78,8 +79,12 @@ final class GroupBacklog {
         }
     }
 
-    boolean hasLag() {
-        return positioned;
+    boolean hasLagFor(Principal asker) {
+        List<String> topics = whole.stream()
+                .map(backlog -> backlog.key.topic().topic())
+                .filter(topic -> !topic.equals(WHOLE_LOG))
+                .toList();
+        return positioned && asker.maySeeLag(name, topics);
     }
 
     Lag lag() {

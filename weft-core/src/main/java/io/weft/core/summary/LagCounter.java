@@ -169,7 +169,8 @@ final class LagCounter {
         private void finish() {
             backlogs.forEach((key, backlog) -> backlog.estimate(
                     Objects.requireNonNull(summaries.get(key.topic())).contents(key.partition()), below));
-            groups.removeIf(group -> !group.hasLag());
+            groups.removeIf(
+                    group -> !group.hasLagFor(reply.session().connection().principal()));
             refiner.refine(groups, () -> {
                 reply.send(new Lags(groups.stream().map(GroupBacklog::lag).toList()));
                 startNext();

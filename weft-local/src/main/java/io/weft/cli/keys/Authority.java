@@ -29,8 +29,10 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
@@ -47,9 +49,11 @@ public final class Authority {
 
     private final Path folder;
     private final X500Name issuer;
+    private final SubjectPublicKeyInfo issuerKey;
     private final PrivateKey key;
 
-    private Authority(Path folder, X500Name issuer, PrivateKey key) {
+    private Authority(Path folder, X500Name issuer, SubjectPublicKeyInfo issuerKey, PrivateKey key) {
+        this.issuerKey = issuerKey;
         this.folder = folder;
         this.issuer = issuer;
         this.key = key;
@@ -57,7 +61,7 @@ public final class Authority {
 
     public static Authority create(Path folder, String name) throws IOException {
         KeyPair keys = newKeys();
-        Authority authority = new Authority(folder, subject("weft-ca", name), keys.getPrivate());
+        Authority authority = new Authority(folder, subject("weft-ca", name), publicKey(keys), keys.getPrivate());
         authority.sign(
                 "ca",
                 keys,
@@ -74,9 +78,11 @@ public final class Authority {
             throw new IOException("there is no " + keyFile + ". Give --dir the folder that `weft init` wrote");
         }
         try {
+            X509CertificateHolder own = new X509CertificateHolder(readPem(folder.resolve(CERTIFICATE_FILE)));
             return new Authority(
                     folder,
-                    new X509CertificateHolder(readPem(folder.resolve(CERTIFICATE_FILE))).getSubject(),
+                    own.getSubject(),
+                    own.getSubjectPublicKeyInfo(),
                     KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(readPem(keyFile))));
         } catch (GeneralSecurityException e) {
             throw new IOException(keyFile + " is not an elliptic curve key in PKCS #8", e);
@@ -114,15 +120,23 @@ public final class Authority {
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
     }
 
-    private X509v3CertificateBuilder draft(X500Name subject, KeyPair keys) {
+    private static SubjectPublicKeyInfo publicKey(KeyPair keys) {
+        return SubjectPublicKeyInfo.getInstance(keys.getPublic().getEncoded());
+    }
+
+    /** Strict TLS clients refuse a certificate that does not name its own key and its issuer's. */
+    private X509v3CertificateBuilder draft(X500Name subject, KeyPair keys) throws IOException {
         Instant now = Instant.now();
+        BcX509ExtensionUtils names = new BcX509ExtensionUtils();
         return new JcaX509v3CertificateBuilder(
-                issuer,
-                new BigInteger(127, new SecureRandom()),
-                Date.from(now.minus(CLOCK_SKEW)),
-                Date.from(now.plus(VALIDITY)),
-                subject,
-                keys.getPublic());
+                        issuer,
+                        new BigInteger(127, new SecureRandom()),
+                        Date.from(now.minus(CLOCK_SKEW)),
+                        Date.from(now.plus(VALIDITY)),
+                        subject,
+                        keys.getPublic())
+                .addExtension(Extension.subjectKeyIdentifier, false, names.createSubjectKeyIdentifier(publicKey(keys)))
+                .addExtension(Extension.authorityKeyIdentifier, false, names.createAuthorityKeyIdentifier(issuerKey));
     }
 
     private void sign(String name, KeyPair keys, X509v3CertificateBuilder draft) throws IOException {

@@ -1,6 +1,7 @@
 package io.weft.node.watch;
 
 import io.weft.client.GroupInfo;
+import io.weft.client.KafkaGroups;
 import io.weft.client.Lag;
 import io.weft.client.Weft;
 import io.weft.protocol.front.Status;
@@ -90,8 +91,21 @@ final class Survey {
                         described.join().stream()
                                 .filter(group -> watcher.may(Principal.Right.WATCH, group.name()))
                                 .toList(),
-                        counted.join(),
+                        shown(counted.join(), described.join(), watcher),
                         shown(topics.join(), watcher)));
+    }
+
+    private static Map<String, Lag> shown(Map<String, Lag> all, List<GroupInfo> groups, Principal watcher) {
+        Map<String, Lag> lags = new TreeMap<>(all);
+        for (GroupInfo group : groups) {
+            List<String> topics = group.topicsRead().stream()
+                    .filter(topic -> !topic.equals(KafkaGroups.WHOLE_LOG))
+                    .toList();
+            if (!watcher.maySeeLag(group.name(), topics)) {
+                lags.remove(group.name());
+            }
+        }
+        return lags;
     }
 
     private static Totals shown(Totals all, Principal watcher) {

@@ -14,6 +14,7 @@ import java.security.NoSuchAlgorithmException;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -81,8 +82,13 @@ public final class AccessMessages {
 
         /** Of the first certificate in a PEM file. */
         public static KeyId of(Path file) throws IOException {
+            return of(read(file));
+        }
+
+        /** The first certificate in a PEM file. */
+        public static X509Certificate read(Path file) throws IOException {
             try (InputStream pem = Files.newInputStream(file)) {
-                return of(CertificateFactory.getInstance("X.509").generateCertificate(pem));
+                return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
             } catch (CertificateException e) {
                 throw new IOException(file + " is not a certificate in PEM format", e);
             }

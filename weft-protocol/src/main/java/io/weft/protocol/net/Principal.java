@@ -1,5 +1,7 @@
 package io.weft.protocol.net;
 
+import java.util.List;
+
 /** Who is at the other end of a connection, and what they may do. */
 public interface Principal {
     /** Has every right. This is what nodes are to each other, and everyone is on a cluster without security. */
@@ -37,6 +39,11 @@ public interface Principal {
     /** Whether it may see how many messages a topic has had. Whoever watches every group may, since that is for monitoring. */
     default boolean maySeeTopic(String topic) {
         return may(Right.READ, topic) || may(Right.PUBLISH, topic) || mayAll(Right.WATCH);
+    }
+
+    /** Whoever can move a group could count any topic by its lag, so that takes the right to see the topics too. */
+    default boolean maySeeLag(String group, List<String> topics) {
+        return may(Right.GROUP, group) ? topics.stream().allMatch(this::maySeeTopic) : may(Right.WATCH, group);
     }
 
     /** A number that two principals share only if they may read the same topics. It is 0 if they may read all. */

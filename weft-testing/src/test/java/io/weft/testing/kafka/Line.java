@@ -28,7 +28,11 @@ final class Line implements AutoCloseable {
     private int correlationId;
 
     Line(int port) throws IOException {
-        socket = new Socket("127.0.0.1", port);
+        this(new Socket("127.0.0.1", port));
+    }
+
+    Line(Socket connected) throws IOException {
+        socket = connected;
         socket.setSoTimeout(60_000);
     }
 

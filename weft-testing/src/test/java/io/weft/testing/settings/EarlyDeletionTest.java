@@ -12,6 +12,7 @@ import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Settings;
+import io.weft.core.replica.SegmentFiles;
 import io.weft.core.segment.StoreSettings;
 import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.testing.cluster.SimCluster;
@@ -124,19 +125,20 @@ class EarlyDeletionTest {
             cluster.await(publisher.publish("topic", new byte[8 << 10]));
             if (i % 100 == 99) {
                 cluster.world().run(ofMillis(500));
-                assertThat(segmentBytesOn(cluster, small) - emptyBytes).isLessThan(3 << 20);
+                assertThat(segmentBytesOn(cluster, small) - emptyBytes).isBetween(1L, 3L << 20);
             }
         }
 
         assertThat(startAfter(cluster, 30)).isBetween(1L, 1500L - 200);
     }
 
+    /** Without the journal, and the free files that wait to be used again. */
     private static long segmentBytesOn(SimCluster cluster, int node) throws IOException {
-        Disk folder = cluster.machine(node).disk().folder("segments");
+        Disk folder = cluster.machine(node).disk().folder("data/segments");
         long bytes = 0;
         for (String name : folder.list()) {
             try (Disk.File file = folder.open(name)) {
-                bytes += name.startsWith("journal.") ? 0 : file.size();
+                bytes += name.startsWith("journal.") || SegmentFiles.readHeader(file) == 0 ? 0 : file.size();
             }
         }
         return bytes;

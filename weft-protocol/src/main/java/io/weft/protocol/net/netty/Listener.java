@@ -16,7 +16,6 @@ import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,27 +27,17 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's port. It has a loop of its own for accepting and greeting, so a flood of connections stalls no service.
  *
- * <p>A socket may be another node's until it has said HELLO, so a few are taken beyond the limit on clients. When those are
- * in use too, it stops accepting, and closes any socket that has taken over a second to greet.
+ * <p>A socket may be another node's until it has said HELLO, so it waits in a {@link Lobby} until then.
  */
 public final class Listener {
-    /** How many sockets may be greeting, however many clients there are. */
-    public static final int SPARE_SOCKETS = 64;
-
     private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
     private static final long ACCEPT_PAUSE_NS = 200_000_000;
-    private static final long GREETING_NS = 1_000_000_000;
-    private static final long CROWDED_PAUSE_NS = 2_000_000;
 
     private final NettyLoop loop;
     private final Options options;
     private final Channel socket = Sockets.newServerSocket();
     private final Map<Service, List<Lane>> services = new ConcurrentHashMap<>();
-
-    /** The sockets that no service has yet, oldest first, with the times at which they were accepted. */
-    private final Map<Channel, Long> greeting = new LinkedHashMap<>();
-
-    private boolean crowded;
+    private final Lobby lobby;
     private volatile @Nullable Consumer<Channel> http;
 
     /**
@@ -78,6 +67,7 @@ public final class Listener {
     public Listener(Transport transport, Options options) throws IOException {
         this.options = options;
         loop = transport.newLoop("accept");
+        lobby = new Lobby(loop, socket, options.clients());
         socket.pipeline().addLast(new Acceptor());
         loop.eventLoop().register(socket).syncUninterruptibly();
         ChannelFuture bound = socket.bind(options.bind()).awaitUninterruptibly();
@@ -133,30 +123,9 @@ public final class Listener {
         return lanes == null ? null : lanes.get(lane % lanes.size());
     }
 
-    /** A socket goes to its service, or has closed. */
+    /** A socket goes to its service. */
     void onGreeted(Channel channel) {
-        if (loop.isCurrent() && greeting.remove(channel) != null) {
-            options.clients().addGreeting(-1);
-        }
-    }
-
-    private void acceptIfRoom() {
-        if (!hasRoom()) {
-            Map.Entry<Channel, Long> oldest = greeting.entrySet().iterator().next();
-            if (loop.nowNs() - oldest.getValue() > GREETING_NS) {
-                oldest.getKey().unsafe().close(oldest.getKey().voidPromise());
-            }
-        }
-        crowded = !hasRoom();
-        socket.config().setAutoRead(!crowded);
-        if (crowded) {
-            loop.schedule(CROWDED_PAUSE_NS, this::acceptIfRoom);
-        }
-    }
-
-    private boolean hasRoom() {
-        return greeting.size() < SPARE_SOCKETS
-                || options.clients().sockets() < options.clients().limit();
+        lobby.leave(channel);
     }
 
     private final class Acceptor extends ChannelInboundHandlerAdapter {
@@ -172,12 +141,7 @@ public final class Listener {
                 channel.unsafe().closeForcibly();
                 return;
             }
-            greeting.put(channel, loop.nowNs());
-            options.clients().addGreeting(1);
-            channel.closeFuture().addListener(closed -> onGreeted(channel));
-            if (!crowded) {
-                acceptIfRoom();
-            }
+            lobby.enter(channel);
         }
 
         @Override
