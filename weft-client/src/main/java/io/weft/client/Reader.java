@@ -9,7 +9,6 @@ import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
 import io.weft.client.read.Share;
 import io.weft.client.read.Subscription;
-import io.weft.protocol.batch.Header;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
@@ -18,7 +17,6 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -43,9 +41,6 @@ public final class Reader implements AutoCloseable {
     /** A poll returns once it has gone through about this much of the log, or has copied as much, even if there is more. */
     private static final int POLL_BYTES = 4 << 20;
 
-    /** About what the copy of a message, or of a header, takes besides its bytes. */
-    private static final int OBJECT_BYTES = 96;
-
     private static final long NOWHERE = -1;
 
     private final Weft weft;
@@ -68,8 +63,12 @@ public final class Reader implements AutoCloseable {
     /** Where the log began, if the last poll threw because the next position had been deleted. */
     private long keptPosition = NOWHERE;
 
+    /** What the last poll returned, if that was a list with messages. */
+    private @Nullable PolledMessages inHand;
+
     private boolean polled;
     private boolean polling;
+    private boolean closing;
     private boolean closed;
 
     private Reader(Weft weft, ReadLoop home, ReadOptions options, GroupListener listener, long until) {
@@ -112,26 +111,23 @@ public final class Reader implements AutoCloseable {
 
     /** Polls for copies. They count as handed to the application only once all have been made. */
     List<Message> copy(Duration timeout, int maxMessages, Function<MessageView, Message> copier) {
-        List<Message> messages = new ArrayList<>();
-        int[] bytes = {0};
+        PolledMessages messages = new PolledMessages();
         Predicate<MessageView> gather = view -> {
-            Message message = copier.apply(view);
-            messages.add(message);
-            bytes[0] += heapBytes(message);
-            return bytes[0] < POLL_BYTES;
+            messages.gather(copier.apply(view));
+            return messages.heapBytes() < POLL_BYTES;
         };
         try {
             read(timeout, maxMessages, gather);
         } catch (RuntimeException | Error e) {
             if (!messages.isEmpty()) {
-                long first = messages.get(0).position();
                 messages.clear();
-                subscribe(first, false);
+                subscribe(messages.firstPosition(), false);
             }
             throw e;
         }
         if (!messages.isEmpty()) {
             share.hand(messages.get(messages.size() - 1).position());
+            inHand = messages;
         }
         return messages;
     }
@@ -165,6 +161,7 @@ public final class Reader implements AutoCloseable {
         long startNs = home.loop().nowNs();
         polling = true;
         polled = true;
+        inHand = null;
         keptPosition = NOWHERE;
         try {
             while (true) {
@@ -247,7 +244,8 @@ public final class Reader implements AutoCloseable {
     }
 
     /**
-     * Stores, for the group, that every message returned so far has been dealt with.
+     * Stores, for the group, that every message returned so far has been dealt with. From the listener in a {@link
+     * #close}, that leaves out the last poll's list, if a loop over it was left early or none has begun.
      *
      * @throws WeftException as {@code FENCED} if the group has given some of those messages to another member, or as
      *     {@code UNREACHABLE} or {@code UNAVAILABLE} if it is not known whether they were stored. It can go on polling
@@ -259,7 +257,8 @@ public final class Reader implements AutoCloseable {
     /** Commits take effect in the order in which they were asked for. */
     public CompletableFuture<Void> commitAsync() {
         checkInGroup();
-        List<Progress> progress = share.finishAll(cursor.position());
+        PolledMessages unfinished = closing && inHand != null && !inHand.isGoneThrough() ? inHand : null;
+        List<Progress> progress = share.finishAll(unfinished == null ? cursor.position() : unfinished.firstPosition());
         return progress.isEmpty() ? CompletableFuture.completedFuture(null) : store(progress);
     }
 
@@ -308,6 +307,7 @@ public final class Reader implements AutoCloseable {
 
     private CompletableFuture<?> leave() {
         checkNotPolling();
+        closing = true;
         if (!weft.isClosed()) {
             announcer.revoke(share.slots());
         }
@@ -328,6 +328,7 @@ public final class Reader implements AutoCloseable {
         toldPosition = NOWHERE;
         keptPosition = NOWHERE;
         if (!moved.isEmpty()) {
+            inHand = null;
             soughtPosition = moved.equals(share.slots()) ? position : Math.max(soughtPosition, position);
             restart(moved, position, true);
         }
@@ -402,18 +403,6 @@ public final class Reader implements AutoCloseable {
             subscription.close();
             subscription = null;
         }
-    }
-
-    private static int heapBytes(Message message) {
-        int bytes = OBJECT_BYTES + length(message.key()) + length(message.value());
-        for (Header header : message.headers()) {
-            bytes += OBJECT_BYTES + header.name().length() + length(header.value());
-        }
-        return bytes;
-    }
-
-    private static int length(byte @Nullable [] bytes) {
-        return bytes == null ? 0 : bytes.length;
     }
 
     private void checkEnding() {

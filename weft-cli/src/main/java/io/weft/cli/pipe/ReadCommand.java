@@ -123,13 +123,16 @@ public final class ReadCommand implements Callable<Integer> {
         long committed = -1;
         for (long wanted = count; wanted > 0 && !reader.isFinished() && !leaving; ) {
             try {
-                wanted -= reader.poll(POLL_TIMEOUT, (int) Math.min(wanted, Integer.MAX_VALUE), message -> {
+                int printed = reader.poll(POLL_TIMEOUT, (int) Math.min(wanted, Integer.MAX_VALUE), message -> {
                     try {
                         printer.print(message);
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
                 });
+                wanted -= printed;
+                // A member that gains keys goes back, and one poll can take it to the same position again.
+                committed = printed > 0 ? -1 : committed;
             } finally {
                 printer.flush();
             }
