@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A value begins as the largest in the files of the nodes that use it. If the log has messages already, as after an
  *       upgrade, it waits until every member has reported its file.
  *   <li>While the log is empty it follows from the set of files alone, and not from the order in which they came. The first
- *       message waits for the file of every node that is up.
+ *       message waits for the file of every node that is up and has a say.
  *   <li>It changes when the files of all those nodes state the same other value.
  *   <li>An admin can set it, and then no file counts any more.
  * </ul>
@@ -103,11 +103,14 @@ public final class SettingsRegistry implements RootPart {
 
     @Override
     public @Nullable Failure admitSlice() {
-        boolean waits = isNew()
-                && root.view().members().values().stream()
-                        .anyMatch(member -> member.up()
-                                && nodesByFile.values().stream().noneMatch(nodes -> nodes.contains(member.id())));
+        boolean waits = isNew() && root.view().members().values().stream().anyMatch(this::owesFile);
         return waits ? UNREPORTED : null;
+    }
+
+    private boolean owesFile(Member member) {
+        return member.up()
+                && SharedSetting.ALL.stream().anyMatch(shared -> shared.usedBy().test(member))
+                && nodesByFile.values().stream().noneMatch(nodes -> nodes.contains(member.id()));
     }
 
     /** In format 2 the first file gave a new cluster's value, and later ones could only {@link #raise} it. */
