@@ -101,7 +101,9 @@ final class ColdStart {
     }
 
     private boolean hasMajority(Summary log) {
-        return log.members().voters().stream().filter(heard::containsKey).count()
+        return log.members().seats().stream()
+                        .filter(seat -> !seat.isVacant() && heard.containsKey(seat.node()))
+                        .count()
                 >= log.members().majority();
     }
 

@@ -192,10 +192,12 @@ final class Leader {
         return echoedRound(member) > 0 && silentTicks(member) < TIMEOUT_TICKS / 2;
     }
 
-    /** Whether this node still answers under another identity, so that a second process claims to be it. */
-    boolean isLiveAsAnother(int node, long serial) {
+    /** Whether a member on this node still answers from another address, so that a second process claims to be it. */
+    boolean isLiveElsewhere(int node, String address) {
         return instance.members().all().stream()
-                .anyMatch(member -> member.node() == node && member.serial() != serial && isLive(member));
+                .anyMatch(member -> member.node() == node
+                        && isLive(member)
+                        && !context.links().address(member).equals(address));
     }
 
     /** Whether the committed members leave this identity out. */

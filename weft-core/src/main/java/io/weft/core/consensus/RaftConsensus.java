@@ -238,7 +238,7 @@ public final class RaftConsensus implements Consensus {
     private void admit(@Nullable Leader leader, JoinVoters join, Reply<Admitted> reply) {
         if (leader == null) {
             reply.fail(Failure.Code.UNAVAILABLE, "this node does not lead the root");
-        } else if (leader.isLiveAsAnother(join.node(), join.serial())) {
+        } else if (leader.isLiveElsewhere(join.node(), join.address())) {
             reply.fail(Failure.Code.INVALID, "another process runs as node " + join.node() + ". Check node.id");
         } else {
             Identity identity = leader.seats().admit(join);

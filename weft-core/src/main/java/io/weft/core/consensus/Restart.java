@@ -69,6 +69,10 @@ final class Restart {
     private final Consensus.Voter self;
     private final List<String> seeds;
     private final int faults;
+
+    /** Otherwise another process may answer at this node's address. */
+    private final boolean listensWhereAdvertised;
+
     private final Consent consent;
     private final OriginCheck origins;
     private final long boot;
@@ -104,6 +108,7 @@ final class Restart {
         this.self = new Consensus.Voter(settings.get(NodeSettings.NODE_ID), NodeSettings.address(settings));
         this.seeds = settings.get(NodeSettings.SEEDS);
         this.faults = settings.get(NodeSettings.FAULTS);
+        this.listensWhereAdvertised = self.address().equals(settings.get(NodeSettings.LISTEN));
         this.onDone = onDone;
         this.image = own.image;
         this.roster = own.roster;
@@ -329,7 +334,7 @@ final class Restart {
     }
 
     /**
-     * Asks every seed and contact once, and this node's own address, where another process may answer. It ends when all have
+     * Asks every seed and contact once, after this node's own address if another process may answer there. It ends when all have
      * answered or failed, or when a leader answers.
      */
     private final class Round {
@@ -341,12 +346,38 @@ final class Restart {
         private final SortedSet<Integer> doubled = new TreeSet<>();
 
         void start() {
+            if (listensWhereAdvertised) {
+                askOthers();
+                return;
+            }
+            Session own = session(self.address());
+            own.call(
+                    new Survey(self.node(), self.address(), 0),
+                    ANSWER_TICKS * context.tickNs(),
+                    standing -> {
+                        if (standing.boot() == boot) {
+                            askOthers();
+                        } else {
+                            waitForOneOfTwo(self.node());
+                        }
+                    },
+                    failure -> {
+                        own.close();
+                        askOthers();
+                    });
+        }
+
+        private void waitForOneOfTwo(int node) {
+            waitFor("one of the two processes that run as node " + node + " to stop. Check node.id");
+        }
+
+        private void askOthers() {
             SortedSet<String> addresses = new TreeSet<>(seeds);
             addresses.addAll(contacts.values());
             if (latest != null) {
                 latest.members().all().forEach(member -> addresses.add(member.address()));
             }
-            addresses.add(self.address());
+            addresses.remove(self.address());
             addresses.remove("");
             addresses.forEach(this::ask);
             settle();
@@ -410,7 +441,7 @@ final class Restart {
                 if (doubled.isEmpty()) {
                     considerColdStart(before, heard);
                 } else {
-                    waitFor("one of the two processes that run as node " + doubled.first() + " to stop. Check node.id");
+                    waitForOneOfTwo(doubled.first());
                 }
             }
         }

@@ -44,6 +44,7 @@ public final class RestoredLog {
                 new Base(index, term, index, members),
                 pieces,
                 List.of(new Change.Entry(FIRST_ENTRY, term, firstEntry, null)));
+        RosterFile.delete(rootDisk.folder(LogStore.FOLDER));
         LogFile file = new LogFile(rootDisk.folder(LogStore.FOLDER), clusterId, 1, image, 0);
         file.publish(List.of());
         file.close();
