@@ -90,13 +90,14 @@ final class Apis {
         return Stream.of();
     }
 
-    /** Whether a response lists so many partitions that it should wait for memory. */
-    static boolean isLarge(ApiMessage response) {
+    /** Whether a response is so large that it should wait for memory. Partitions are counted, since they are yet to be made. */
+    static boolean isLarge(ApiMessage response, short version) {
         return response instanceof MetadataResponseData metadata
-                && metadata.topics().stream()
-                                .mapToInt(topic -> topic.partitions().size())
+                ? metadata.topics().stream()
+                                .mapToInt(topic -> 1 + topic.partitions().size())
                                 .sum()
-                        > MANY_PARTITIONS;
+                        > MANY_PARTITIONS
+                : response.size(new ObjectSerializationCache(), version) > Framer.SMALL_BYTES;
     }
 
     /** A response as it goes on the wire, with its size in front. */

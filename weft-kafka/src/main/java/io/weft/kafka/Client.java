@@ -96,6 +96,7 @@ final class Client extends ChannelInboundHandlerAdapter {
     private static final class Exchange {
         final RequestHeader header;
         final ByteBuf frame;
+        long parsedBytes;
 
         @Nullable
         ByteBuf response;
@@ -259,9 +260,13 @@ final class Client extends ChannelInboundHandlerAdapter {
         MalformedException.require(Apis.takes(header), header.apiKey().name + " is not offered in that version");
         MalformedException.require(
                 header.apiKey() == ApiKeys.PRODUCE || body.remaining() <= MAX_OTHER_BYTES, "the request is too large");
-        AbstractRequest request = AbstractRequest.parseRequest(
-                        header.apiKey(), header.apiVersion(), new ByteBufferAccessor(body))
-                .request;
+        return lane.parser().parse(header, body).thenCompose(parsed -> {
+            exchange.parsedBytes = parsed.heldBytes();
+            return answer(exchange, parsed.request());
+        });
+    }
+
+    private CompletableFuture<ByteBuf> answer(Exchange exchange, AbstractRequest request) {
         waitsForNothing |= request.data() instanceof ProduceRequestData produce && produce.acks() == 0;
         return completedFuture(request)
                 .thenCompose(parsed -> admit(exchange, parsed))
@@ -315,7 +320,7 @@ final class Client extends ChannelInboundHandlerAdapter {
         inControl = answer;
         return onLane(answer)
                 .thenCompose(
-                        body -> (Apis.isLarge(body) ? lane.fetching().unsent().room() : completedFuture(null))
+                        body -> (Apis.isLarge(body, request.version()) ? lane.fetching().unsent().room() : completedFuture(null))
                                 .thenApply(room -> exchange.encode(body)));
     }
 
@@ -348,6 +353,7 @@ final class Client extends ChannelInboundHandlerAdapter {
 
     private void finish(Exchange exchange, ByteBuf response) {
         framer.release(exchange.frame);
+        lane.parser().release(exchange.parsedBytes);
         exchange.response = response;
         lane.fetching().unsent().take(response.readableBytes());
         if (holding == exchange) {

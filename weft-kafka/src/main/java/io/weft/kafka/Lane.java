@@ -21,7 +21,7 @@ import java.util.List;
  *
  * @param requests the bytes of requests, from when their size is read until they are answered
  */
-record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context producing, Fetcher.Context fetching) {
+record Lane(NettyLoop loop, Control control, Budget requests, RequestParser parser, Producer.Context producing, Fetcher.Context fetching) {
     static Lane of(NettyLoop loop, KafkaListener.Options options, Control control, BlockCache cache) {
         Weft weft = Weft.inNode(List.of(loop), options.nodeAddress());
         Log log = weft.log();
@@ -32,6 +32,7 @@ record Lane(NettyLoop loop, Control control, Budget requests, Producer.Context p
                 loop,
                 control,
                 new Budget(loop, requests, 2 * options.threads()),
+                new RequestParser(new Budget(loop, requests, 2 * options.threads())),
                 new Producer.Context(
                         loop,
                         weft,

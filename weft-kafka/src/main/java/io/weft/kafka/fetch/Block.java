@@ -86,7 +86,8 @@ final class Block {
         headerIndexes[count] = bytes.writerIndex();
         Varints.write(bytes, headers.size());
         for (int i = 0; i < headers.size(); i++) {
-            Varints.writeHeader(bytes, headers.get(i).name(), headers.get(i).value());
+            Header header = headers.get(i);
+            Varints.writeHeader(bytes, header.name(), header.value());
         }
         places[count] = (int) (to - from);
         topicOf[count] = number(message.topic());

@@ -1,5 +1,8 @@
 package io.weft.kafka.group;
 
+import io.weft.protocol.batch.Topics;
+import java.util.HashSet;
+import java.util.Set;
 import io.weft.client.GroupInfo;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Groups;
@@ -114,12 +117,19 @@ public final class Offsets {
         Errors ofPartition = error == Errors.COORDINATOR_LOAD_IN_PROGRESS && request.requireStable()
                 ? Errors.UNSTABLE_OFFSET_COMMIT
                 : error;
+        Map<String, Set<Integer>> answered = new HashMap<>();
         for (OffsetFetchRequestTopic topic : request.topics() == null ? stored(caller, offsets) : request.topics()) {
             boolean visible = TopicTable.maySee(caller.principal(), topic.name());
             OffsetFetchResponseTopic ofTopic = new OffsetFetchResponseTopic().setName(topic.name());
             response.topics().add(ofTopic);
+            boolean valid = visible && Topics.isValid(topic.name());
+            Set<Integer> ofName = answered.computeIfAbsent(topic.name(), name -> new HashSet<>());
             for (int partition : topic.partitionIndexes()) {
-                Offset offset = visible ? offsets.get(topic.name() + "/" + partition) : null;
+                // A note can have a thousand times the bytes that ask for it.
+                if (!ofName.add(partition)) {
+                    continue;
+                }
+                Offset offset = valid ? offsets.get(topic.name() + "/" + partition) : null;
                 ofTopic.partitions()
                         .add(new OffsetFetchResponsePartition()
                                 .setPartitionIndex(partition)

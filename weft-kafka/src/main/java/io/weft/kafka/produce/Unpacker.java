@@ -71,7 +71,7 @@ public final class Unpacker {
         keylessHash += 0x9E3779B9;
         try {
             for (int i = 0; i < append.count(); i++) {
-                add(batch, append, read(records, append.batch.baseTimestamp()));
+                add(batch, append, KafkaRecord.read(records));
             }
             if (records.hasRemaining()) {
                 throw new InvalidRecordException("the batch has more records than it says");
@@ -89,31 +89,18 @@ public final class Unpacker {
         return (int) (routing > Integer.MAX_VALUE ? routing - partitions : routing);
     }
 
-    private static DefaultRecord read(ByteBuffer records, long baseTimestamp) {
-        try {
-            return DefaultRecord.readFrom(records, 0, baseTimestamp, RecordBatch.NO_SEQUENCE, null);
-        } catch (RuntimeException e) {
-            throw new InvalidRecordException("a record cannot be parsed: " + e.getMessage(), e);
-        }
-    }
-
-    private void add(MessageBatch batch, Append append, DefaultRecord record) {
-        byte[] key = record.hasKey() ? Utils.toArray(record.key()) : null;
+    private void add(MessageBatch batch, Append append, KafkaRecord record) {
+        byte[] key = Utils.toNullableArray(record.key());
         int routing =
                 routing(key == null ? keylessHash >>> 1 : Routing.ofKey(key), append.partition, append.partitions);
-        List<Header> headers = record.headers().length == 0
-                ? List.of()
-                : Arrays.stream(record.headers())
-                        .map(header -> new Header(header.key(), header.value()))
-                        .toList();
         ByteBuffer value = record.value();
         try {
             batch.add(
                     append.topic,
                     routing,
-                    record.timestamp(),
+                    append.batch.baseTimestamp() + record.timestampDeltaMs(),
                     key,
-                    headers,
+                    record.headers(),
                     value == null ? null : value.array(),
                     value == null ? 0 : value.arrayOffset() + value.position(),
                     value == null ? 0 : value.remaining());

@@ -91,6 +91,7 @@ public final class TopicAdmin {
         return table.look(topics, topic -> false)
                 .thenApply(found -> new DescribeConfigsResponseData()
                         .setResults(request.resources().stream()
+                                .distinct()
                                 .map(resource ->
                                         describe(caller.principal(), resource, found.get(resource.resourceName())))
                                 .toList()));

@@ -86,8 +86,9 @@ public final class BatchBuilder {
         writeBytes(key);
         writeVarint(headers.size());
         for (int i = 0; i < headers.size(); i++) {
-            writeBytes(headers.get(i).name().getBytes(UTF_8));
-            writeBytes(headers.get(i).value());
+            Header header = headers.get(i);
+            writeBytes(header.name().getBytes(UTF_8));
+            writeBytes(header.value());
         }
         writeBytes(value, valueOffset, valueLength);
 

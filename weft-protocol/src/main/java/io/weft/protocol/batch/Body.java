@@ -21,6 +21,7 @@ public final class Body {
     private int keyIndex;
     private int keyLength;
     private int headersIndex;
+    private int headersEnd;
     private int headerCount;
     private int valueIndex;
     private int valueLength;
@@ -71,15 +72,30 @@ public final class Body {
         if (headerCount == 0) {
             return List.of();
         }
-        List<Header> headers = new ArrayList<>(headerCount);
-        cursor = headersIndex;
-        for (int i = 0; i < headerCount; i++) {
-            int nameLength = skipBytes();
-            String name = bytes.toString(cursor - nameLength, nameLength, UTF_8);
-            int length = skipBytes();
-            headers.add(new Header(name, copy(cursor - length, length)));
-        }
-        return headers;
+        ByteBuf own = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(bytes, headersIndex, headersEnd - headersIndex));
+        return new PackedHeaders(headerCount, index -> at(own, index).skipHeader(), index -> at(own, index).readHeader());
+    }
+
+    /** A cursor of its own, since any thread may read the copy. */
+    private static Body at(ByteBuf headers, int index) {
+        Body reader = new Body();
+        reader.bytes = headers;
+        reader.cursor = index;
+        reader.end = headers.writerIndex();
+        return reader;
+    }
+
+    private int skipHeader() {
+        skipBytes();
+        skipBytes();
+        return cursor;
+    }
+
+    private Header readHeader() {
+        int nameLength = skipBytes();
+        String name = bytes.toString(cursor - nameLength, nameLength, UTF_8);
+        int length = skipBytes();
+        return new Header(name, copy(cursor - length, length));
     }
 
     Body parse(ByteBuf source, int from, int to) {
@@ -107,6 +123,7 @@ public final class Body {
                 return false;
             }
         }
+        headersEnd = cursor;
         valueLength = skipBytes();
         valueIndex = cursor - Math.max(valueLength, 0);
         return headerCount != BAD && valueLength != BAD && cursor == end;
