@@ -37,7 +37,6 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
@@ -319,9 +318,10 @@ final class Client extends ChannelInboundHandlerAdapter {
         CompletableFuture<ApiMessage> answer = lane.control().handle(caller(exchange, principal), request);
         inControl = answer;
         return onLane(answer)
-                .thenCompose(
-                        body -> (Apis.isLarge(body, request.version()) ? lane.fetching().unsent().room() : completedFuture(null))
-                                .thenApply(room -> exchange.encode(body)));
+                .thenCompose(body -> (Apis.isLarge(body, request.version())
+                                ? lane.fetching().unsent().room()
+                                : completedFuture(null))
+                        .thenApply(room -> exchange.encode(body)));
     }
 
     private Caller caller(Exchange exchange, Principal principal) {

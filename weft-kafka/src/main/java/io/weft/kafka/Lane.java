@@ -21,7 +21,13 @@ import java.util.List;
  *
  * @param requests the bytes of requests, from when their size is read until they are answered
  */
-record Lane(NettyLoop loop, Control control, Budget requests, RequestParser parser, Producer.Context producing, Fetcher.Context fetching) {
+record Lane(
+        NettyLoop loop,
+        Control control,
+        Budget requests,
+        RequestParser parser,
+        Producer.Context producing,
+        Fetcher.Context fetching) {
     static Lane of(NettyLoop loop, KafkaListener.Options options, Control control, BlockCache cache) {
         Weft weft = Weft.inNode(List.of(loop), options.nodeAddress());
         Log log = weft.log();

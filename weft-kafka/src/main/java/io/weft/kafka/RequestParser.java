@@ -68,7 +68,11 @@ final class RequestParser {
         private static final long serialVersionUID = 1;
 
         TooWide() {
-            super("the request names too many topics, partitions or other entries: send fewer at once", null, false, false);
+            super(
+                    "the request names too many topics, partitions or other entries: send fewer at once",
+                    null,
+                    false,
+                    false);
         }
     }
 

@@ -278,6 +278,7 @@ final class ChunkCache {
                 bytes += fetched.remove().bytes();
             }
             Piece piece = Piece.of(chunks, limit, loop.allocator());
+            chunks.forEach(Chunk::release);
             pieces.put(piece.first(), piece);
             uses.put(piece.first(), beats);
             cachedBytes += piece.memoryBytes();

@@ -138,8 +138,8 @@ public final class Feed {
             Loop loop = host.newLoop("feed-" + i);
             Feed feed = new Feed(host, agent.cluster(loop), count, feeds);
             feeds.add(feed);
-            Subscriptions subscriptions = new Subscriptions(
-                    loop, feed.cluster.self().address(), host.memory().share(MemoryUse.FEED_READS));
+            Subscriptions subscriptions =
+                    new Subscriptions(loop, feed.cluster.self().address(), host.memory());
             FeedLane lane = new FeedLane(feed.cluster, feed.stripes, feed::route, subscriptions, filters, sentBytes);
             Consumer<Reply<Done>> answer = feed.cluster.self().has(Role.RELAY)
                     ? new LossProbe(feed.cluster)::answer

@@ -42,7 +42,7 @@ import java.util.function.Consumer;
 final class FeedLane {
     private final Loop loop;
     private final Stripes stripes;
-    private final PieceSource caches;
+    private final Consumer<Demand> caches;
     private final Subscriptions subscriptions;
     private final MemoryShare filters;
     private final Counter sentBytes;
@@ -54,7 +54,7 @@ final class FeedLane {
     FeedLane(
             Cluster cluster,
             Stripes stripes,
-            PieceSource caches,
+            Consumer<Demand> caches,
             Subscriptions subscriptions,
             MemoryShare filters,
             Counter sentBytes) {
@@ -170,7 +170,7 @@ final class FeedLane {
             this.open = open;
             this.whole =
                     open.filter().isAll() && session.connection().principal().mayAll(Principal.Right.READ);
-            this.source = standing ? subscriptions.open(open.filter()) : caches;
+            this.source = standing ? subscriptions.open(open.filter()) : new CachedPieces(loop, caches);
             this.memoryBytes = open.filter().memoryBytes() + (standing ? Subscriptions.OVERHEAD_BYTES : 0);
             this.stretch = standing ? 1 : stripes.stretchOf(open.from(), open.to());
             this.position = open.from();
@@ -193,11 +193,7 @@ final class FeedLane {
                 return;
             }
             demanding = true;
-            source.read(new Demand(
-                    position,
-                    open.to(),
-                    pieces -> loop.execute(() -> onPieces(pieces)),
-                    failure -> loop.execute(() -> fail(failure))));
+            source.read(new Demand(position, open.to(), this::onPieces, this::fail));
         }
 
         void fail(Failure failure) {
@@ -207,8 +203,7 @@ final class FeedLane {
 
         void close() {
             if (peer(session).pulls.remove(open.pull(), this)) {
-                filters.giveBack(memoryBytes);
-                source.close();
+                source.close(() -> filters.giveBack(memoryBytes));
             }
             peer(session).blocked.remove(this);
         }

@@ -15,12 +15,9 @@ import java.util.List;
 record Piece(long first, long end, int count, ByteBuf items) {
     private static final int OVERHEAD_BYTES = 256;
 
-    /** Copies chunks that follow one another, up to a position, and releases them. */
+    /** Copies chunks that follow one another, up to a position. */
     static Piece of(List<Chunk> chunks, long limit, ByteBufAllocator allocator) {
-        int bytes = 0;
-        for (Chunk chunk : chunks) {
-            bytes += chunk.bytes() + chunk.batches() * Chunks.ITEM_HEADER_BYTES;
-        }
+        int bytes = bytesOf(chunks);
         ByteBuf items = allocator.buffer(bytes, bytes);
         int count = 0;
         long lastPosition = -1;
@@ -36,9 +33,16 @@ record Piece(long first, long end, int count, ByteBuf items) {
             }
         }
         long end = Math.min(limit, chunks.get(chunks.size() - 1).endPosition());
-        Piece piece = new Piece(chunks.get(0).firstPosition(), end, count, items);
-        chunks.forEach(Chunk::release);
-        return piece;
+        return new Piece(chunks.get(0).firstPosition(), end, count, items);
+    }
+
+    /** The size of their copy. */
+    static int bytesOf(List<Chunk> chunks) {
+        int bytes = 0;
+        for (Chunk chunk : chunks) {
+            bytes += chunk.bytes() + chunk.batches() * Chunks.ITEM_HEADER_BYTES;
+        }
+        return bytes;
     }
 
     int memoryBytes() {

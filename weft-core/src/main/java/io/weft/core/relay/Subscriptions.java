@@ -9,8 +9,11 @@ import io.weft.client.read.RelayUse;
 import io.weft.client.read.Subscription;
 import io.weft.protocol.feed.FeedMessages;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The standing pulls of one loop. It reads for each as a client would, so those at the tail share one stream from the
  * brokers, and each gets one frame for all that an epoch brings it.
+ *
+ * <p>A pull holds only chunks, which are counted and shared. They are copied just as they are sent, for one pull at a time,
+ * and a large copy waits while the node has much that is unsent.
  *
  * <p>A pull that has asked for nothing for two heartbeats, for lack of credit or of room on its socket, holds no bytes here.
  * It begins afresh with its next demand.
@@ -34,23 +40,52 @@ final class Subscriptions {
     private static final int PIECE_BYTES = 512 << 10;
     private static final int IDLE_BEATS = 2;
 
+    /** A smaller piece never waits for room among the unsent frames. */
+    private static final int SMALL_PIECE_BYTES = 64 << 10;
+
+    private static final long RETRY_NS = 5_000_000;
+
     /** With the half second before a source counts as stalled, a reader is sent to another server after one to two seconds. */
     private static final long STALL_NS = 400_000_000;
 
     private final Loop loop;
     private final ReadLoop home;
     private final MemoryShare memory;
+    private final MemoryShare unsent;
     private final Set<Source> reading = new LinkedHashSet<>();
+
+    /** Those that may be able to answer. One that is closed in the turn in which it was opened has cost nothing. */
+    private final Set<Source> due = new LinkedHashSet<>();
+
+    /** Those that wait for room among the unsent frames, in the order of their turns. */
+    private final Set<Source> crowdedOut = new LinkedHashSet<>();
+
+    private final OncePerTurn answering;
+    private final OncePerTurn retrying;
     private boolean beating;
 
-    Subscriptions(Loop loop, String ownAddress, MemoryShare memory) {
+    Subscriptions(Loop loop, String ownAddress, MemoryBudget budget) {
         this.loop = loop;
+        this.memory = budget.share(MemoryUse.FEED_READS);
+        this.unsent = budget.share(MemoryUse.UNSENT_FRAMES);
         this.home = ReadLoop.inNode(loop, ownAddress, memory);
-        this.memory = memory;
+        this.answering = new OncePerTurn(loop::execute, () -> answerAll(due));
+        this.retrying = new OncePerTurn(task -> loop.schedule(RETRY_NS, task), () -> answerAll(crowdedOut));
     }
 
     PieceSource open(Filter filter) {
         return new Source(filter);
+    }
+
+    private static void answerAll(Set<Source> sources) {
+        List<Source> all = List.copyOf(sources);
+        sources.clear();
+        all.forEach(Source::answer);
+    }
+
+    /** Below half, clients that do not read are left alone, so waiting for them might never end. */
+    private boolean hasRoomFor(int bytes) {
+        return bytes <= SMALL_PIECE_BYTES || !unsent.isHalfSpent();
     }
 
     private void keepBeating() {
@@ -69,8 +104,8 @@ final class Subscriptions {
         private final Inbox inbox = new Inbox(this::onSignal);
         private @Nullable Subscription subscription;
 
-        /** The last that it built, of which the pull may have used only a part. */
-        private @Nullable Piece piece;
+        /** What it last took from the inbox, of which the pull may have used only a part. */
+        private final List<Chunk> taken = new ArrayList<>(2);
 
         private @Nullable Demand waiting;
 
@@ -80,6 +115,8 @@ final class Subscriptions {
         /** Since the last demand. */
         private int beats;
 
+        private boolean hasRead;
+
         Source(Filter filter) {
             this.filter = filter;
         }
@@ -88,24 +125,37 @@ final class Subscriptions {
         public void read(Demand demand) {
             waiting = demand;
             beats = 0;
-            if (subscription == null) {
-                subscribe(demand.from(), demand.to());
-            } else if (piece != null && piece.end() <= demand.from()) {
-                dropPiece();
+            while (!taken.isEmpty() && taken.get(0).endPosition() <= demand.from()) {
+                taken.remove(0).release();
             }
-            answer();
+            if (subscription == null || signalled || !taken.isEmpty()) {
+                answerSoon();
+            }
         }
 
+        /** A reader that is stopped leaves timers and questions behind for a moment. */
         @Override
-        public void close() {
+        public void close(Runnable onFreed) {
+            stop();
+            if (hasRead) {
+                loop.schedule(FeedMessages.HEARTBEAT_NS, onFreed);
+            } else {
+                onFreed.run();
+            }
+        }
+
+        private void stop() {
             waiting = null;
             if (subscription != null) {
                 subscription.close();
                 subscription = null;
             }
             inbox.newRound();
-            dropPiece();
+            taken.forEach(Chunk::release);
+            taken.clear();
             reading.remove(this);
+            due.remove(this);
+            crowdedOut.remove(this);
         }
 
         private void subscribe(long from, long to) {
@@ -115,6 +165,7 @@ final class Subscriptions {
                     filter.topics(), filter.slots(), "", false, 0, RelayUse.NEVER, bufferBytes, STALL_NS);
             subscription = new Subscription(home, options, filter, from, to, inbox);
             subscription.open(false);
+            hasRead = true;
             reading.add(this);
             keepBeating();
         }
@@ -122,7 +173,7 @@ final class Subscriptions {
         private void beat() {
             beats++;
             if (waiting == null && beats >= IDLE_BEATS) {
-                close();
+                stop();
             }
             onSignal();
             Demand unanswered = waiting;
@@ -135,50 +186,52 @@ final class Subscriptions {
 
         private void onSignal() {
             signalled = true;
-            answer();
+            if (waiting != null) {
+                answerSoon();
+            }
+        }
+
+        private void answerSoon() {
+            due.add(this);
+            answering.request();
         }
 
         private void answer() {
             Demand demand = waiting;
-            if (demand == null || (piece == null && !signalled)) {
+            if (demand == null) {
                 return;
+            } else if (subscription == null) {
+                subscribe(demand.from(), demand.to());
+            } else if (taken.isEmpty() && signalled) {
+                takeChunks();
             }
-            piece = piece == null ? build(demand.to()) : piece;
-            Ending ending = piece == null ? inbox.ending() : null;
-            if (piece != null) {
+            Ending ending = taken.isEmpty() ? inbox.ending() : null;
+            if (ending != null) {
+                stop();
+                demand.onFailure().accept(failureOf(ending));
+            } else if (!hasRoomFor(Piece.bytesOf(taken))) {
+                unsent.noteShortage();
+                crowdedOut.add(this);
+                retrying.request();
+            } else if (!taken.isEmpty()) {
                 waiting = null;
                 beats = 0;
-                demand.onPieces().accept(List.of(piece.retainedPart(demand.from(), demand.to())));
-            } else if (ending != null) {
-                close();
-                demand.onFailure().accept(failureOf(ending));
+                Piece copy = Piece.of(taken, demand.to(), loop.allocator());
+                Piece part = copy.retainedPart(demand.from(), demand.to());
+                copy.release();
+                demand.onPieces().accept(List.of(part));
             }
         }
 
-        private @Nullable Piece build(long to) {
-            List<Chunk> chunks = new ArrayList<>(2);
+        private void takeChunks() {
             int bytes = 0;
             for (Chunk chunk = inbox.takeChunk();
                     chunk != null;
                     chunk = bytes < PIECE_BYTES ? inbox.takeChunk() : null) {
-                chunks.add(chunk);
+                taken.add(chunk);
                 bytes += chunk.bytes();
             }
             signalled = bytes >= PIECE_BYTES;
-            if (chunks.isEmpty()) {
-                return null;
-            }
-            Piece built = Piece.of(chunks, to, loop.allocator());
-            memory.take(built.memoryBytes());
-            return built;
-        }
-
-        private void dropPiece() {
-            if (piece != null) {
-                memory.giveBack(piece.memoryBytes());
-                piece.release();
-                piece = null;
-            }
         }
     }
 

@@ -303,7 +303,7 @@ public final class FetchLane {
                         } catch (MalformedException e) {
                             return false;
                         }
-                        if (!selected.add(messages, records, at, offset + at)) {
+                        if (!selected.add(messages, records, at, offset + at, length)) {
                             return true;
                         }
                     }

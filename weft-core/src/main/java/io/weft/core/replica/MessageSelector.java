@@ -49,6 +49,11 @@ public final class MessageSelector {
         return chosen;
     }
 
+    /** The most that {@link #writeChosen} appends. */
+    public int chosenBytes() {
+        return batch.selectionBytes(wanted);
+    }
+
     /**
      * Appends a selection of the chosen messages, and returns whether it corrected a checksum. Readers refuse a message
      * that lacks its own. If the batch is just as it was published, which the caller must then check, the publisher wrote a

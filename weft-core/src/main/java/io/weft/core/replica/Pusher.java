@@ -41,10 +41,16 @@ import org.jspecify.annotations.Nullable;
  * synced and ordered. The loops that serve fetches do the sending, so a writer only hands over a reference. Each passes over
  * the batches once for all its filtered readers, and selects once for all that have the same filter.
  *
- * <p>Nothing waits for a reader. What its loop or its socket has no room for is left out, and the reader fetches that.
+ * <p>Nothing waits for a reader. What its loop, its socket or the node's memory has no room for is left out, and the reader
+ * fetches that. However many filters there are, a loop holds only a few MiB of selections at a time.
  */
 public final class Pusher {
     private static final int MAX_QUEUED_BYTES = 4 << 20;
+    private static final int MAX_SELECTED_BYTES = 4 << 20;
+
+    /** A reader has reserved no memory for a push, and a node may run hundreds of filtered ones. */
+    private static final int MAX_ITEM_BYTES = 1 << 20;
+
     private static final int MAX_FILTERED_READERS = 1024;
 
     /** Less than the two syncs that lie between a push and its order. */
@@ -53,6 +59,7 @@ public final class Pusher {
     private final Semaphore fullPlaces;
     private final Semaphore filteredPlaces;
     private final MemoryShare filters;
+    private final MemoryShare unsent;
     private final Counter servedBytes;
     private final List<Lane> lanes = new CopyOnWriteArrayList<>();
 
@@ -61,6 +68,7 @@ public final class Pusher {
         this.fullPlaces = new Semaphore(fullReaders);
         this.filteredPlaces = new Semaphore(fullReaders == 0 ? 0 : MAX_FILTERED_READERS);
         this.filters = host.memory().share(MemoryUse.FILTERS);
+        this.unsent = host.memory().share(MemoryUse.UNSENT_FRAMES);
         this.servedBytes = host.metrics().counter("weft.store.served.bytes");
     }
 
@@ -116,6 +124,7 @@ public final class Pusher {
         private final List<Audience> matched = new ArrayList<>();
         private final Consumer<Audience> match = matched::add;
         private final List<Audience> served = new ArrayList<>();
+        private long selectedBytes;
         private long round;
         private int woken;
         private volatile boolean hasReaders;
@@ -207,37 +216,56 @@ public final class Pusher {
                 selector.batch().wrapChecked(records, index + Records.HEADER_BYTES, length - Records.HEADER_BYTES);
                 table.forEach(Tags.of(selector.batch()), match);
                 for (Audience audience : matched) {
-                    if (audience.items == null) {
-                        int guess = Math.max(length, (records.writerIndex() - index) / audiences.size()) * 17 / 16;
-                        audience.items =
-                                new SelectionFrame(loop.allocator().directBuffer(guess), segment, audience.filter);
-                        audience.firstOffset = offset + index;
-                        served.add(audience);
-                    }
-                    try {
-                        audience.items.add(selector, records, index, offset + index);
-                    } catch (IOException e) {
-                        // They fetch the batch instead, and hear the cause then.
-                        audience.sessions.forEach(Session::close);
+                    add(audience, segment, offset, records, index);
+                    if (selectedBytes > MAX_SELECTED_BYTES) {
+                        sendSelected(segment);
                     }
                 }
                 matched.clear();
             }
+            sendSelected(segment);
+        }
+
+        private void add(Audience audience, long segment, int offset, ByteBuf records, int index) {
+            int roomBytes = (int) Math.max(0, Math.min(MAX_ITEM_BYTES, unsent.spareBytes()));
+            SelectionFrame items = audience.items;
+            if (items == null) {
+                int guess = Math.min(roomBytes, (records.writerIndex() - index) / audiences.size() * 17 / 16);
+                items = new SelectionFrame(loop.allocator().directBuffer(guess), segment, audience.filter);
+                audience.items = items;
+                audience.firstOffset = offset + index;
+                served.add(audience);
+            } else {
+                selectedBytes -= items.bytes().capacity();
+            }
+            try {
+                items.add(selector, records, index, offset + index, roomBytes);
+            } catch (IOException e) {
+                // They fetch the batch instead, and hear the cause then.
+                audience.sessions.forEach(Session::close);
+            }
+            selectedBytes += items.bytes().capacity();
+        }
+
+        private void sendSelected(long segment) {
             for (Audience audience : served) {
                 ByteBuf items = Objects.requireNonNull(audience.items).bytes();
                 audience.items = null;
-                sendTo(audience.sessions, segment, audience.firstOffset, items);
+                if (items.isReadable()) {
+                    sendTo(audience.sessions, segment, audience.firstOffset, items);
+                    woken += audience.lastRound == round ? 0 : audience.sessions.size();
+                    audience.lastRound = round;
+                }
                 items.release();
-                woken += audience.lastRound == round ? 0 : audience.sessions.size();
-                audience.lastRound = round;
             }
             served.clear();
+            selectedBytes = 0;
         }
 
         private void sendTo(Collection<Session> sessions, long segment, int offset, ByteBuf bytes) {
             for (Session session : sessions) {
                 Connection connection = session.connection();
-                if (session.isOpen() && connection.isWritable()) {
+                if (session.isOpen() && connection.isWritable() && bytes.readableBytes() <= unsent.spareBytes()) {
                     servedBytes.increment(bytes.readableBytes());
                     ByteBuf frame = connection.frame(FrameType.APPEND, FetchMessages.PUSHED_HEADER_BYTES);
                     connection.send(frame.writeLong(segment).writeInt(offset), bytes.retainedSlice());

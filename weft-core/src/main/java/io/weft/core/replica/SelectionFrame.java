@@ -9,10 +9,17 @@ import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Selections;
 import java.io.IOException;
 
-/** Appends {@link Selections} for one reader to a frame. Once it has refused a record, it takes no later one. */
+/**
+ * Appends {@link Selections} for one reader to a frame. Once it has refused a record, it takes no later one.
+ *
+ * <p>An item is never larger than its record and a prefix, so whoever budgets by stored sizes is right.
+ */
 final class SelectionFrame {
-    /** Compressed batches grow when they are filtered, so a frame ends once it is this long. */
+    /** A frame ends once it is this long. */
     private static final int ENOUGH_BYTES = 4 << 20;
+
+    /** Many threads select at once, and each expands a batch on the heap. A larger one is left to its reader. */
+    private static final int MOST_EXPANDED_BYTES = 2 << 20;
 
     private final ByteBuf out;
     private final int firstItem;
@@ -36,16 +43,26 @@ final class SelectionFrame {
         return out;
     }
 
-    /** Adds the selector's batch, whose record lies at an index, and returns whether there is room for more. */
-    boolean add(MessageSelector selector, ByteBuf records, int index, int offset) throws IOException {
+    /**
+     * Adds the selector's batch, whose record lies at an index, and returns whether there is room for more. It refuses the
+     * record if that would take over {@code roomBytes}.
+     */
+    boolean add(MessageSelector selector, ByteBuf records, int index, int offset, int roomBytes) throws IOException {
         if (ended) {
             return false;
         }
         int length = Records.claimedLength(records, index);
         int chosen = selector.choose(filter, Principal.TRUSTED);
+        int itemBytes = itemBytes(selector, chosen, length);
+        if (itemBytes > roomBytes) {
+            ended = true;
+            return false;
+        }
         int item = nextItem;
-        out.writerIndex(item).writeInt(offset);
-        if (isSentWhole(selector.batch(), chosen, length)) {
+        out.writerIndex(item)
+                .ensureWritable(Selections.PREFIX_BYTES + itemBytes)
+                .writeInt(offset);
+        if (itemBytes == length) {
             out.writeBytes(records, index, length);
         } else {
             Records checksums = selector.checksums();
@@ -66,10 +83,15 @@ final class SelectionFrame {
         return !ended;
     }
 
-    /** A selection is not compressed, so the batch may be smaller. A reader passes over what it does not want. */
-    private static boolean isSentWhole(BatchReader batch, int chosen, int length) {
-        return chosen == batch.messages()
-                || (batch.compression() != Compression.NONE
-                        && (long) batch.bodyBytes() * chosen / batch.messages() > length);
+    /** A selection is not compressed, so the whole record may be smaller. A reader passes over what it does not want. */
+    private static int itemBytes(MessageSelector selector, int chosen, int length) {
+        BatchReader batch = selector.batch();
+        if (chosen == 0) {
+            return Records.HEADER_BYTES;
+        } else if (chosen == batch.messages()
+                || (batch.compression() != Compression.NONE && batch.bodyBytes() > MOST_EXPANDED_BYTES)) {
+            return length;
+        }
+        return Math.min(length, Records.HEADER_BYTES + selector.chosenBytes());
     }
 }

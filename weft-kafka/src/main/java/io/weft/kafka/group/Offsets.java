@@ -1,8 +1,5 @@
 package io.weft.kafka.group;
 
-import io.weft.protocol.batch.Topics;
-import java.util.HashSet;
-import java.util.Set;
 import io.weft.client.GroupInfo;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Groups;
@@ -11,13 +8,16 @@ import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal.Right;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

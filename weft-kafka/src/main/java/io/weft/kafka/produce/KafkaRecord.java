@@ -1,7 +1,7 @@
 package io.weft.kafka.produce;
 
-import io.weft.protocol.batch.PackedHeaders;
 import io.weft.protocol.batch.Header;
+import io.weft.protocol.batch.PackedHeaders;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.InvalidRecordException;
@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * A view of one of Kafka's records. Kafka's own parser makes 200 bytes of objects for a header of two, and keeps them all.
  * Here a header is made only while it is looked at.
  */
-record KafkaRecord(long timestampDeltaMs, @Nullable ByteBuffer key, @Nullable ByteBuffer value, List<Header> headers) {
+record KafkaRecord(
+        long timestampDeltaMs,
+        @Nullable ByteBuffer key,
+        @Nullable ByteBuffer value,
+        List<Header> headers) {
     private static final int LEAST_HEADER_BYTES = 2;
 
     /** Moves beyond the record, or throws {@link InvalidRecordException}. */
@@ -41,8 +45,8 @@ record KafkaRecord(long timestampDeltaMs, @Nullable ByteBuffer key, @Nullable By
             return List.of();
         }
         ByteBuffer bytes = in.slice();
-        PackedHeaders headers =
-                new PackedHeaders(count, index -> skipHeader(bytes.position(index)), index -> header(bytes.position(index)));
+        PackedHeaders headers = new PackedHeaders(
+                count, index -> skipHeader(bytes.position(index)), index -> header(bytes.position(index)));
         in.position(in.position() + headers.end());
         return headers;
     }

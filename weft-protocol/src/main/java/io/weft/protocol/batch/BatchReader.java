@@ -189,6 +189,20 @@ public final class BatchReader {
         return count;
     }
 
+    /** The most that {@link #copySelected} appends. It expands nothing. */
+    public int selectionBytes(IntPredicate wanted) {
+        int total = Batches.HEADER_BYTES;
+        for (int topic = 0; topic < topicCount; topic++) {
+            total += 1 + topics[topic].length();
+        }
+        for (int message = 0; message < messages; message++) {
+            if (wanted.test(message)) {
+                total += bodyEnd(message) - bodyStart(message) + Batches.ROW_BYTES + Integer.BYTES;
+            }
+        }
+        return total;
+    }
+
     private void writeSelection(int[] chosen, int count, ByteBuf out) {
         int start = out.writerIndex();
         out.writeZero(Batches.HEADER_BYTES);

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +72,10 @@ public final class Body {
             return List.of();
         }
         ByteBuf own = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(bytes, headersIndex, headersEnd - headersIndex));
-        return new PackedHeaders(headerCount, index -> at(own, index).skipHeader(), index -> at(own, index).readHeader());
+        return new PackedHeaders(
+                headerCount,
+                index -> at(own, index).skipHeader(),
+                index -> at(own, index).readHeader());
     }
 
     /** A cursor of its own, since any thread may read the copy. */

@@ -51,6 +51,11 @@ public final class MemoryShare {
         return usedBytes.get() > limitBytes / 2;
     }
 
+    /** How much more may be taken before half is spent. It may be negative. */
+    public long spareBytes() {
+        return limitBytes / 2 - usedBytes.get();
+    }
+
     /** Whether somebody waits. Whoever holds bytes that nobody has asked for should then let them go. */
     public boolean isAwaited() {
         return awaited;

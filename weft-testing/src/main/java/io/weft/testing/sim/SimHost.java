@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One process, from its start to its end. */
 public final class SimHost implements Host {
+    private final SimAllocator allocator = new SimAllocator();
     private final SimWorld world;
     private final SimMachine machine;
     private final Settings settings;
@@ -42,6 +43,10 @@ public final class SimHost implements Host {
         this.settings = settings;
         machine.memoryLimits().forEach(memory::with);
         this.monotonicOriginNs = world.random().nextLong(1L << 40, 1L << 50);
+    }
+
+    public SimAllocator allocator() {
+        return allocator;
     }
 
     @Override

@@ -1,9 +1,6 @@
 package io.weft.testing.sim;
 
-import io.netty.buffer.AbstractByteBufAllocator;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.UnpooledHeapByteBuf;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
@@ -17,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class SimLoop implements Loop {
     private static final long WAKE_NS = 10_000;
     private static final int MOST_TASKS_AFTER_TURN = 1_000_000;
-    private static final ByteBufAllocator HEAP = new HeapAllocator();
 
     private final SimWorld world;
     private final SimHost host;
@@ -65,7 +61,7 @@ final class SimLoop implements Loop {
 
     @Override
     public ByteBufAllocator allocator() {
-        return HEAP;
+        return host.allocator();
     }
 
     @Override
@@ -154,24 +150,6 @@ final class SimLoop implements Loop {
         @Override
         public void cancel() {
             task = null;
-        }
-    }
-
-    /** Heap buffers only, so that the buffers of a killed process are simply garbage. */
-    private static final class HeapAllocator extends AbstractByteBufAllocator {
-        @Override
-        protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
-            return new UnpooledHeapByteBuf(this, initialCapacity, maxCapacity);
-        }
-
-        @Override
-        protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
-            return newHeapBuffer(initialCapacity, maxCapacity);
-        }
-
-        @Override
-        public boolean isDirectBufferPooled() {
-            return false;
         }
     }
 }

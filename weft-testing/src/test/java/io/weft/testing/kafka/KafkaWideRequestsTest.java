@@ -3,11 +3,9 @@ package io.weft.testing.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.cli.local.Layout;
-import io.weft.client.Publisher;
 import io.weft.protocol.batch.Header;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +70,10 @@ class KafkaWideRequestsTest {
     void aRecordWithAsManyHeadersAsFitIsStoredAndFetched() throws IOException {
         assertThat(line.append(TOPIC, withHeaders(800_000))).isEqualTo(0L);
 
-        assertThat(cluster.fetchAll(List.of(new TopicPartition(TOPIC, 0))).get(0).headers().toArray())
+        assertThat(cluster.fetchAll(List.of(new TopicPartition(TOPIC, 0)))
+                        .get(0)
+                        .headers()
+                        .toArray())
                 .hasSize(800_000);
     }
 
@@ -87,14 +88,17 @@ class KafkaWideRequestsTest {
         line.append(TOPIC, MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, null, new byte[1], sent)));
 
         assertThat(cluster.readAll(TOPIC).get(0).headers()).isEqualTo(headers);
-        assertThat(cluster.fetchAll(List.of(new TopicPartition(TOPIC, 0))).get(0).headers())
+        assertThat(cluster.fetchAll(List.of(new TopicPartition(TOPIC, 0)))
+                        .get(0)
+                        .headers())
                 .map(header -> new Header(header.key(), header.value()))
                 .isEqualTo(headers);
     }
 
     @Test
     void settingsAreDescribedOnceHoweverOftenTheyAreAskedFor() throws IOException {
-        assertThat(line.call(describe(10_000), 1, DescribeConfigsResponseData.class).results())
+        assertThat(line.call(describe(10_000), 1, DescribeConfigsResponseData.class)
+                        .results())
                 .hasSize(1);
 
         line.send(describe(500_000), 1);
@@ -130,7 +134,9 @@ class KafkaWideRequestsTest {
     @Test
     void theWidestRequestsAreAnsweredAndGiveTheirRoomBack() throws IOException {
         for (int i = 0; i < 3; i++) {
-            assertThat(line.call(produceToNowhere(20, 10_000), 9, ProduceResponseData.class).responses()).hasSize(20);
+            assertThat(line.call(produceToNowhere(20, 10_000), 9, ProduceResponseData.class)
+                            .responses())
+                    .hasSize(20);
         }
     }
 

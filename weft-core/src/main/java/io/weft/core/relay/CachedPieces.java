@@ -1,0 +1,40 @@
+package io.weft.core.relay;
+
+import io.weft.protocol.net.Loop;
+import java.util.function.Consumer;
+
+/** One pull's way to the caches, which may live on other loops. They keep a demand until they answer it. */
+final class CachedPieces implements PieceSource {
+    private final Loop loop;
+    private final Consumer<Demand> caches;
+    private Runnable afterAnswer = () -> {};
+    private boolean demanding;
+
+    CachedPieces(Loop loop, Consumer<Demand> caches) {
+        this.loop = loop;
+        this.caches = caches;
+    }
+
+    @Override
+    public void read(Demand demand) {
+        demanding = true;
+        caches.accept(new Demand(demand.from(), demand.to(), here(demand.onPieces()), here(demand.onFailure())));
+    }
+
+    @Override
+    public void close(Runnable onFreed) {
+        if (demanding) {
+            afterAnswer = onFreed;
+        } else {
+            onFreed.run();
+        }
+    }
+
+    private <T> Consumer<T> here(Consumer<T> callback) {
+        return answer -> loop.execute(() -> {
+            demanding = false;
+            afterAnswer.run();
+            callback.accept(answer);
+        });
+    }
+}
