@@ -38,13 +38,15 @@ final class PlanText {
                             + plan.unconfirmedBuckets().length + " of their " + Buckets.COUNT
                             + " hash ranges. Those will start as new ones do.");
         }
-        if (plan.setBackBuckets().length + plan.emptiedBuckets().length == 0) {
+        if (plan.setBackBuckets().length + plan.emptiedBuckets().length > 0) {
+            lines.add("Of the " + Buckets.COUNT + " hash ranges of groups and names, " + plan.setBackBuckets().length
+                    + " go back to an earlier state and " + plan.emptiedBuckets().length
+                    + " are emptied. Those in them that only the lost records mention cannot be listed, and are lost too.");
+        } else if (plan.names().isEmpty()) {
             lines.add("It keeps every group and every publisher's name that is left as it is.");
-            return lines;
+        } else {
+            lines.add("It keeps every group that is left as it is. Names go back to before their first lost messages.");
         }
-        lines.add("Of the " + Buckets.COUNT + " hash ranges of groups and names, " + plan.setBackBuckets().length
-                + " go back to an earlier state and " + plan.emptiedBuckets().length
-                + " are emptied. Those in them that only the lost records mention cannot be listed, and are lost too.");
         list(lines, plan.groups(), group -> "group " + quote(group.name()) + fate(group, "position"));
         list(lines, plan.names(), name -> "name " + quote(name.name()) + fate(name, "a count of"));
         return lines;

@@ -24,6 +24,20 @@ public final class ShardRequests {
         public static final BucketCopy NONE = new BucketCopy(0, new byte[0]);
     }
 
+    /** A recovery asks the owner's node for a bucket of a generation that runs there, or has just ended. From format 3 on. */
+    @Tag(0x58E3B70D)
+    public record CopyOwnedBucket(int bucket) implements Request<OwnedCopy> {}
+
+    /**
+     * An owner's state runs ahead of what has committed.
+     *
+     * @param committed none if a slice without a grant has changed the bucket
+     * @param tenant then its tenant's state, or nothing. That has all confirmed changes, and some whose outcome is unknown
+     */
+    public record OwnedCopy(long generation, BucketCopy committed, byte[] tenant) {
+        public static final OwnedCopy NONE = new OwnedCopy(0, BucketCopy.NONE, new byte[0]);
+    }
+
     @Tag(0x00259A6A)
     public record Open(long principal, OpenPublisher request) implements Request<OpenPublisher.Result> {}
 

@@ -2,6 +2,10 @@ package io.weft.core.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Request;
+import io.weft.core.shard.CountsSetBack;
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.Losses;
@@ -57,6 +61,7 @@ final class Inquiry {
     private final List<PositionRange> ranges = new ArrayList<>();
     private final List<SegmentWriter> writers = new ArrayList<>();
     private List<BucketSalvage.Rebuilt> rebuilt = List.of();
+    private @Nullable CountsSetBack counts;
     private long lostMessages;
 
     /** What an inquiry needs of the root. */
@@ -85,13 +90,13 @@ final class Inquiry {
                     ? completedFuture(null)
                     : epochs.mend()
                             .thenCompose(mended -> epochs.walk(0, earlier, new LostPositions(buckets)))
-                            .thenCompose(walked -> buckets.rebuild(epochs));
+                            .thenCompose(walked -> buckets.rebuild(epochs, lostMessages > 0, root.nextEpoch, root.end));
             return studied.thenApply(done -> describe(buckets));
         });
     }
 
     /** After {@link #plan}: stores the rebuilt checkpoints and blocks, and returns the command that puts them in force. */
-    CompletableFuture<Recovery.GiveUp> prepare(UnconfirmedLoss unconfirmed) {
+    CompletableFuture<Request<Done>> prepare(UnconfirmedLoss unconfirmed) {
         return store(Kind.EPOCHS, epochs.unstored())
                 .thenCombine(
                         store(
@@ -108,7 +113,8 @@ final class Inquiry {
                                 IntStream.range(0, rebuilt.size())
                                         .mapToObj(i -> replacement(rebuilt.get(i), checkpoints.get(i)))
                                         .toList(),
-                                unconfirmed));
+                                unconfirmed))
+                .thenApply(giveUp -> counts == null ? giveUp : new Recovery.GiveUpAndSetBack(giveUp, counts));
     }
 
     void close() {
@@ -142,6 +148,7 @@ final class Inquiry {
 
     private RecoveryPlan describe(BucketSalvage buckets) {
         rebuilt = buckets.rebuilt(root.nextEpoch);
+        counts = buckets.counts();
         List<Integer> down = root.view.members().values().stream()
                 .filter(member -> !member.up() && member.has(Role.BROKER))
                 .map(Member::id)

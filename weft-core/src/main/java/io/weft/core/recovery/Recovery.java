@@ -1,5 +1,6 @@
 package io.weft.core.recovery;
 
+import io.weft.core.shard.CountsSetBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.GivenUp;
@@ -83,6 +84,10 @@ public final class Recovery implements RootPart {
             UnconfirmedLoss unconfirmed)
             implements Request<Done>, Upgrade.Required {}
 
+    /** The same, for a recovery that gives up messages, with the names whose counts include some. */
+    @Tag(0x2F6A91C8)
+    record GiveUpAndSetBack(GiveUp giveUp, CountsSetBack counts) implements Request<Done>, Upgrade.Format3 {}
+
     /** Drops the {@link UnconfirmedLoss} fact, unless there has been another recovery since it was shown. */
     @Tag(0x52E07B19)
     record ConfirmLoss(History shownIn) implements Request<Done>, Upgrade.Required {}
@@ -123,6 +128,11 @@ public final class Recovery implements RootPart {
     public void register(Requests requests) {
         requests.query(PlanRecovery.class, this::onAsked);
         requests.command(GiveUp.class, this::giveUp);
+        requests.command(GiveUpAndSetBack.class, command -> {
+            giveUp(command.giveUp);
+            state.change(ViewChange.FactSet.of(command.counts.inHistoryOf(state.view())));
+            return new Done();
+        });
         requests.command(ConfirmLoss.class, confirm -> {
             refuseUnless(confirm.shownIn.equals(historyIn(state.view())));
             state.change(ViewChange.FactSet.of(UnconfirmedLoss.NONE));
@@ -300,7 +310,7 @@ public final class Recovery implements RootPart {
             inquiry.thenAcceptAsync(Inquiry::close, loop);
         }
 
-        private CompletableFuture<Done> submit(GiveUp command, RecoveryPlan made) {
+        private CompletableFuture<Done> submit(Request<Done> command, RecoveryPlan made) {
             if (hasUnaskedBroker()) {
                 close();
                 throw new Steps.Stopped(CHANGED);

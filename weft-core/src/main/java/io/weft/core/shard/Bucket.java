@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.publish.OpenPublisher;
@@ -70,17 +71,27 @@ final class Bucket {
         return names.size();
     }
 
-    /** How many messages each name that is not temporary has had ordered. */
-    Map<String, Long> counts() {
-        return names.values().stream()
-                .filter(name -> name.term == 0)
-                .collect(Collectors.toMap(Name::text, this::ordered));
+    /** Those that are not temporary. */
+    List<Name> lastingNames() {
+        return names.values().stream().filter(name -> name.term == 0).toList();
+    }
+
+    /** A name's latest identity. */
+    long identity(Name name) {
+        return publishers.id(row(name));
+    }
+
+    /** The name that has or had an identity, unless it has been deleted. */
+    @Nullable
+    Name nameOf(long id) {
+        Name name = namesBySlot.get(Buckets.slot(id));
+        return name != null && id >= name.firstId && id <= identity(name) ? name : null;
     }
 
     /** Whether an identity belonged to a name that has been opened again since. */
     boolean wasFenced(long id) {
-        Name name = namesBySlot.get(Buckets.slot(id));
-        return name != null && id >= name.firstId && id < publishers.id(row(name));
+        Name name = nameOf(id);
+        return name != null && id != identity(name);
     }
 
     /** The outcomes that are known of a name's earlier identities, oldest first. A position may be provisional. */
@@ -124,6 +135,12 @@ final class Bucket {
         return tenantState;
     }
 
+    /** Replaces the tenant's state with a saved one. */
+    void replaceTenantState(ByteBuf saved) {
+        tenantState = null;
+        tenantState().load(saved);
+    }
+
     int earlierOutcomes() {
         return history.size();
     }
@@ -155,6 +172,11 @@ final class Bucket {
             notes.drop(name.firstId);
             namesBySlot.remove(Buckets.slot(name.firstId));
             publishers.remove(row(name));
+        } else if (change instanceof Change.CountSetBack setBack) {
+            Name name = Objects.requireNonNull(names.get(setBack.name()));
+            long before = name.orderedBefore - (ordered(name) - setBack.count());
+            put(new Name(name.text, name.firstId, name.nonce, before, name.skipped, name.term));
+            publishers.keepNewest(row(name), 0);
         } else if (change instanceof Change.OutcomesForgotten forgotten) {
             history.keepAtMost(forgotten.kept());
         } else {
@@ -210,7 +232,7 @@ final class Bucket {
         publishers.open(opened.publisher(), opened.principal(), flags);
     }
 
-    private long ordered(Name name) {
+    long ordered(Name name) {
         return name.orderedBefore + publishers.next(row(name)) - name.skipped;
     }
 

@@ -2,6 +2,10 @@ package io.weft.core.shard;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.HashMap;
+import io.weft.protocol.front.Status;
+import io.weft.core.cluster.MemberMessages.AskHealth;
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.GivenUp;
@@ -36,12 +40,11 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Rebuilds the buckets whose checkpoints, or slices since, are lost. Each starts from the latest state that is left: a
- * standby's memory, its checkpoint, an older one, or the empty state at epoch 0. It then takes slices up to the first
+ * Rebuilds the buckets whose checkpoints, or slices since, are lost. Each starts from the latest state that is left: the
+ * memory of its standby or its owner, its checkpoint, an older one, or the empty state at epoch 0. It then takes slices up to the first
  * that is lost. If there is one, the bucket is set back to that point. It is used on the loop of its {@link Remains}.
  */
 public final class BucketSalvage {
-    private static final long STANDBY_TIMEOUT_NS = 5_000_000_000L;
     private static final RecordRef NOWHERE = new RecordRef(0, 0, 0);
 
     private final Remains remains;
@@ -51,11 +54,21 @@ public final class BucketSalvage {
     private final Prefetcher prefetcher;
     private final Checkpoint[] bases = new Checkpoint[Buckets.COUNT];
     private final Map<Integer, ByteBuf> payloads = new TreeMap<>();
+    private final Map<RecordRef, CompletableFuture<ByteBuf>> checkpoints = new HashMap<>();
+    private final Map<Integer, byte[]> ownersTenants = new TreeMap<>();
     private final BitSet damaged = new BitSet();
+
+    /** The damaged ones, and all others if names may have had messages that are given up. */
+    private final BitSet loaded = new BitSet();
+
+    /** By bucket: the position at which it was set back. */
+    private final long[] countedEnds = new long[Buckets.COUNT];
+
     private final BitSet setBack = new BitSet();
     private final BitSet emptied = new BitSet();
     private final SortedMap<String, Long> groups = new TreeMap<>();
     private final SortedMap<String, Long> names = new TreeMap<>();
+    private @Nullable CountsSetBack counts;
 
     /** A bucket's new checkpoint. Unless it is set back, it is the state before {@code epoch}. */
     public record Rebuilt(int bucket, boolean setBack, long epoch, byte[] payload) {}
@@ -66,12 +79,17 @@ public final class BucketSalvage {
         this.tenant = tenant;
         this.buckets = new BucketRange(0, Buckets.COUNT, tenant);
         this.prefetcher = new Prefetcher(buckets);
+        Arrays.fill(countedEnds, Long.MAX_VALUE);
         Arrays.setAll(bases, bucket -> Checkpoint.before(bucket, 0, NOWHERE));
         for (Checkpoints.Run run : latest.runs()) {
             if (remains.lacking().lacks(run.checkpoint().ref())) {
                 damaged.set(run.firstBucket(), run.endBucket());
             } else {
                 Arrays.fill(bases, run.firstBucket(), run.endBucket(), run.checkpoint());
+                if (!remains.cuts().isEmpty()) {
+                    // Shards that still run will soon have these replaced and deleted.
+                    read(run.checkpoint().ref());
+                }
             }
         }
     }
@@ -86,23 +104,30 @@ public final class BucketSalvage {
         mark(damaged, bucket -> bases[bucket].epoch() < endEpoch);
     }
 
-    public CompletableFuture<Void> rebuild(EpochSalvage log) {
-        if (damaged.isEmpty()) {
+    /** {@code nextEpoch} and {@code end} are where the log ends. */
+    public CompletableFuture<Void> rebuild(EpochSalvage log, boolean losesMessages, long nextEpoch, long end) {
+        boolean recounts = losesMessages && remains.cluster().view().hasFormat(3);
+        mark(loaded, bucket -> recounts || damaged.get(bucket));
+        if (loaded.isEmpty()) {
             return completedFuture(null);
         }
-        List<Integer> wanted = damaged.stream().boxed().toList();
-        return remains.scan(Kind.CHECKPOINTS, this::onScanned)
-                .thenCompose(scanned -> askStandbys(wanted))
-                .thenCompose(asked -> Steps.forEach(loop, wanted, this::load))
-                .thenCompose(loaded -> {
-                    mark(setBack, bucket -> damaged.get(bucket) && bases[bucket].epoch() < log.firstEpoch());
-                    long from = damaged.stream()
+        return findBases()
+                .thenCompose(found -> Steps.forEach(loop, loaded.stream().boxed().toList(), this::load))
+                .thenCompose(done -> {
+                    setBackAt(0, bucket -> bases[bucket].epoch() < log.firstEpoch());
+                    long from = loaded.stream()
                             .mapToLong(bucket -> bases[bucket].epoch())
                             .min()
                             .orElseThrow();
                     return log.walk(from, GivenUp.NOTHING, new Replay());
                 })
-                .thenRun(() -> setBack.stream().forEach(this::list));
+                .thenRun(() -> setBack.stream().forEach(this::list))
+                .thenCompose(listed -> recounts ? recount(log, nextEpoch, end) : completedFuture(null));
+    }
+
+    /** The names whose counts include messages that are given up, or null if none were looked for. */
+    public @Nullable CountsSetBack counts() {
+        return counts;
     }
 
     /** {@code nextEpoch} is where the walk ended. */
@@ -158,26 +183,51 @@ public final class BucketSalvage {
         }
     }
 
-    private CompletableFuture<Void> askStandbys(List<Integer> wanted) {
-        Sessions sessions = new Sessions(loop, new Routes());
+    private CompletableFuture<Void> findBases() {
+        if (damaged.isEmpty()) {
+            return completedFuture(null);
+        }
+        RunningCopies running = new RunningCopies(loop, remains.cluster().view());
+        return remains.scan(Kind.CHECKPOINTS, this::onScanned)
+                .thenCompose(scanned -> Steps.forEach(
+                        loop,
+                        damaged.stream().boxed().toList(),
+                        bucket -> running.ofStandby(bucket).thenAcceptBoth(running.ofOwner(bucket), (warm, owned) -> {
+                            offer(bucket, warm);
+                            offer(bucket, owned.committed());
+                            if (owned.tenant().length > 0) {
+                                ownersTenants.put(bucket, owned.tenant());
+                            }
+                        })))
+                .whenComplete((done, thrown) -> running.close());
+    }
+
+    private void offer(int bucket, BucketCopy copy) {
+        if (copy.epoch() > bases[bucket].epoch()) {
+            bases[bucket] = Checkpoint.before(bucket, copy.epoch(), NOWHERE);
+            payloads.put(bucket, Unpooled.wrappedBuffer(copy.payload()));
+        }
+    }
+
+    /** A running node's copy may count messages that were ordered after the log was taken. */
+    private CompletableFuture<Void> recount(EpochSalvage log, long nextEpoch, long end) {
         ClusterView view = remains.cluster().view();
-        return Steps.forEach(loop, wanted, bucket -> {
-                    ShardInfo shard = view.shardOf(bucket);
-                    Member standby = shard == null ? null : view.members().get(shard.standby());
-                    if (shard == null || standby == null || !standby.up()) {
-                        return completedFuture(null);
-                    }
-                    CompletableFuture<BucketCopy> copy = new CompletableFuture<>();
-                    sessions.to(new Endpoint(standby.address(), Service.SHARD, shard.id()))
-                            .call(new CopyBucket(bucket), STANDBY_TIMEOUT_NS, copy::complete, Steps.failing(copy));
-                    return copy.thenAccept(warm -> {
-                        if (warm.epoch() > bases[bucket].epoch()) {
-                            bases[bucket] = Checkpoint.before(bucket, warm.epoch(), NOWHERE);
-                            payloads.put(bucket, Unpooled.wrappedBuffer(warm.payload()));
-                        }
-                    });
-                })
-                .whenComplete((done, thrown) -> sessions.close());
+        NameSalvage salvage = new NameSalvage(buckets, countedEnds, remains.lacking(), view);
+        CompletableFuture<Status.Report> now = new CompletableFuture<>();
+        remains.cluster().askRoot(new AskHealth(), now::complete, Steps.failing(now));
+        return log.walk(0, GivenUp.of(view), salvage).thenAcceptBoth(now, (walked, report) -> {
+            damaged.stream()
+                    .filter(bucket -> bases[bucket].epoch() > nextEpoch)
+                    .forEach(bucket -> salvage.onLaterMessages(bucket, report.end() - end));
+            counts = salvage.finish(names::put);
+        });
+    }
+
+    private void setBackAt(long position, IntPredicate which) {
+        damaged.stream().filter(bucket -> !setBack.get(bucket) && which.test(bucket)).forEach(bucket -> {
+            setBack.set(bucket);
+            countedEnds[bucket] = position;
+        });
     }
 
     private CompletableFuture<?> load(int bucket) {
@@ -192,13 +242,20 @@ public final class BucketSalvage {
             emptied.set(bucket);
             return completedFuture(null);
         }
-        return remains.read(base.ref()).thenAccept(load);
+        return read(base.ref()).thenApply(ByteBuf::duplicate).thenAccept(load);
+    }
+
+    private CompletableFuture<ByteBuf> read(RecordRef checkpoint) {
+        return checkpoints.computeIfAbsent(checkpoint, remains::read);
     }
 
     private void list(int number) {
         Bucket bucket = buckets.get(number);
-        names.putAll(bucket.counts());
-        if (bucket.hasTenantState()) {
+        bucket.lastingNames().forEach(name -> names.put(name.text(), bucket.ordered(name)));
+        byte[] owners = ownersTenants.get(number);
+        if (owners != null) {
+            bucket.replaceTenantState(Unpooled.wrappedBuffer(owners));
+        } else if (bucket.hasTenantState()) {
             groups.putAll(bucket.tenantState().positions());
         }
     }
@@ -207,12 +264,12 @@ public final class BucketSalvage {
     private final class Replay implements EpochSalvage.Visitor {
         @Override
         public boolean wants(long epoch, Granted slice) {
-            return damaged.stream().anyMatch(bucket -> lacks(bucket, epoch, slice));
+            return loaded.stream().anyMatch(bucket -> lacks(bucket, epoch, slice));
         }
 
         @Override
         public void onSlice(long epoch, Granted slice) {
-            IntPredicate takes = bucket -> damaged.get(bucket) && !setBack.get(bucket) && lacks(bucket, epoch, slice);
+            IntPredicate takes = bucket -> loaded.get(bucket) && !setBack.get(bucket) && lacks(bucket, epoch, slice);
             if (!emptied.isEmpty()) {
                 emptied.stream().filter(takes).boxed().toList().forEach(emptied::clear);
             }
@@ -225,12 +282,12 @@ public final class BucketSalvage {
 
         @Override
         public void onLostSlice(long epoch, Granted slice, boolean news) {
-            mark(setBack, bucket -> damaged.get(bucket) && lacks(bucket, epoch, slice));
+            setBackAt(slice.firstPosition(), bucket -> lacks(bucket, epoch, slice));
         }
 
         @Override
         public void onGap(long endEpoch, long firstPosition, long endPosition, boolean news) {
-            mark(setBack, bucket -> damaged.get(bucket) && bases[bucket].epoch() < endEpoch);
+            setBackAt(firstPosition, bucket -> bases[bucket].epoch() < endEpoch);
         }
 
         private void mention(Change change) {
@@ -238,7 +295,7 @@ public final class BucketSalvage {
                     && !opened.name().isEmpty()
                     && opened.term() == 0) {
                 names.put(opened.name(), SetBack.GONE);
-            } else if (change instanceof Change.TenantChanged changed) {
+            } else if (change instanceof Change.TenantChanged changed && !ownersTenants.containsKey(changed.bucket())) {
                 String group = tenant.subjectOf(changed.record());
                 if (!group.isEmpty()) {
                     groups.put(group, SetBack.GONE);

@@ -31,6 +31,7 @@ final class Identities {
     private final Publishers table;
     private final Slices slices;
     private final long startNs;
+    private final CountsSetBack setBack;
     private final long firstId;
     private int publishers;
     private int names;
@@ -43,6 +44,7 @@ final class Identities {
         this.table = buckets.publishers;
         this.slices = slices;
         this.startNs = startNs;
+        this.setBack = CountsSetBack.in(context.cluster().view());
         this.firstId = context.firstIdentity();
         for (int bucket = buckets.first(); bucket < buckets.end(); bucket++) {
             count(buckets.get(bucket), 1);
@@ -77,6 +79,9 @@ final class Identities {
             memory.onRefused(true);
             refuse(reply, Failure.Code.FULL, "too many publisher names: delete some, or raise shard.names" + MORE_ROOM);
         } else {
+            if (name != null) {
+                setBackIfGivenUp(bucket, name);
+            }
             long id = table.newId(request.bucket(), name == null ? -1 : bucket.row(name), firstId);
             change(new Change.PublisherOpened(
                     id, principal, request.stopAtLoss(), request.name(), nonce, request.term()));
@@ -177,6 +182,13 @@ final class Identities {
 
     private boolean isPast(int stamp, long graceMs) {
         return stamp + 1 < (loop.wallMs() - graceMs - settings().nameExpiryNs() / 1_000_000) / Stamps.HOUR_MS;
+    }
+
+    private void setBackIfGivenUp(Bucket bucket, Bucket.Name name) {
+        long limit = setBack.limitOf(bucket, name);
+        if (limit < bucket.ordered(name)) {
+            change(new Change.CountSetBack(name.text(), limit));
+        }
     }
 
     private void replyOpened(Bucket bucket, Bucket.Name name, Reply<OpenPublisher.Result> reply) {

@@ -122,6 +122,10 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
                         ShardRequests.CopyBucket.class,
                         (ShardRequests.CopyBucket ask, Reply<ShardRequests.BucketCopy> reply) -> reply.send(
                                 placements == null ? ShardRequests.BucketCopy.NONE : placements.copy(ask.bucket())))
+                .onRequest(
+                        ShardRequests.CopyOwnedBucket.class,
+                        (ShardRequests.CopyOwnedBucket ask, Reply<ShardRequests.OwnedCopy> reply) -> reply.send(
+                                placements == null ? ShardRequests.OwnedCopy.NONE : placements.copyOwned(ask.bucket())))
                 .onRequest(AskWarm.class, this::onAskWarm);
     }
 

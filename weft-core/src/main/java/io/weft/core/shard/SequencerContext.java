@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.epoch.EpochSource;
@@ -22,7 +23,11 @@ record SequencerContext(
         @Nullable LocalRoot root) {
     /** The lowest identity of this history. A new history gives every shard a new generation. */
     long firstIdentity() {
-        Lineage lineage = cluster.view().fact(Lineage.class);
+        return firstIdentity(cluster.view());
+    }
+
+    static long firstIdentity(ClusterView view) {
+        Lineage lineage = view.fact(Lineage.class);
         return lineage == null ? 0 : Buckets.publisher(0, lineage.firstSerial() << Buckets.SLOT_BITS);
     }
 

@@ -1,5 +1,10 @@
 package io.weft.core.shard;
 
+import io.weft.core.cluster.ShardRequests.OwnedCopy;
+import io.weft.core.cluster.ShardRequests.BucketCopy;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
@@ -70,6 +75,21 @@ final class Shard {
         orderer.stop();
         slices.stop();
         context.metrics().gauges().hide(info.id(), info.generation());
+    }
+
+    /** For a recovery, also after the generation has ended. */
+    OwnedCopy copy(int number) {
+        Bucket bucket = buckets.get(number);
+        long epoch = slices.committedBelow(number);
+        if (epoch > 0) {
+            bucket.tidy(slices.grants());
+            return new OwnedCopy(info.generation(), new BucketCopy(epoch, CheckpointRecord.of(bucket)), new byte[0]);
+        }
+        ByteBuf tenant = Unpooled.buffer();
+        if (bucket.hasTenantState()) {
+            bucket.tenantState().save(tenant);
+        }
+        return new OwnedCopy(info.generation(), BucketCopy.NONE, ByteBufUtil.getBytes(tenant));
     }
 
     <S extends Tenant.State<S>> Tenant.Owned<S> owned(int bucket) {

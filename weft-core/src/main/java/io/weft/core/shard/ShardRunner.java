@@ -2,6 +2,7 @@ package io.weft.core.shard;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.stream.Stream;
 import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
@@ -36,6 +37,7 @@ final class ShardRunner {
     private final Loop loop;
     private final IntPredicate isOnThisLoop;
     private final List<Shard> shards = new ArrayList<>();
+    private final EndedShards ended;
     private final @Nullable Shard[] byBucket = new Shard[Buckets.COUNT];
     private final Map<Range, Follower> followers = new LinkedHashMap<>();
     private final Map<Range, Loop.Timer> askedFor = new LinkedHashMap<>();
@@ -54,6 +56,7 @@ final class ShardRunner {
         this.context = context;
         this.loop = context.loop();
         this.isOnThisLoop = isOnThisLoop;
+        this.ended = new EndedShards(context);
         context.cluster().onChange(this::reconcile);
     }
 
@@ -87,9 +90,18 @@ final class ShardRunner {
                 .orElse(ShardRequests.BucketCopy.NONE);
     }
 
+    ShardRequests.OwnedCopy copyOwned(int bucket) {
+        return Stream.concat(shards.stream(), ended.all().stream())
+                .filter(shard -> shard.buckets.has(bucket))
+                .max(Comparator.comparingLong(shard -> shard.info.generation()))
+                .map(shard -> shard.copy(bucket))
+                .orElse(ShardRequests.OwnedCopy.NONE);
+    }
+
     void reconcile() {
         long first = context.firstIdentity();
-        if (first != firstIdentity) {
+        boolean isNewHistory = first != firstIdentity;
+        if (isNewHistory) {
             // A recovery may have replaced the checkpoints that these began with.
             firstIdentity = first;
             List.copyOf(followers.keySet()).forEach(this::unfollow);
@@ -113,6 +125,9 @@ final class ShardRunner {
             } else {
                 stop(shard);
             }
+        }
+        if (isNewHistory) {
+            ended.clear();
         }
         Map<ShardInfo, Long> earlier = takeovers;
         takeovers = new LinkedHashMap<>();
@@ -172,5 +187,9 @@ final class ShardRunner {
         shards.remove(shard);
         Arrays.fill(byBucket, shard.info.firstBucket(), shard.info.endBucket(), null);
         shard.stop();
+        ShardInfo next = context.cluster().view().shard(shard.info.id());
+        if (next != null && next.node() == shard.info.node()) {
+            ended.keep(shard);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import java.util.stream.LongStream;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Slice;
@@ -89,6 +90,25 @@ final class SliceRecords {
             }
             position += type == SKIP ? 0 : messages;
         }
+    }
+
+    /** The publisher of each of a slice's entries. */
+    static long[] publishersOfEntries(Granted slice) {
+        ByteBuf in = slice.body().slice(slice.bodyIndex(), slice.bodyBytes());
+        LongStream.Builder publishers = LongStream.builder();
+        for (in.readerIndex(Slice.entriesEnd(in, 0)); in.isReadable(); ) {
+            switch (in.readByte()) {
+                case ORDER -> {
+                    publishers.add(in.readLong());
+                    in.skipBytes(Short.BYTES);
+                }
+                case SKIP -> in.skipBytes(Long.BYTES + Short.BYTES + Integer.BYTES);
+                case CHANGE -> Wire.read(in, Change.class);
+                case NOTE -> Wire.read(in, NameNote.class);
+                default -> throw new MalformedException("unknown record in a slice");
+            }
+        }
+        return publishers.build().toArray();
     }
 
     /** Prefetches for the run of orders that comes next, and returns where the run ends. */

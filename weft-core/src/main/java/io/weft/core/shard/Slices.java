@@ -2,6 +2,7 @@ package io.weft.core.shard;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.weft.protocol.front.Buckets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
@@ -61,6 +62,12 @@ final class Slices {
 
     private long nextNumber;
     private long nextOffset;
+
+    /** By bucket: how many slices must have grants for its last change to have committed. */
+    private final long[] changedBelow = new long[Buckets.COUNT];
+
+    private long granted;
+    private long grantedBelowEpoch;
     private boolean stopped;
     private Shortage.Level shortage;
 
@@ -72,6 +79,7 @@ final class Slices {
         this.delays = context.host().background().signal();
         this.answers = new ShardOutcomeFrames(context.brokers());
         this.segments = segments;
+        this.grantedBelowEpoch = shard.firstEpoch();
         this.proposer = new Proposer(context, shard, this::onGranted);
         LocalRoot root = context.root();
         this.sealIfRoom = new OncePerTurn(root == null ? loop::afterTurn : root::beforeEpoch, this::sealIfRoom);
@@ -79,6 +87,11 @@ final class Slices {
 
     Grants grants() {
         return grants;
+    }
+
+    /** An epoch below which the slices have all that was done to a bucket, or 0 if some of that has no grant. */
+    long committedBelow(int bucket) {
+        return changedBelow[bucket] > granted ? 0 : grantedBelowEpoch;
     }
 
     boolean isFull() {
@@ -95,6 +108,7 @@ final class Slices {
         nextOffset += batch.messages;
         messages += batch.messages;
         Entries.write(entries, batch.segment, batch.offset, batch.length, batch.messages, batch.tag);
+        onChanged(Buckets.ofPublisher(batch.publisher));
         SliceRecords.writeOrder(records, batch.publisher, kept);
         int end = batch.offset + batch.length;
         if (segmentEnds.get(batch.segment) < end) {
@@ -106,6 +120,7 @@ final class Slices {
 
     /** Records that a batch is lost, and answers its descriptor. */
     void skip(Descriptor batch, int kept) {
+        onChanged(Buckets.ofPublisher(batch.publisher));
         SliceRecords.writeSkip(records, batch.publisher, kept, batch.messages);
         answer(batch, Outcomes.LOST, 0);
     }
@@ -116,11 +131,13 @@ final class Slices {
     }
 
     void record(Change change) {
+        onChanged(change.bucket());
         SliceRecords.writeChange(records, change);
         want();
     }
 
     void record(NameNote note) {
+        onChanged(note.bucket());
         SliceRecords.writeNote(records, note);
         want();
     }
@@ -170,6 +187,10 @@ final class Slices {
         waiters.forEach(waiter -> waiter.onDeposed().run());
     }
 
+    private void onChanged(int bucket) {
+        changedBelow[bucket] = nextNumber + 1;
+    }
+
     void await(SealedSlice.Waiter waiter) {
         if (stopped) {
             waiter.onDeposed().run();
@@ -213,6 +234,8 @@ final class Slices {
     }
 
     private void onGranted(SealedSlice slice, Propose.Grant grant) {
+        granted = slice.number() + 1;
+        grantedBelowEpoch = grant.epoch() + 1;
         grants.add(grant.firstPosition(), slice.messages());
         slice.answers().sendCommitted(grants);
         sentAnswers.push(slice.answers());

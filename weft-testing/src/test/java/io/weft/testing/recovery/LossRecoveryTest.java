@@ -4,6 +4,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Set;
 import io.weft.client.Admin;
 import io.weft.client.PlannedRecovery;
 import io.weft.client.Publisher;
@@ -185,6 +187,61 @@ class LossRecoveryTest {
         assertThat(plan.setBackBuckets()).isEmpty();
         assertThat(plan.emptiedBuckets()).isEmpty();
         check(cluster, ledger, plan);
+    }
+
+    /** There is no standby, and the shards that the loss holds up get new generations, which cannot load. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void whatALoneSequencerRemembersIsKept(int seed) {
+        SimCluster cluster = cluster(seed).set(2, "roles", "root").set(3, "roles", "root");
+        Ledger ledger = new Ledger(cluster.start());
+        cluster.world().run(ofSeconds(4));
+        cluster.await(ledger.weft.admin().trim(ledger.acknowledged.lastKey()));
+        cluster.world().run(ofSeconds(2));
+        lose(cluster, Loss.ALL_DISKS_WIPED, false);
+        cluster.world().run(ofSeconds(6));
+        ledger.stop();
+
+        RecoveryPlan plan = recover(cluster);
+
+        assertThat(plan.groups()).isEmpty();
+        Weft weft = cluster.client("after");
+        for (int i = 0; i < Ledger.GROUPS; i++) {
+            assertThat(cluster.await(weft.groups().describeAsync(Ledger.group(i)))
+                            .position()
+                            .orElseThrow())
+                    .isGreaterThanOrEqualTo(ledger.commits[i]);
+        }
+        check(cluster, ledger, plan);
+    }
+
+    /** The seed's bits choose the loss, whether the voters restart too, and the form of slices. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noNameResumesPastAMessageThatWasGivenUp(int seed) {
+        SimCluster cluster = cluster(seed)
+                .set("segment.bytes", "16KiB")
+                .set("shard.inline.bytes", seed / 8 % 2 == 0 ? "4KiB" : "64")
+                .start();
+        Ledger ledger = new Ledger(cluster);
+        cluster.world().run(ofSeconds(4));
+        lose(cluster, Loss.values()[seed % 4], seed / 4 % 2 == 1);
+        ledger.stop();
+
+        RecoveryPlan plan = recover(cluster);
+
+        Weft weft = cluster.client("after");
+        Set<String> kept = Set.copyOf(Ledger.read(cluster, weft.reader(), plan.end()).values());
+        for (int i = 0; i < Ledger.NAMES; i++) {
+            String name = Ledger.name(i);
+            Publisher resumed = cluster.await(weft.publisher().name(name).openAsync());
+            long count = resumed.orderedBefore();
+            assertThat(LongStream.range(0, count).mapToObj(number -> name + "/" + number))
+                    .allMatch(kept::contains);
+            cluster.await(resumed.publish("later", new byte[1]));
+            assertThat(cluster.await(weft.publisher().name(name).openAsync()).orderedBefore())
+                    .isEqualTo(count + 1);
+        }
     }
 
     /** As after a trim of a stopped log. A name that resumed from 0 would repeat all that it had published. */

@@ -1,0 +1,151 @@
+package io.weft.core.shard;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.catalog.GivenUp;
+import io.weft.core.cluster.ClusterView;
+import io.weft.core.epoch.Granted;
+import io.weft.core.epoch.Slice;
+import io.weft.core.index.EpochSalvage;
+import io.weft.protocol.front.Buckets;
+import io.weft.protocol.index.Entries;
+import java.util.BitSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * Finds, in one walk of the epoch log, the count of each name before its first message that a recovery gives up. Where lost
+ * slices may have had messages of a name, it takes them to have had as many as they can. So a name may repeat, and never skips.
+ */
+final class NameSalvage implements EpochSalvage.Visitor {
+    private final BucketRange buckets;
+    private final GivenUp lacking;
+    private final GivenUp earlier;
+    private final CountsSetBack unapplied;
+    private final long start;
+    private final long[] countedEnds;
+    private final SortedMap<Long, Tally> byFirstIdentity = new TreeMap<>();
+
+    /** The buckets that have had a slice which is now given up, and how many messages their lost slices have had since. */
+    private final BitSet doubted = new BitSet();
+
+    private final long[] unattributed = new long[Buckets.COUNT];
+
+    /** The messages of one name that the slices show. */
+    private static final class Tally {
+        final Bucket bucket;
+        final Bucket.Name name;
+        long seen;
+        long beforeDoubt;
+        long beforeLoss;
+        boolean hasLost;
+
+        Tally(Bucket bucket, Bucket.Name name) {
+            this.bucket = bucket;
+            this.name = name;
+        }
+    }
+
+    /** {@code countedEnds} has, for each bucket, the position below which its state has every message. */
+    NameSalvage(BucketRange buckets, long[] countedEnds, GivenUp lacking, ClusterView view) {
+        this.buckets = buckets;
+        this.countedEnds = countedEnds;
+        this.lacking = lacking;
+        this.earlier = GivenUp.of(view);
+        this.unapplied = CountsSetBack.in(view);
+        this.start = view.start();
+        for (int number = 0; number < Buckets.COUNT; number++) {
+            Bucket bucket = buckets.get(number);
+            bucket.lastingNames().forEach(name -> byFirstIdentity.put(name.firstId(), new Tally(bucket, name)));
+        }
+    }
+
+    @Override
+    public boolean wants(long epoch, Granted slice) {
+        return slice.messages() > 0 && !byFirstIdentity.isEmpty();
+    }
+
+    @Override
+    public void onSlice(long epoch, Granted slice) {
+        ByteBuf bytes = slice.body();
+        long position = slice.firstPosition();
+        int at = slice.bodyIndex() + Slice.HEADER_BYTES;
+        for (long publisher : SliceRecords.publishersOfEntries(slice)) {
+            int messages = Entries.messages(bytes, at);
+            Bucket bucket = buckets.ofPublisher(publisher);
+            Bucket.Name name = bucket.nameOf(publisher);
+            Tally tally = name == null ? null : byFirstIdentity.get(name.firstId());
+            if (tally != null && position < countedEnds[bucket.number]) {
+                tally.hasLost |=
+                        position + messages > start && lacking.lacksEntry(bytes, at) && !earlier.lacksEntry(bytes, at);
+                tally.seen += messages;
+                tally.beforeLoss += tally.hasLost ? 0 : messages;
+                tally.beforeDoubt += tally.hasLost || doubted.get(bucket.number) ? 0 : messages;
+            }
+            position += messages;
+            at += Entries.BYTES;
+        }
+    }
+
+    @Override
+    public void onLostSlice(long epoch, Granted slice, boolean news) {
+        for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
+            if (slice.overlaps(bucket, bucket + 1) && slice.firstPosition() < countedEnds[bucket]) {
+                onUnknown(bucket, slice.firstPosition(), slice.endPosition(), news);
+            }
+        }
+    }
+
+    /** A bucket's state may be from within the gap. */
+    @Override
+    public void onGap(long endEpoch, long firstPosition, long endPosition, boolean news) {
+        for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
+            if (firstPosition <= countedEnds[bucket]) {
+                onUnknown(bucket, firstPosition, endPosition, news);
+            }
+        }
+    }
+
+    /** A bucket's state may count so many messages that were ordered after the walk's end. */
+    void onLaterMessages(int bucket, long messages) {
+        unattributed[bucket] += messages;
+    }
+
+    /** After the walk: tells of each name that goes back, and returns them all. */
+    CountsSetBack finish(ObjLongConsumer<String> onSetBack) {
+        SortedMap<Long, Long> counts = new TreeMap<>();
+        for (Tally tally : byFirstIdentity.values()) {
+            long ordered = tally.bucket.ordered(tally.name);
+            long count = Math.min(safeCount(tally, ordered), unapplied.limitOf(tally.bucket, tally.name));
+            if (count < ordered) {
+                counts.put(tally.name.firstId(), count);
+                onSetBack.accept(tally.name.text(), count);
+            }
+        }
+        return new CountsSetBack(
+                0,
+                counts.keySet().stream().mapToLong(id -> id).toArray(),
+                counts.values().stream().mapToLong(count -> count).toArray());
+    }
+
+    private void onUnknown(int bucket, long firstPosition, long endPosition, boolean news) {
+        long messages = endPosition - Math.max(start, firstPosition);
+        if (messages > 0) {
+            doubted.set(bucket, news || doubted.get(bucket));
+            unattributed[bucket] += messages;
+        }
+    }
+
+    /** What the slices do not show of a count has been trimmed, or was in slices that are lost. */
+    private long safeCount(Tally tally, long ordered) {
+        int bucket = tally.bucket.number;
+        long unseen = ordered - tally.seen;
+        if (unseen == 0) {
+            return tally.beforeLoss;
+        } else if (!tally.hasLost && !doubted.get(bucket)) {
+            return ordered;
+        }
+        long surelyEarlier = unseen < 0 ? unseen : Math.max(0, unseen - unattributed[bucket]);
+        return Math.max(0, tally.beforeDoubt + surelyEarlier);
+    }
+}
