@@ -1,5 +1,6 @@
 package io.weft.core.cluster;
 
+import io.weft.core.cluster.MemberMessages.AskWaiting;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.protocol.admin.AdminChange;
@@ -28,6 +29,7 @@ import java.util.function.Consumer;
 /** The {@code FRONT} service, which every node runs from its start: a client's first stop, and the operator's. */
 public final class Front implements FrontRoutes {
     private static final long RECOVER_NS = 1_000_000_000L;
+    private static final int FIRST_RECOVERING_RELEASE = 3;
     private static final long PREVIEW_NS = 5_000_000_000L;
     /** Far below a frame, since a request grows when it is passed on: threefold if its text is not valid UTF-8. */
     private static final int MAX_REQUEST_BYTES = 2 << 20;
@@ -131,12 +133,26 @@ public final class Front implements FrontRoutes {
     private void whenRestarted(List<String> voters, Reply<?> reply, Consumer<List<String>> task) {
         OneCall.sendToAll(loop(), voters, Service.FRONT, new Describe(), RECOVER_NS, joined -> {
             if (joined.isEmpty()) {
-                task.accept(voters);
+                whenUpgraded(voters, reply, task);
             } else {
                 reply.fail(
                         Failure.Code.INVALID,
                         "the voters at " + joined.keySet() + " have run since the root last had a leader."
                                 + " If `weft status` shows that it waits, restart them, so that they forget what a recovery gives up");
+            }
+        });
+    }
+
+    /** A leader of an earlier release might keep the history, and tell no client that positions are given out again. */
+    private void whenUpgraded(List<String> voters, Reply<?> reply, Consumer<List<String>> task) {
+        OneCall.findReleases(loop(), voters, Service.ROOT, new AskWaiting(), RECOVER_NS, releases -> {
+            releases.values().removeIf(release -> release >= FIRST_RECOVERING_RELEASE);
+            if (releases.isEmpty()) {
+                task.accept(voters);
+            } else {
+                reply.fail(
+                        Failure.Code.INVALID,
+                        "the voters at " + releases.keySet() + " run an older release of Weft: upgrade them first");
             }
         });
     }

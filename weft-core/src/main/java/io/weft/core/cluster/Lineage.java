@@ -48,6 +48,11 @@ public record Lineage(History history, int era, long firstSerial, int number, Li
         return new Lineage(next, nextEra, nextFirstSerial, numberAbove(number, wallMs), all);
     }
 
+    /** Whether this is the other history, or goes on from it. */
+    public boolean includes(Lineage other) {
+        return history.equals(other.history) || ancestors.stream().anyMatch(ancestor -> ancestor.number == other.number);
+    }
+
     private static int numberAbove(int number, long wallMs) {
         return (int) Math.max(number + 1, Math.min(LAST_TIMED_NUMBER, wallMs / 1000 - START_OF_2025_S));
     }

@@ -1,5 +1,6 @@
 package io.weft.core.cluster;
 
+import java.util.function.BiFunction;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
@@ -25,7 +26,11 @@ public final class OneCall {
             long timeoutNs,
             Consumer<R> onReply,
             Consumer<Failure> onFailure) {
-        Session session = Session.connect(loop, to, new Routes());
+        call(Session.connect(loop, to, new Routes()), request, timeoutNs, onReply, onFailure);
+    }
+
+    private static <R> void call(
+            Session session, Request<R> request, long timeoutNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
         session.call(
                 request,
                 timeoutNs,
@@ -47,7 +52,29 @@ public final class OneCall {
             Request<R> request,
             long timeoutNs,
             Consumer<Map<String, R>> onDone) {
-        Map<String, R> replies = new TreeMap<>();
+        collect(loop, addresses, service, request, timeoutNs, (session, reply) -> reply, onDone);
+    }
+
+    /** The same for the releases that the nodes run. The request must be one that all of them know. */
+    static void findReleases(
+            Loop loop,
+            List<String> addresses,
+            Service service,
+            Request<?> request,
+            long timeoutNs,
+            Consumer<Map<String, Integer>> onDone) {
+        collect(loop, addresses, service, request, timeoutNs, (session, reply) -> session.connection().peerRelease(), onDone);
+    }
+
+    private static <R, T> void collect(
+            Loop loop,
+            List<String> addresses,
+            Service service,
+            Request<R> request,
+            long timeoutNs,
+            BiFunction<Session, R, T> result,
+            Consumer<Map<String, T>> onDone) {
+        Map<String, T> replies = new TreeMap<>();
         Set<String> open = new HashSet<>(addresses);
         Consumer<String> onEnded = address -> {
             if (open.remove(address) && open.isEmpty()) {
@@ -55,11 +82,12 @@ public final class OneCall {
             }
         };
         for (String address : addresses) {
+            Session session = Session.connect(loop, new Endpoint(address, service), new Routes());
             Consumer<R> onReply = reply -> {
-                replies.put(address, reply);
+                replies.put(address, result.apply(session, reply));
                 onEnded.accept(address);
             };
-            send(loop, new Endpoint(address, service), request, timeoutNs, onReply, failure -> onEnded.accept(address));
+            call(session, request, timeoutNs, onReply, failure -> onEnded.accept(address));
         }
         if (addresses.isEmpty()) {
             onDone.accept(replies);

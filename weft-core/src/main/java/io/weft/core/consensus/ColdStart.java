@@ -53,9 +53,11 @@ final class ColdStart {
         return best == null ? null : new ColdStart(heard, best, holder);
     }
 
-    /** An unused log beside one that has formed stands for a lost disk, on which `weft init` was run again. */
+    /** An unused log beside one that has formed stands for a lost disk, on which `weft init` or `restore` was run again. */
     static boolean replacesLostLog(@Nullable Summary log, Summary other) {
-        return log != null && log.isUnused() && other.isFormed() && !other.isRoster();
+        return log != null
+                && !other.isRoster()
+                && ((log.isUnused() && other.isFormed()) || (log.isJustRestored() && other.isBetterThan(log)));
     }
 
     Summary best() {

@@ -1,7 +1,7 @@
 package io.weft.core.consensus;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.Origin;
+import io.weft.core.cluster.ClusterView;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -81,9 +81,9 @@ public interface Consensus {
         /** Replaces the whole state. */
         void load(ByteBuf in);
 
-        /** Where the state comes from, or null while that of any other log could take its place. */
-        default @Nullable Origin origin() {
-            return null;
+        /** What the state says of its cluster, such as where it comes from. */
+        default ClusterView view() {
+            return ClusterView.EMPTY;
         }
 
         /** A new machine of this kind, in which to find a log's origin, or null if its logs have none. */

@@ -35,6 +35,11 @@ record Image(int term, Base base, List<Piece> snapshot, List<Entry> entries) {
             return term == 1;
         }
 
+        /** Whether it is as `weft restore` wrote it. */
+        boolean isJustRestored() {
+            return term == lastTerm && term % Restart.ERA_TERMS == 0 && lastIndex == RestoredLog.FIRST_ENTRY;
+        }
+
         /** Whether a leader has written to it. A majority of the voters had then taken their seats. */
         boolean isFormed() {
             return lastIndex > FIRST_INDEX;

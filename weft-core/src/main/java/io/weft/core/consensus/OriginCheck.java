@@ -1,7 +1,8 @@
 package io.weft.core.consensus;
 
-import io.weft.core.cluster.Origin;
+import io.weft.core.cluster.ClusterView;
 import io.weft.core.consensus.Change.Entry;
+import io.weft.core.consensus.Image.Summary;
 import io.weft.core.consensus.Messages.Standing;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Session;
@@ -17,8 +18,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps logs of different {@link Origin}s apart, whose terms and indexes say nothing about each other. A voter that has
- * another one counts as missing. This node stops, with its folder untouched, if such a voter leads or they are a majority.
+ * Keeps logs of different {@link Descent} apart, whose terms and indexes say nothing about each other. A voter that has such a
+ * log counts as missing. If it leads, or they are a majority, this node gives way. It drops a log that a later recovery of its
+ * own cluster has given up. Otherwise it stops, with its log untouched.
  */
 final class OriginCheck {
     private static final int FIRST_RELEASE = 3;
@@ -26,19 +28,26 @@ final class OriginCheck {
     /** The peer may have to replay its log. */
     private static final long ANSWER_NS = TimeUnit.SECONDS.toNanos(3);
 
+    enum Verdict {
+        COMPARABLE,
+        MISSING,
+        /** This node's own log is to count as lost. */
+        SUPERSEDED
+    }
+
     @Tag(0x3B7D1F96)
     record AskOrigin() implements Request<LogOrigin> {}
 
     /** It is null if the node has no log, or one in which nothing has been stored. */
-    record LogOrigin(@Nullable Origin origin) {}
+    record LogOrigin(@Nullable Descent descent) {}
 
     private final Consensus.StateMachine machine;
     private final Applier live;
     private final Supplier<@Nullable Image> image;
     private final Consumer<String> halt;
     private final SortedSet<Integer> strangers = new TreeSet<>();
-    private Image.@Nullable Summary replayed;
-    private @Nullable Origin own;
+    private @Nullable Summary examined;
+    private @Nullable Descent own;
 
     OriginCheck(Consensus.StateMachine machine, Applier live, Supplier<@Nullable Image> image, Consumer<String> halt) {
         this.machine = machine;
@@ -51,79 +60,77 @@ final class OriginCheck {
         reply.send(new LogOrigin(own()));
     }
 
-    /** Runs {@code onSame} if the log of the process that has just answered on a session can be compared with this node's. */
-    void check(Session session, Standing peer, Runnable onSame, Runnable otherwise) {
+    /** Compares this node's log with that of the process which has just answered on a session. */
+    void check(Session session, Standing peer, Consumer<Verdict> onVerdict) {
         strangers.remove(peer.node());
-        Origin mine = own();
-        if (mine == null || peer.log() == null || session.connection().peerRelease() < FIRST_RELEASE) {
-            onSame.run();
+        if (own() == null || peer.log() == null || session.connection().peerRelease() < FIRST_RELEASE) {
+            onVerdict.accept(Verdict.COMPARABLE);
             return;
         }
-        session.call(
-                new AskOrigin(),
-                ANSWER_NS,
-                theirs -> {
-                    if (theirs.origin == null || theirs.origin.isSameAs(mine)) {
-                        onSame.run();
-                    } else {
-                        onStranger(peer, mine, theirs.origin);
-                        otherwise.run();
-                    }
-                },
-                failure -> {
-                    session.close();
-                    otherwise.run();
-                });
+        session.call(new AskOrigin(), ANSWER_NS, theirs -> onVerdict.accept(judge(peer, theirs.descent)), failure -> {
+            session.close();
+            onVerdict.accept(Verdict.MISSING);
+        });
     }
 
     /** What to add to the reason for a wait. */
     String remark() {
         return strangers.isEmpty()
                 ? ""
-                : ". Nodes " + strangers + " have the log of another cluster, or of another run of a backup";
+                : ". Nodes " + strangers + " have the log of another cluster, run of a backup or recovery";
     }
 
-    private void onStranger(Standing peer, Origin mine, Origin theirs) {
+    private Verdict judge(Standing peer, @Nullable Descent theirs) {
+        Descent mine = own();
+        if (mine == null || theirs == null) {
+            return Verdict.COMPARABLE;
+        }
+        boolean sameOrigin = mine.origin().isSameAs(theirs.origin());
+        if (sameOrigin && !mine.forksFrom(theirs)) {
+            return Verdict.COMPARABLE;
+        }
         strangers.add(peer.node());
+        Members members = mine.log().members();
+        long outvoting = members.seats().stream()
+                .filter(seat -> strangers.contains(seat.node()))
+                .count();
+        if (!peer.leads() && outvoting < members.majority()) {
+            return Verdict.MISSING;
+        }
+        // A state machine cannot go back, so only a process that has applied nothing can take another log.
+        if (sameOrigin && mine.isOlderThan(theirs) && live.applied() == Image.FIRST_INDEX) {
+            strangers.clear();
+            return Verdict.SUPERSEDED;
+        }
+        halt.accept("its root's log is of "
+                + (sameOrigin ? mine.describe() : mine.origin().describe()) + ", and that of voters " + strangers
+                + " is of " + (sameOrigin ? theirs.describe() : theirs.origin().describe())
+                + ". The log is as it was. Give the nodes their own folders, or start this one with empty ones. After a"
+                + " restore, all nodes must have one run of the backup");
+        return Verdict.MISSING;
+    }
+
+    /** The log is replayed only if neither the last answer nor the running machine is settled for it. */
+    private @Nullable Descent own() {
         Image log = image.get();
-        Members members = log == null ? null : log.summary().members();
-        boolean outvoted = members != null
-                && members.seats().stream()
-                                .filter(seat -> strangers.contains(seat.node()))
-                                .count()
-                        >= members.majority();
-        if (peer.leads() || outvoted) {
-            halt.accept("its root's log is of " + mine.describe() + ", and that of voters " + strangers + " is of "
-                    + theirs.describe() + ". The log is as it was. Give the nodes their own folders, or start this"
-                    + " one with empty ones. Restore all nodes from one run of a backup");
+        Summary summary = log == null ? null : log.summary();
+        if (log == null || summary == null) {
+            own = null;
+        } else if (own != null && own.at(summary).isSettled()) {
+            own = own.at(summary);
+        } else if (!summary.equals(examined)) {
+            Descent applied = Descent.of(machine.view(), machine.view(), summary);
+            own = applied != null && applied.isSettled() ? applied : replay(log, summary);
         }
-    }
-
-    /** A log is only ever replaced by one of the same origin, so a known one is kept. */
-    private @Nullable Origin own() {
-        if (!isFinal(own)) {
-            // A restored log's snapshot still names the cluster that was backed up.
-            Origin applied = live.applied() < RestoredLog.FIRST_ENTRY ? null : machine.origin();
-            Image log = isFinal(applied) ? null : image.get();
-            if (log == null) {
-                own = applied;
-            } else if (!log.summary().equals(replayed)) {
-                replayed = log.summary();
-                own = replay(log);
-            }
-        }
+        examined = summary;
         return own;
-    }
-
-    private static boolean isFinal(@Nullable Origin origin) {
-        return origin != null && !origin.isPending();
     }
 
     /**
      * The last entry may name a history that never commits. Those before it have committed, since a leader sends one at a time.
      * So has the entry of a restore, which is the only one in its term.
      */
-    private @Nullable Origin replay(Image log) {
+    private @Nullable Descent replay(Image log, Summary summary) {
         Consensus.StateMachine blank = machine.blank();
         if (blank == null) {
             return null;
@@ -132,12 +139,12 @@ final class OriginCheck {
                 log.entries().stream().filter(entry -> entry.data() != null).toList();
         Applier applier = new Applier(blank);
         applier.load(log.base().index(), log.snapshot());
-        for (int i = 0; i < entries.size(); i++) {
-            Entry entry = entries.get(i);
-            if (i < entries.size() - 1 || RestoredLog.isFirstEntry(log, entry)) {
-                applier.apply(entry.index(), Objects.requireNonNull(entry.data()));
-            }
+        ClusterView committed = blank.view();
+        for (Entry entry : entries) {
+            committed = blank.view();
+            applier.apply(entry.index(), Objects.requireNonNull(entry.data()));
+            committed = RestoredLog.isFirstEntry(log, entry) ? blank.view() : committed;
         }
-        return blank.origin();
+        return Descent.of(committed, blank.view(), summary);
     }
 }

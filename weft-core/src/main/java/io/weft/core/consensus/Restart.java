@@ -2,6 +2,8 @@ package io.weft.core.consensus;
 
 import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.weft.core.cluster.VoterSearch;
 import io.weft.core.consensus.Image.Summary;
 import io.weft.core.consensus.Messages.JoinVoters;
@@ -47,6 +49,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The models are {@code spec/restart.pml} and {@code spec/succession.pml}.
  */
 final class Restart {
+    private static final Logger LOG = LoggerFactory.getLogger(Restart.class);
     private static final int PAUSE_TICKS = 2;
     private static final int ANSWER_TICKS = 2 * TIMEOUT_TICKS;
     private static final int SPARE_TICKS = 40 * TIMEOUT_TICKS;
@@ -389,7 +392,7 @@ final class Restart {
             session.call(
                     new Survey(self.node(), self.address(), consent.leftNs()),
                     ANSWER_TICKS * context.tickNs(),
-                    standing -> origins.check(session, standing, () -> onAnswer(address, standing), this::settle),
+                    standing -> origins.check(session, standing, verdict -> onChecked(address, standing, verdict)),
                     failure -> {
                         if (failure.code() == Failure.Code.FENCED) {
                             doubled.add(self.node());
@@ -397,6 +400,21 @@ final class Restart {
                         session.close();
                         settle();
                     });
+        }
+
+        private void onChecked(String address, Standing standing, OriginCheck.Verdict verdict) {
+            if (verdict == OriginCheck.Verdict.COMPARABLE) {
+                onAnswer(address, standing);
+            } else if (verdict == OriginCheck.Verdict.SUPERSEDED && !ended) {
+                LOG.warn("Node {} drops its root's log, which a later recovery has given up", self.node());
+                ended = true;
+                image = null;
+                roster = null;
+                lost = true;
+                pause();
+            } else {
+                settle();
+            }
         }
 
         private void onAnswer(String address, Standing standing) {

@@ -39,10 +39,12 @@ public final class BackupFolder {
         if (!folder.list().contains(MANIFEST)) {
             return null;
         }
-        try (Disk.File file = folder.open(MANIFEST)) {
-            int size = Math.toIntExact(file.size());
-            ByteBuf bytes = Unpooled.buffer(size);
-            file.read(0, bytes, size);
+        try (Disk.Reader file = folder.openUncached(MANIFEST)) {
+            ByteBuf bytes = Unpooled.buffer();
+            for (int read = STEP_BYTES; read == STEP_BYTES; ) {
+                read = file.read(bytes.writerIndex(), bytes.ensureWritable(STEP_BYTES), STEP_BYTES);
+            }
+            int size = bytes.writerIndex();
             if (size <= Records.HEADER_BYTES || !new Records().isIntact(bytes, 0, size, 0, 0)) {
                 throw new IOException("the backup's manifest is damaged");
             }

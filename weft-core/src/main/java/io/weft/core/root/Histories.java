@@ -28,10 +28,14 @@ final class Histories implements RootPart {
     /** Each recovery skips this many serials or up to twice as many, which is more than any bucket has used. */
     private static final long SERIAL_STEP = 1L << 26;
 
-    /** A new history skips more segment ids than tens of thousands of forgotten leader terms can have. */
-    private static final long SKIPPED_SEGMENTS = 1L << 44;
+    /**
+     * A history's segment ids begin at its number times this, or so far above its ancestor's. That is more for each second than
+     * the leader terms of a forgotten history can have skipped.
+     */
+    private static final long SEGMENTS_A_SECOND = 1L << 28;
 
-    private static final long FORMAT_2_SKIPPED_SEGMENTS = 1L << 32;
+    /** An accepted rollback must pass the forgotten ids even if the clock has gone back. */
+    private static final long SEGMENTS_AFTER_ROLLBACK = 1L << 44;
 
     /** Names the history of a new cluster or a new era, unless that has been done. {@code log} is drawn at random. */
     @Tag(0x10DEF7CB)
@@ -78,6 +82,9 @@ final class Histories implements RootPart {
         requests.command(AcceptRollback.class, command -> {
             if (Lineage.of(machine.view(), members.clusterId()).history().equals(command.ending())) {
                 branch(command.random());
+                if (machine.view().hasFormat(3)) {
+                    Rollbacks.skipTo(machine, machine.view().nextSegment() + SEGMENTS_AFTER_ROLLBACK);
+                }
             }
             return new Done();
         });
@@ -169,19 +176,20 @@ final class Histories implements RootPart {
         } else if (machine.view().hasFormat(3)) {
             machine.change(ViewChange.FactSet.of(origin));
         }
-        skipSegmentIds();
+        skipSegmentIds(lineage);
     }
 
     /**
      * Brokers may have segments that the root has forgotten. With their ids skipped, those count as gone. The time of day
      * keeps ids apart when one backup is restored twice.
      */
-    private void skipSegmentIds() {
-        boolean skipsEachTerm = machine.view().hasFormat(3);
-        long count = skipsEachTerm ? SKIPPED_SEGMENTS : FORMAT_2_SKIPPED_SEGMENTS;
-        Rollbacks.skipTo(machine, Math.max(machine.view().nextSegment() + count, machine.wallMs() << 8));
-        if (skipsEachTerm) {
+    private void skipSegmentIds(Lineage lineage) {
+        long next = machine.view().nextSegment();
+        if (machine.view().hasFormat(3)) {
+            Rollbacks.skipTo(machine, Math.max(next + SEGMENTS_A_SECOND, lineage.number() * SEGMENTS_A_SECOND));
             machine.change(ViewChange.FactSet.of(SkippedSegments.NONE));
+        } else {
+            Rollbacks.skipTo(machine, Math.max(next + (1L << 32), machine.wallMs() << 8));
         }
     }
 

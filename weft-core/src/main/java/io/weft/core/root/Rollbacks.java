@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rollbacks implements RootPart {
     /** A leader term skips this many ids or up to twice as many, which is more than an earlier one is likely to have used. */
-    private static final long LEAST_SKIPPED = 1L << 28;
+    private static final long LEAST_SKIPPED = 1L << 26;
 
     @Tag(0x5A3E08F1)
     record SkipSegments(long count) implements Request<Done>, Upgrade.Format3 {}

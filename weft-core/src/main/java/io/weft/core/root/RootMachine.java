@@ -112,11 +112,6 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         return blanks.get();
     }
 
-    @Override
-    public @Nullable Origin origin() {
-        return Origin.of(view);
-    }
-
     /** How many slices a shard has had granted in its present generation. */
     long grantedSlices(ShardInfo shard) {
         return ledger.grantedSlices(shard);

@@ -172,16 +172,19 @@ final class Bucket {
             notes.drop(name.firstId);
             namesBySlot.remove(Buckets.slot(name.firstId));
             publishers.remove(row(name));
-        } else if (change instanceof Change.CountSetBack setBack) {
-            Name name = Objects.requireNonNull(names.get(setBack.name()));
-            long before = name.orderedBefore - (ordered(name) - setBack.count());
-            put(new Name(name.text, name.firstId, name.nonce, before, name.skipped, name.term));
-            publishers.keepNewest(row(name), 0);
         } else if (change instanceof Change.OutcomesForgotten forgotten) {
             history.keepAtMost(forgotten.kept());
         } else {
             tenantState().apply(((Change.TenantChanged) change).record());
         }
+    }
+
+    /** The outcomes that the name has kept are of later counts, so they go. */
+    void setBack(CountsSetBack.Step step) {
+        Name name = Objects.requireNonNull(names.get(step.name()));
+        long before = name.orderedBefore - (ordered(name) - step.count());
+        put(new Name(name.text, name.firstId, name.nonce, before, name.skipped, name.term));
+        publishers.keepNewest(row(name), 0);
     }
 
     void save(ByteBuf out) {

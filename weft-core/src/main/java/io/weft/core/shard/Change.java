@@ -38,15 +38,6 @@ sealed interface Change {
     @Tag(0x7B41D0E6)
     record OutcomesForgotten(int bucket, int kept) implements Change {}
 
-    /** A name's count goes back, as {@link CountsSetBack} says. From format 3 on. */
-    @Tag(0x63D80F4B)
-    record CountSetBack(String name, long count) implements Change {
-        @Override
-        public int bucket() {
-            return Buckets.ofName(name);
-        }
-    }
-
     @Tag(0x2CE10E8A)
     record TenantChanged(int bucket, byte[] record) implements Change {}
 }

@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import io.weft.protocol.front.Buckets;
 import io.weft.core.cluster.ClusterView;
 import io.weft.protocol.wire.Tag;
 import java.util.Arrays;
@@ -15,6 +16,13 @@ import java.util.Objects;
 @Tag(0x47AC5E19)
 public record CountsSetBack(long firstIdentity, long[] names, long[] counts) {
     public static final CountsSetBack NONE = new CountsSetBack(0, new long[0], new long[0]);
+
+    /** A slice's record that one name goes back. */
+    record Step(String name, long count) {
+        int bucket() {
+            return Buckets.ofName(name);
+        }
+    }
 
     static CountsSetBack in(ClusterView view) {
         return Objects.requireNonNullElse(view.fact(CountsSetBack.class), NONE);

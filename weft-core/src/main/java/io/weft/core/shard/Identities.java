@@ -187,7 +187,9 @@ final class Identities {
     private void setBackIfGivenUp(Bucket bucket, Bucket.Name name) {
         long limit = setBack.limitOf(bucket, name);
         if (limit < bucket.ordered(name)) {
-            change(new Change.CountSetBack(name.text(), limit));
+            CountsSetBack.Step step = new CountsSetBack.Step(name.text(), limit);
+            bucket.setBack(step);
+            slices.record(step);
         }
     }
 

@@ -24,6 +24,7 @@ final class SliceRecords {
     private static final int SKIP = 1;
     private static final int CHANGE = 2;
     private static final int NOTE = 3;
+    private static final int SET_BACK = 4;
     private static final int ORDER_BYTES = 11;
 
     private SliceRecords() {}
@@ -42,6 +43,11 @@ final class SliceRecords {
 
     static void writeNote(ByteBuf out, NameNote note) {
         Wire.write(out.writeByte(NOTE), NameNote.class, note);
+    }
+
+    /** From format 3 on. */
+    static void writeSetBack(ByteBuf out, CountsSetBack.Step step) {
+        Wire.write(out.writeByte(SET_BACK), CountsSetBack.Step.class, step);
     }
 
     /** Applies a granted slice to the buckets that are wanted and do not have it already. {@code onSkipped} gets the others' changes. */
@@ -71,6 +77,13 @@ final class SliceRecords {
                 NameNote note = Wire.read(in, NameNote.class);
                 if (lacks.test(note.bucket())) {
                     buckets.get(note.bucket()).notes.put(note);
+                }
+                continue;
+            }
+            if (type == SET_BACK) {
+                CountsSetBack.Step step = Wire.read(in, CountsSetBack.Step.class);
+                if (lacks.test(step.bucket())) {
+                    buckets.get(step.bucket()).setBack(step);
                 }
                 continue;
             }
@@ -105,6 +118,7 @@ final class SliceRecords {
                 case SKIP -> in.skipBytes(Long.BYTES + Short.BYTES + Integer.BYTES);
                 case CHANGE -> Wire.read(in, Change.class);
                 case NOTE -> Wire.read(in, NameNote.class);
+                case SET_BACK -> Wire.read(in, CountsSetBack.Step.class);
                 default -> throw new MalformedException("unknown record in a slice");
             }
         }

@@ -136,6 +136,12 @@ final class Slices {
         want();
     }
 
+    void record(CountsSetBack.Step step) {
+        onChanged(step.bucket());
+        SliceRecords.writeSetBack(records, step);
+        want();
+    }
+
     void record(NameNote note) {
         onChanged(note.bucket());
         SliceRecords.writeNote(records, note);

@@ -1,5 +1,6 @@
 package io.weft.testing.formats;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Weft;
@@ -99,6 +100,17 @@ class FormatsTest {
         assertThat(cluster.await(early.log().boundsAsync()).end()).isPositive();
         assertThat(cluster.node(3).format()).isEqualTo(3);
         StoredCluster.check(cluster);
+    }
+
+    @Test
+    void aRecoveryIsRefusedWhileAVoterOfAnOlderReleaseCouldLeadIt() throws IOException {
+        SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0.1.0.zip")));
+        cluster.machine(2).speakRelease(1);
+        List.of(1, 2).forEach(cluster::start);
+        cluster.world().run(Duration.ofSeconds(2));
+        Weft operator = Weft.on(List.of(cluster.clientMachine("operator").newLoop()), List.of("n1:7400"));
+
+        assertThatThrownBy(() -> cluster.await(operator.admin().recover())).hasMessageContaining("upgrade them first");
     }
 
     static List<Path> storedDataOpens() throws IOException {

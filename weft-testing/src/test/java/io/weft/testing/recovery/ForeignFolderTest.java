@@ -3,6 +3,8 @@ package io.weft.testing.recovery;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.weft.testing.sim.SimMachine;
 import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimDisk;
@@ -130,11 +132,7 @@ class ForeignFolderTest {
         startWithRolesApart();
         SortedMap<Long, String> backedUp = site.publish("early", 60);
         site.backUp("backup");
-        site.killAll();
-        List.of(1, 2, 4, 5, 6).forEach(cluster::start);
-        cluster.world().run(ofSeconds(2));
-        cluster.await(site.client().admin().recover());
-        cluster.awaitStatus("it has recovered", Status.Report::ready);
+        recoverWith(1, 2);
         site.publish("late", 60);
         site.killAll();
         cluster.ids().stream().filter(other -> other != node).forEach(other -> {
@@ -169,6 +167,72 @@ class ForeignFolderTest {
         site.assertRefused(node, node == 1 ? LOG : SEGMENTS);
 
         assertWholeOnceEmptied(node, acknowledged);
+    }
+
+    /** It may as well be the only folder left of a cluster whose other voters were restored again by mistake. */
+    @Test
+    void aFreshRestoreDoesNotCarryOnFromTheFolderOfAnEarlierOne() {
+        startWithRolesApart();
+        site.backUp("backup");
+        site.wipeAll();
+        site.restore("backup", 1, 2, 3, 4, 5, 6);
+        site.restartAll();
+        site.publish("first restore", 5);
+        site.killAll();
+        List.of(2, 3).forEach(node -> site.disk(node).wipe());
+        site.restore("backup", 2, 3);
+
+        cluster.ids().forEach(cluster::start);
+        cluster.world().run(ofSeconds(5));
+
+        cluster.awaitStatus("it waits", report -> report.waitingFor().contains("an operator"));
+    }
+
+    /** The first recovery is made without node 3, and the second from node 3's log, which is from before the first. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "1, false", "2, true", "2, false"})
+    void aLogThatALaterRecoveryHasGivenUpNeverComesBack(int abandonedRecoveries, boolean coldStart) {
+        startWithRolesApart();
+        site.publish("first", 20);
+        for (int i = 0; i < abandonedRecoveries; i++) {
+            recoverWith(1, 2);
+        }
+        for (int elections = 0; elections < 8; elections++) {
+            SimMachine leader = cluster.machine(cluster.status().rootLeader());
+            leader.pause();
+            cluster.world().run(ofSeconds(1));
+            leader.resume();
+            site.publish("abandoned", 2);
+        }
+        site.killAll();
+        site.disk(2).wipe();
+        recoverWith(2, 3);
+        site.publish("kept", 20);
+        String history = site.history();
+        SortedMap<Long, String> acknowledged = site.read();
+
+        if (coldStart) {
+            site.restartAll();
+        } else {
+            cluster.start(1);
+            cluster.awaitHealthy();
+        }
+
+        for (int node : List.of(2, 3, 2, 3)) {
+            cluster.stop(node);
+            cluster.start(node);
+            cluster.awaitHealthy();
+            assertThat(site.history()).isEqualTo(history);
+        }
+        assertThat(site.read()).isEqualTo(acknowledged);
+    }
+
+    private void recoverWith(int voter, int other) {
+        site.killAll();
+        List.of(voter, other, 4, 5, 6).forEach(cluster::start);
+        cluster.world().run(ofSeconds(2));
+        cluster.await(site.client().admin().recover());
+        cluster.awaitStatus("it has recovered", Status.Report::ready);
     }
 
     @Test

@@ -50,10 +50,12 @@ class RollbackTest {
 
     private void assertStopped() {
         cluster.awaitStatus("it names the cause", report -> report.waitingFor().contains("rolled back"));
-        Publisher publisher = cluster.await(site.client().publisher().openAsync());
-        CompletableFuture<Long> outcome = publisher.publish("t", new byte[1]);
+        long end = cluster.status().end();
+        CompletableFuture<Long> outcome =
+                site.client().publisher().openAsync().thenCompose(publisher -> publisher.publish("t", new byte[1]));
         cluster.world().run(ofSeconds(5));
         assertThat(outcome).isNotDone();
+        assertThat(cluster.status().end()).isEqualTo(end);
         assertThat(cluster.status().ready()).isFalse();
     }
 

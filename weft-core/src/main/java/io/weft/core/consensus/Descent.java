@@ -1,0 +1,64 @@
+package io.weft.core.consensus;
+
+import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.Lineage;
+import io.weft.core.cluster.Origin;
+import io.weft.core.consensus.Image.Summary;
+import io.weft.protocol.net.History;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a log comes from, and through which recoveries. Two recoveries that did not hear of each other may take the same era, so
+ * terms order two logs only if one goes on from the other.
+ *
+ * @param lineage by the entries that are known to have committed. It is null in format 1
+ * @param latestLog the {@link History#log} by all entries
+ */
+record Descent(Origin origin, @Nullable Lineage lineage, long latestLog, Summary log) {
+    /** Null if nothing has been stored. */
+    static @Nullable Descent of(ClusterView committed, ClusterView latest, Summary log) {
+        Origin origin = Origin.of(committed);
+        Lineage last = latest.fact(Lineage.class);
+        return origin == null
+                ? null
+                : new Descent(
+                        origin,
+                        committed.fact(Lineage.class),
+                        last == null ? 0 : last.history().log(),
+                        log);
+    }
+
+    /** The same for a log that has grown. */
+    Descent at(Summary later) {
+        return new Descent(origin, lineage, latestLog, later);
+    }
+
+    /** Whether the history of the log's era has committed, so that more entries of that era change nothing here. */
+    boolean isSettled() {
+        return lineage == null ? log.era() < Consensus.FIRST_OWN_ERA : lineage.era() == log.era();
+    }
+
+    /** For logs of one origin: whether each has been through a recovery that the other has not. */
+    boolean forksFrom(Descent other) {
+        if (lineage == null || other.lineage == null) {
+            return false;
+        } else if (log.era() == other.log.era()) {
+            return latestLog != other.latestLog && (isRivalOf(other) || other.isRivalOf(this));
+        }
+        return log.era() < other.log.era() ? !other.lineage.includes(lineage) : !lineage.includes(other.lineage);
+    }
+
+    /** Whether its history began before the other's, as far as the time of day tells. */
+    boolean isOlderThan(Descent other) {
+        return lineage != null && other.lineage != null && lineage.number() < other.lineage.number();
+    }
+
+    String describe() {
+        return lineage == null ? origin.describe() : "history " + lineage.history();
+    }
+
+    /** A history that may never have committed is simply overwritten, unless its log would win. */
+    private boolean isRivalOf(Descent other) {
+        return other.isSettled() && (isSettled() || log.isBetterThan(other.log));
+    }
+}
