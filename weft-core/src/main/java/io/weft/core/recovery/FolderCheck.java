@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class FolderCheck {
     private static final Logger LOG = LoggerFactory.getLogger(FolderCheck.class);
+    private static final String UNMARKED = "another cluster, which an earlier release ran";
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long MARK_AGAIN_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -46,16 +47,44 @@ public final class FolderCheck {
 
     /** Runs {@code onPassed}, or stops the node. */
     public void start() {
-        try {
-            Origin origin = Objects.requireNonNull(Origin.of(cluster.view()));
+        Origin origin = Objects.requireNonNull(Origin.of(cluster.view()));
+        onDisk(() -> {
             Origin mark = FolderMark.read(folder);
-            if (localCopies.size() > 0 && (mark == null ? origin.marked() : !mark.isSameAs(origin))) {
-                host.halt("its segments are of " + (mark == null ? "a cluster of an earlier release" : mark.describe())
-                        + ", and this is " + origin.describe() + ". None has been deleted. Give the node its own"
-                        + " folders, or start it with empty ones. Restore all nodes from one run of a backup");
-            } else {
+            if (localCopies.size() == 0 || (mark != null && mark.isSameAs(origin))) {
                 checkForRollback(origin);
+            } else if (mark != null || origin.marked()) {
+                refuse(mark == null ? UNMARKED : mark.describe(), origin);
+            } else {
+                compareCopies(origin);
             }
+        });
+    }
+
+    private void compareCopies(Origin origin) {
+        new CopySample(cluster, localCopies).differs().whenComplete((differs, thrown) -> cluster.loop().execute(() -> {
+            if (thrown != null) {
+                cluster.loop().schedule(RETRY_NS, this::start);
+            } else if (differs) {
+                refuse(UNMARKED, origin);
+            } else {
+                onDisk(() -> checkForRollback(origin));
+            }
+        }));
+    }
+
+    private void refuse(String found, Origin origin) {
+        host.halt("its segments are of " + found + ", and this is " + origin.describe() + ". None has been deleted. Give"
+                + " the node its own folders, or start it with empty ones. After a restore, all nodes must have one run of"
+                + " the backup");
+    }
+
+    private interface DiskWork {
+        void run() throws IOException;
+    }
+
+    private void onDisk(DiskWork work) {
+        try {
+            work.run();
         } catch (IOException e) {
             host.halt("cannot check the folder of segments: " + e.getMessage());
         }

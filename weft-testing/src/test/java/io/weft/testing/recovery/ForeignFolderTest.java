@@ -3,6 +3,10 @@ package io.weft.testing.recovery;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
+import io.weft.core.host.Disk;
+import java.io.IOException;
+import io.weft.testing.formats.StoredCluster;
 import org.junit.jupiter.params.provider.CsvSource;
 import io.weft.testing.sim.SimMachine;
 import io.weft.protocol.front.Status;
@@ -87,6 +91,34 @@ class ForeignFolderTest {
         site.assertRefused(3, LOG);
 
         assertWholeOnceEmptied(3, acknowledged);
+    }
+
+    /** Both stored clusters count their segments from 1, and neither has marked its folders. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anUpgradedClusterTellsUnmarkedSegmentsByTheirRecords(boolean foreign) throws IOException {
+        SimCluster upgraded = StoredCluster.restore(StoredCluster.files(StoredCluster.FOLDER.resolve("a0de73b.zip")));
+        upgraded.awaitHealthy();
+        upgraded.stop(3);
+        Site operator = new Site(upgraded);
+        operator.disk(3).wipe();
+        SortedMap<String, byte[]> files =
+                StoredCluster.files(StoredCluster.FOLDER.resolve(foreign ? "2a076a4.zip" : "a0de73b.zip"));
+        String folder = "3/data/segments/";
+        for (String path : files.subMap(folder, folder + "~").keySet()) {
+            try (Disk.File file = operator.disk(3).folder("data/segments").open(path.substring(folder.length()))) {
+                file.write(0, Unpooled.wrappedBuffer(files.get(path)));
+            }
+        }
+
+        if (foreign) {
+            operator.assertRefused(3, SEGMENTS);
+            operator.disk(3).wipe();
+        }
+
+        upgraded.start(3);
+        upgraded.awaitHealthy();
+        StoredCluster.check(upgraded);
     }
 
     @Test
