@@ -255,7 +255,8 @@ public final class BucketSalvage {
         byte[] owners = ownersTenants.get(number);
         if (owners != null) {
             bucket.replaceTenantState(Unpooled.wrappedBuffer(owners));
-        } else if (bucket.hasTenantState()) {
+        }
+        if (bucket.hasTenantState()) {
             groups.putAll(bucket.tenantState().positions());
         }
     }
