@@ -39,9 +39,10 @@ final class PlanText {
                             + " hash ranges. Those will start as new ones do.");
         }
         if (plan.setBackBuckets().length + plan.emptiedBuckets().length > 0) {
-            lines.add("Of the " + Buckets.COUNT + " hash ranges of groups and names, " + plan.setBackBuckets().length
-                    + " go back to an earlier state and " + plan.emptiedBuckets().length
-                    + " are emptied. Those in them that only the lost records mention cannot be listed, and are lost too.");
+            lines.add(
+                    "Of the " + Buckets.COUNT + " hash ranges of groups and names, " + plan.setBackBuckets().length
+                            + " go back to an earlier state and " + plan.emptiedBuckets().length
+                            + " are emptied. Those in them that only the lost records mention cannot be listed, and are lost too.");
         } else if (plan.names().isEmpty()) {
             lines.add("It keeps every group and every publisher's name that is left as it is.");
         } else {

@@ -50,7 +50,8 @@ public record Lineage(History history, int era, long firstSerial, int number, Li
 
     /** Whether this is the other history, or goes on from it. */
     public boolean includes(Lineage other) {
-        return history.equals(other.history) || ancestors.stream().anyMatch(ancestor -> ancestor.number == other.number);
+        return history.equals(other.history)
+                || ancestors.stream().anyMatch(ancestor -> ancestor.number == other.number);
     }
 
     private static int numberAbove(int number, long wallMs) {

@@ -1,6 +1,5 @@
 package io.weft.core.cluster;
 
-import java.util.function.BiFunction;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** A request on a connection of its own, for peers that are asked too seldom to keep one open. */
@@ -63,7 +63,14 @@ public final class OneCall {
             Request<?> request,
             long timeoutNs,
             Consumer<Map<String, Integer>> onDone) {
-        collect(loop, addresses, service, request, timeoutNs, (session, reply) -> session.connection().peerRelease(), onDone);
+        collect(
+                loop,
+                addresses,
+                service,
+                request,
+                timeoutNs,
+                (session, reply) -> session.connection().peerRelease(),
+                onDone);
     }
 
     private static <R, T> void collect(

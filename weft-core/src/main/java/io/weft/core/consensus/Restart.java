@@ -2,8 +2,6 @@ package io.weft.core.consensus;
 
 import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.weft.core.cluster.VoterSearch;
 import io.weft.core.consensus.Image.Summary;
 import io.weft.core.consensus.Messages.JoinVoters;
@@ -30,6 +28,8 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node with the root role that does not run Raft yet. Its disk may be old without its knowing, so it promises nothing

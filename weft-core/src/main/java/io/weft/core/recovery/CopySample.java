@@ -12,9 +12,9 @@ import io.weft.core.host.StoredRecords;
 import io.weft.core.replica.Copy;
 import io.weft.core.replica.LocalCopies;
 import io.weft.core.replica.SegmentFiles;
-import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.segment.RecordRef;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +55,9 @@ final class CopySample {
             Fetcher fetcher = new Fetcher(cluster.loop(), cluster::askRoot);
             return LongStream.of(spread(kept, MOST_COMPARED))
                     .mapToObj(segment -> differs(fetcher, segment))
-                    .reduce(CompletableFuture.completedFuture(false), (some, next) -> some.thenCombine(next, Boolean::logicalOr))
+                    .reduce(
+                            CompletableFuture.completedFuture(false),
+                            (some, next) -> some.thenCombine(next, Boolean::logicalOr))
                     .whenComplete((found, thrown) -> cluster.loop().execute(fetcher::close));
         });
     }
@@ -77,7 +79,12 @@ final class CopySample {
             file.read(SegmentFiles.HEADER_BYTES, header, Records.HEADER_BYTES);
             return !header.equals(theirs.slice(0, Records.HEADER_BYTES))
                     && StoredRecords.intactRun(
-                                    file, cluster.loop().allocator(), SegmentFiles.HEADER_BYTES, segment, 0, Records.MAX_BYTES)
+                                    file,
+                                    cluster.loop().allocator(),
+                                    SegmentFiles.HEADER_BYTES,
+                                    segment,
+                                    0,
+                                    Records.MAX_BYTES)
                             > 0;
         } catch (IOException e) {
             return false;

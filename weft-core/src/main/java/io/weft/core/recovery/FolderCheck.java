@@ -61,21 +61,24 @@ public final class FolderCheck {
     }
 
     private void compareCopies(Origin origin) {
-        new CopySample(cluster, localCopies).differs().whenComplete((differs, thrown) -> cluster.loop().execute(() -> {
-            if (thrown != null) {
-                cluster.loop().schedule(RETRY_NS, this::start);
-            } else if (differs) {
-                refuse(UNMARKED, origin);
-            } else {
-                onDisk(() -> checkForRollback(origin));
-            }
-        }));
+        new CopySample(cluster, localCopies)
+                .differs()
+                .whenComplete((differs, thrown) -> cluster.loop().execute(() -> {
+                    if (thrown != null) {
+                        cluster.loop().schedule(RETRY_NS, this::start);
+                    } else if (differs) {
+                        refuse(UNMARKED, origin);
+                    } else {
+                        onDisk(() -> checkForRollback(origin));
+                    }
+                }));
     }
 
     private void refuse(String found, Origin origin) {
-        host.halt("its segments are of " + found + ", and this is " + origin.describe() + ". None has been deleted. Give"
-                + " the node its own folders, or start it with empty ones. After a restore, all nodes must have one run of"
-                + " the backup");
+        host.halt(
+                "its segments are of " + found + ", and this is " + origin.describe() + ". None has been deleted. Give"
+                        + " the node its own folders, or start it with empty ones. After a restore, all nodes must have one run of"
+                        + " the backup");
     }
 
     private interface DiskWork {

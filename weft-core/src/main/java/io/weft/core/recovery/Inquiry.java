@@ -2,10 +2,6 @@ package io.weft.core.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.weft.protocol.wire.Done;
-import io.weft.protocol.wire.Request;
-import io.weft.core.shard.CountsSetBack;
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.Losses;
@@ -23,12 +19,15 @@ import io.weft.core.index.EpochSalvage;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.shard.BucketSalvage;
 import io.weft.core.shard.Checkpoints;
+import io.weft.core.shard.CountsSetBack;
 import io.weft.core.shard.Tenant;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.index.Entries;
 import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -40,6 +39,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out what one recovery gives up and keeps, from the root's state at one moment. Nothing changes until its command

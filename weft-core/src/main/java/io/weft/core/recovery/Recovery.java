@@ -1,6 +1,5 @@
 package io.weft.core.recovery;
 
-import io.weft.core.shard.CountsSetBack;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.GivenUp;
@@ -25,6 +24,7 @@ import io.weft.core.root.Root;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.shard.Checkpoints;
+import io.weft.core.shard.CountsSetBack;
 import io.weft.core.shard.Tenant;
 import io.weft.protocol.admin.RecoveryMessages;
 import io.weft.protocol.admin.RecoveryMessages.Consent;

@@ -3,7 +3,6 @@ package io.weft.core.root;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Origin;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;

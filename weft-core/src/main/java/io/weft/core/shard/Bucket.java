@@ -1,6 +1,5 @@
 package io.weft.core.shard;
 
-import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.publish.OpenPublisher;
@@ -15,7 +14,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,19 +2,13 @@ package io.weft.core.shard;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.HashMap;
-import io.weft.protocol.front.Status;
-import io.weft.core.cluster.MemberMessages.AskHealth;
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.Remains;
 import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.ShardInfo;
+import io.weft.core.cluster.MemberMessages.AskHealth;
 import io.weft.core.cluster.ShardRequests.BucketCopy;
-import io.weft.core.cluster.ShardRequests.CopyBucket;
 import io.weft.core.epoch.Granted;
 import io.weft.core.host.Steps;
 import io.weft.core.index.EpochSalvage;
@@ -22,14 +16,12 @@ import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.shard.Checkpoints.Checkpoint;
 import io.weft.protocol.admin.RecoveryMessages.SetBack;
 import io.weft.protocol.front.Buckets;
-import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.Routes;
-import io.weft.protocol.net.Service;
-import io.weft.protocol.net.Sessions;
 import io.weft.protocol.segment.RecordRef;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -38,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds the buckets whose checkpoints, or slices since, are lost. Each starts from the latest state that is left: the
@@ -112,7 +105,8 @@ public final class BucketSalvage {
             return completedFuture(null);
         }
         return findBases()
-                .thenCompose(found -> Steps.forEach(loop, loaded.stream().boxed().toList(), this::load))
+                .thenCompose(
+                        found -> Steps.forEach(loop, loaded.stream().boxed().toList(), this::load))
                 .thenCompose(done -> {
                     setBackAt(0, bucket -> bases[bucket].epoch() < log.firstEpoch());
                     long from = loaded.stream()
@@ -224,10 +218,12 @@ public final class BucketSalvage {
     }
 
     private void setBackAt(long position, IntPredicate which) {
-        damaged.stream().filter(bucket -> !setBack.get(bucket) && which.test(bucket)).forEach(bucket -> {
-            setBack.set(bucket);
-            countedEnds[bucket] = position;
-        });
+        damaged.stream()
+                .filter(bucket -> !setBack.get(bucket) && which.test(bucket))
+                .forEach(bucket -> {
+                    setBack.set(bucket);
+                    countedEnds[bucket] = position;
+                });
     }
 
     private CompletableFuture<?> load(int bucket) {

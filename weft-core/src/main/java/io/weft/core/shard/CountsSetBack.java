@@ -1,7 +1,7 @@
 package io.weft.core.shard;
 
-import io.weft.protocol.front.Buckets;
 import io.weft.core.cluster.ClusterView;
+import io.weft.protocol.front.Buckets;
 import io.weft.protocol.wire.Tag;
 import java.util.Arrays;
 import java.util.Objects;

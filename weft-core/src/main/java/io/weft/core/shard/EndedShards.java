@@ -47,7 +47,8 @@ final class EndedShards {
                 .askRoot(
                         new Checkpoints.AskCheckpoints(shard.buckets.first(), shard.buckets.end()),
                         latest -> {
-                            if (latest.runs().stream().anyMatch(run -> run.checkpoint().generation() > generation)) {
+                            if (latest.runs().stream()
+                                    .anyMatch(run -> run.checkpoint().generation() > generation)) {
                                 byId.remove(shard.info.id(), shard);
                             } else {
                                 checkLater(shard.info.id(), generation);

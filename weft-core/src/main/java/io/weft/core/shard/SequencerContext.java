@@ -1,7 +1,7 @@
 package io.weft.core.shard;
 
-import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.epoch.LocalRoot;

@@ -1,11 +1,11 @@
 package io.weft.core.shard;
 
-import io.weft.core.cluster.ShardRequests.OwnedCopy;
-import io.weft.core.cluster.ShardRequests.BucketCopy;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.ShardInfo;
+import io.weft.core.cluster.ShardRequests.BucketCopy;
+import io.weft.core.cluster.ShardRequests.OwnedCopy;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Failure;

@@ -1,6 +1,5 @@
 package io.weft.core.shard;
 
-import java.util.stream.LongStream;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Slice;
@@ -11,6 +10,7 @@ import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
 
 /**
  * The shard's own part of a {@link Slice}: how each record is written, and how it is replayed.

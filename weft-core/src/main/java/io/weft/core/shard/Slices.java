@@ -2,7 +2,6 @@ package io.weft.core.shard;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.weft.protocol.front.Buckets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
@@ -12,6 +11,7 @@ import io.weft.core.epoch.LocalRoot;
 import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.Slice;
 import io.weft.core.host.BackgroundBudget;
+import io.weft.protocol.front.Buckets;
 import io.weft.protocol.index.Entries;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;

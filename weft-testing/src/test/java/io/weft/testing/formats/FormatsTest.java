@@ -1,7 +1,7 @@
 package io.weft.testing.formats;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Weft;
 import io.weft.protocol.net.History;

@@ -5,17 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
-import java.io.IOException;
-import io.weft.testing.formats.StoredCluster;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.weft.testing.sim.SimMachine;
 import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.formats.StoredCluster;
 import io.weft.testing.sim.SimDisk;
+import io.weft.testing.sim.SimMachine;
+import java.io.IOException;
 import java.util.List;
 import java.util.SortedMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Folders of another cluster with the same {@code cluster.id}, or of another run of a backup. */

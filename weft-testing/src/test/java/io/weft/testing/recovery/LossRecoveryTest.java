@@ -4,8 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Set;
 import io.weft.client.Admin;
 import io.weft.client.PlannedRecovery;
 import io.weft.client.Publisher;
@@ -24,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -34,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Losses beyond f under load. A recovery must give up exactly what its plan said, and leave a cluster that works. */
 class LossRecoveryTest {
@@ -230,7 +230,8 @@ class LossRecoveryTest {
         RecoveryPlan plan = recover(cluster);
 
         Weft weft = cluster.client("after");
-        Set<String> kept = Set.copyOf(Ledger.read(cluster, weft.reader(), plan.end()).values());
+        Set<String> kept =
+                Set.copyOf(Ledger.read(cluster, weft.reader(), plan.end()).values());
         for (int i = 0; i < Ledger.NAMES; i++) {
             String name = Ledger.name(i);
             Publisher resumed = cluster.await(weft.publisher().name(name).openAsync());
