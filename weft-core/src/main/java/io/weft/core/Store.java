@@ -1,5 +1,6 @@
 package io.weft.core;
 
+import io.weft.core.repair.PublishersRoom;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.weft.core.cluster.Agent;
@@ -141,6 +142,7 @@ public final class Store {
         DiskWatch watch = new DiskWatch(cluster, localCopies.probe(), new DiskLoops(host, loop, "store-probe", 1));
         watch.start();
         CopyManager manager = new CopyManager(cluster, localCopies, checker, managerDisk, watch, retentionBytes);
+        new PublishersRoom(cluster, localCopies, manager, managerDisk).start(host.settings());
         new CopyOfferer(host, cluster, manager, checker, managerDisk, bulkDisk).start();
         Scrubber scrubber = new Scrubber(host, loop, localCopies, manager, checker, bulkDisk);
         Repairer repairer = new Repairer(host, cluster, localCopies, manager, checker, managerDisk, bulkDisk);

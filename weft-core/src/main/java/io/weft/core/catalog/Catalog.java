@@ -61,6 +61,7 @@ public final class Catalog implements RootPart {
     private final ClosedSegments closed = new ClosedSegments();
     private final UnclosedSegments unclosed;
     private final Retention retention;
+    private final UncountedCopies uncounted;
     private final Copies copies;
     private final Losses losses;
     /** Each guess at a segment's holders names other brokers. It is no part of the replicated state. */
@@ -73,7 +74,8 @@ public final class Catalog implements RootPart {
         this.settings = settings;
         this.unclosed = new UnclosedSegments(root, this::onClosed);
         this.retention = new Retention(root, closed);
-        this.copies = new Copies(root, closed, unclosed, retention);
+        this.uncounted = new UncountedCopies(root, closed, retention);
+        this.copies = new Copies(root, closed, unclosed, retention, uncounted);
         this.losses = new Losses(root, closed, unclosed, copies);
     }
 
@@ -139,6 +141,7 @@ public final class Catalog implements RootPart {
         requests.query(Locate.class, this::locate);
         requests.query(AskFates.class, this::fates);
         copies.register(requests);
+        uncounted.register(requests);
         retention.register(requests);
     }
 

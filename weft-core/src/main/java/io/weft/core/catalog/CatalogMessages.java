@@ -80,6 +80,10 @@ public final class CatalogMessages {
     @Tag(0x8D2118DC)
     public record CopyFound(Turn turn, long segment) implements Request<Done>, Upgrade.Format3 {}
 
+    /** The node is short of room, so {@code retention.bytes} is to count some of the copies that it has left out. */
+    @Tag(0xBD2768E4)
+    public record CountCopies(int node) implements Request<Done>, Upgrade.Format3 {}
+
     /** Asks leave to delete copies. */
     @Tag(0x8E0801C7)
     public record ShedCopies(Turn turn, long[] segments) implements Request<Surplus> {}

@@ -3,7 +3,6 @@ package io.weft.core.catalog;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.AskCopies;
 import io.weft.core.catalog.CatalogMessages.AskWanted;
-import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CatalogMessages.CopiesMissing;
 import io.weft.core.catalog.CatalogMessages.CopyFound;
 import io.weft.core.catalog.CatalogMessages.CopyMade;
@@ -15,12 +14,10 @@ import io.weft.core.catalog.CatalogMessages.Turn;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.host.NodeSettings.Role;
-import io.weft.core.host.Setting;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo;
-import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
@@ -50,6 +47,7 @@ final class Copies {
     private final ClosedSegments closed;
     private final UnclosedSegments unclosed;
     private final Retention retention;
+    private final UncountedCopies uncounted;
     private final Map<Integer, Standing> standings = new TreeMap<>();
     private Map<Integer, Member> placed = Map.of();
     private ReplicaPlacement placement = new ReplicaPlacement(List.of(), 1);
@@ -58,11 +56,12 @@ final class Copies {
     /** The latest turn that was taken from a node, and whether that incarnation has taken its inventory. */
     private record Standing(long incarnation, long turn, boolean inventoried) {}
 
-    Copies(RootState root, ClosedSegments closed, UnclosedSegments unclosed, Retention retention) {
+    Copies(RootState root, ClosedSegments closed, UnclosedSegments unclosed, Retention retention, UncountedCopies uncounted) {
         this.root = root;
         this.closed = closed;
         this.unclosed = unclosed;
         this.retention = retention;
+        this.uncounted = uncounted;
     }
 
     void register(Requests requests) {
@@ -171,7 +170,7 @@ final class Copies {
             return new Done();
         }
         if (root.view().hasFormat(3)) {
-            admit(command.segment(), new Holder(node, true, !fits(command.segment(), node, leastRoom())));
+            admit(command.segment(), uncounted.made(command.segment(), node));
         } else {
             admitInFormat2(command.segment(), node);
         }
@@ -181,7 +180,7 @@ final class Copies {
     private Done onFound(CopyFound command) {
         int node = take(command.turn(), false);
         if (lacks(command.segment(), node)) {
-            admit(command.segment(), new Holder(node, false, !fits(command.segment(), node, 0)));
+            admit(command.segment(), uncounted.found(command.segment(), node));
         }
         return new Done();
     }
@@ -240,29 +239,6 @@ final class Copies {
             return member.draining() ? 2 : 3;
         }
         return serves(member.id()) ? 1 : 0;
-    }
-
-    /** Whether a node would have so much room left under its limit with a copy of a segment. */
-    private boolean fits(long segment, int node, long leftBytes) {
-        Closed copy = closed.get(segment);
-        return copy.kind() != Kind.BATCHES
-                || retention.limitOf(node) == Setting.UNLIMITED
-                || room(node) - copy.length() >= leftBytes;
-    }
-
-    /** The next trim by size is this far off. A copy that would bring it nearer is not counted. */
-    private long leastRoom() {
-        return Math.max(
-                0,
-                root.view().members().values().stream()
-                        .filter(member -> member.has(Role.BROKER))
-                        .mapToLong(member -> room(member.id()))
-                        .min()
-                        .orElse(0));
-    }
-
-    private long room(int node) {
-        return retention.limitOf(node) - closed.batchBytesOn(node);
     }
 
     /** What voters of earlier releases do, which the others must match until the upgrade has ended. */

@@ -54,7 +54,7 @@ final class Holders {
     /** The lowest segments above a given one. */
     long[] segmentsAfter(long segment, int most) {
         int from = after(segment);
-        return Arrays.copyOfRange(ids, from, Math.min(from + most, end));
+        return Arrays.copyOfRange(ids, from, from + Math.min(most, end - from));
     }
 
     private int after(long segment) {

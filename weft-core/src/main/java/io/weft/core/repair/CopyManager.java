@@ -57,7 +57,7 @@ public final class CopyManager {
     private final LongLinkedOpenHashSet missing = new LongLinkedOpenHashSet();
     /** Unlisted copies that the catalog would list, and which wait to be read through and offered. */
     private final Long2ObjectLinkedOpenHashMap<Closed> wanted = new Long2ObjectLinkedOpenHashMap<>();
-    /** Those that failed that reading, and are not offered again. */
+    /** Copies that have failed a check. They are not offered, and only a repair order has them read again. */
     private final LongLinkedOpenHashSet unfit = new LongLinkedOpenHashSet();
     /** The segments that a repair, an offer or a deletion is under way for, which shuts out the others. */
     private final LongLinkedOpenHashSet claimed = new LongLinkedOpenHashSet();
@@ -248,6 +248,7 @@ public final class CopyManager {
         ask(new CopiesMissing(nextTurn(), segments), done -> {
             for (long segment : segments) {
                 missing.remove(segment);
+                unfit.add(segment);
                 unsettled.add(segment);
             }
             step();

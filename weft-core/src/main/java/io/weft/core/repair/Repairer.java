@@ -1,5 +1,6 @@
 package io.weft.core.repair;
 
+import io.weft.core.replica.FreeFiles;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.Closed;
@@ -38,9 +39,6 @@ public final class Repairer {
     private static final int LEAST_STEP_BYTES = 64 << 10;
     private static final int MOST_STEP_BYTES = 2 << 20;
     private static final long FETCH_TIMEOUT_NS = 5_000_000_000L;
-
-    /** Repair leaves publishers room for this fraction of what the broker holds. */
-    private static final int PUBLISHERS_SHARE = 16;
 
     private final Cluster cluster;
     private final Loop loop;
@@ -125,8 +123,8 @@ public final class Repairer {
 
         /** A copy that replaces a damaged one here takes no more room in the end, so it may use the reserve meanwhile. */
         private Copy create(long heldBytes) throws IOException {
-            if (!localCopies.has(segment.id())) {
-                localCopies.requireSpare(segment.length() + heldBytes / PUBLISHERS_SHARE);
+            if (!localCopies.has(segment.id()) && !localCopies.hasSpare(segment.length() + heldBytes / PublishersRoom.SHARE)) {
+                throw new FreeFiles.FullException();
             }
             return localCopies.create(segment.id(), use, true);
         }

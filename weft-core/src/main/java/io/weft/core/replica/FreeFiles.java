@@ -32,6 +32,8 @@ public final class FreeFiles {
 
     private final Disk disk;
     private final long reservedBytes;
+    /** They take a sixteenth of {@code retention.bytes} at most, which is one for each open segment. */
+    private final long mostUsedFiles;
     /** It is less than a segment, so trimming a single one lets writers back. */
     private final long marginBytes;
 
@@ -56,10 +58,10 @@ public final class FreeFiles {
     }
 
     /** There is no room for that use. */
-    static final class FullException extends IOException {
+    public static final class FullException extends IOException {
         private static final long serialVersionUID = 1;
 
-        FullException() {
+        public FullException() {
             super("the disk is full: trim the log, set retention.bytes or add brokers");
         }
     }
@@ -69,6 +71,7 @@ public final class FreeFiles {
         this.reservedBytes = settings.get(StoreSettings.RESERVED_BYTES);
         int segmentBytes = SegmentWriter.segmentBytes(settings, Kind.BATCHES);
         this.marginBytes = Math.min(MAX_MARGIN_BYTES, segmentBytes / 2);
+        this.mostUsedFiles = Math.min(MAX_USED_FILES, settings.get(StoreSettings.RETENTION_BYTES) / 16 / segmentBytes);
     }
 
     synchronized void skipNumber(long number) {
@@ -159,15 +162,13 @@ public final class FreeFiles {
         }
     }
 
-    /** Throws {@link FullException} unless so many bytes would leave publishers room beyond the reserve. It claims nothing. */
-    void requireSpare(long bytes) throws IOException {
+    /** Whether so many more bytes would leave publishers room beyond the reserve. It claims nothing. */
+    boolean hasSpare(long bytes) throws IOException {
         long reusableBytes;
         synchronized (this) {
             reusableBytes = used.stream().mapToLong(Free::bytes).sum();
         }
-        if (disk.freeBytes() + reusableBytes - bytes < reservedBytes + 2 * marginBytes) {
-            throw new FullException();
-        }
+        return disk.freeBytes() + reusableBytes - bytes >= reservedBytes + 2 * marginBytes;
     }
 
     void delete(Free free) {
@@ -228,7 +229,7 @@ public final class FreeFiles {
         }
         long keepNs = nowNs - reusedNs < IDLE_NS ? KEEP_NS : IDLE_NS;
         boolean unwanted =
-                !used.isEmpty() && (used.size() > MAX_USED_FILES || nowNs - used.getFirst().sinceNs > keepNs);
+                !used.isEmpty() && (used.size() > mostUsedFiles || nowNs - used.getFirst().sinceNs > keepNs);
         return unwanted ? used.removeFirst() : null;
     }
 

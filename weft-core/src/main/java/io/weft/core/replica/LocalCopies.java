@@ -340,9 +340,9 @@ public final class LocalCopies {
         probe.runIfDoubted();
     }
 
-    /** Fails unless so many more bytes would leave publishers room. */
-    public void requireSpare(long bytes) throws IOException {
-        freeFiles.requireSpare(bytes);
+    /** Whether so many more bytes would leave publishers room. */
+    public boolean hasSpare(long bytes) throws IOException {
+        return freeFiles.hasSpare(bytes);
     }
 
     public DiskProbe probe() {

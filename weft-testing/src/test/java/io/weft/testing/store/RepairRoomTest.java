@@ -1,5 +1,6 @@
 package io.weft.testing.store;
 
+import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.protocol.front.Status;
@@ -52,6 +53,23 @@ class RepairRoomTest {
         Status.Report report = filled.cluster.status();
         assertThat((report.end() - report.start()) * FilledCluster.MESSAGE_BYTES)
                 .isBetween(1L << 20, 2L << 20);
+    }
+
+    /** The disks would hold a log at its limit, but not with the lost broker's copies besides. */
+    @Test
+    void copiesBeyondTheLimitGiveWayToPublishers() {
+        FilledCluster filled = even("4MiB");
+        BROKERS.forEach(node -> filled.disk(node).setCapacity(RESERVE + (5 << 20)));
+        filled.destroy(6);
+        filled.run(5);
+        filled.cluster.awaitStatus("all is repaired", report -> report.underReplicatedSegments() == 0);
+
+        for (int i = 0; i < 80; i++) {
+            filled.publish(10).cluster.world().run(ofMillis(100));
+        }
+
+        Status.Report report = filled.cluster.status();
+        assertThat((report.end() - report.start()) * FilledCluster.MESSAGE_BYTES).isGreaterThan(3L << 20);
     }
 
     @Test
