@@ -1,6 +1,5 @@
 package io.weft.core;
 
-import io.weft.core.repair.PublishersRoom;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.weft.core.cluster.Agent;
@@ -13,6 +12,7 @@ import io.weft.core.repair.CopyChecker;
 import io.weft.core.repair.CopyManager;
 import io.weft.core.repair.CopyOfferer;
 import io.weft.core.repair.DiskWatch;
+import io.weft.core.repair.PublishersRoom;
 import io.weft.core.repair.Repairer;
 import io.weft.core.repair.Scrubber;
 import io.weft.core.replica.AppendLane;

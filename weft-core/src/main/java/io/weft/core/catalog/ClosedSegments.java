@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClosedSegments {
     private static final int PAGE_BITS = 8;
-    private static final long PAGE_BYTES = 21 << PAGE_BITS;
+    private static final long PAGE_BYTES = 19 << PAGE_BITS;
+    private static final long HOLDER_BITS_BYTES = Short.BYTES << PAGE_BITS;
 
     /** Its places in a heap and in its holders, with room to grow, and its encoding. */
     private static final long ROW_BYTES = 48;
@@ -46,6 +47,7 @@ final class ClosedSegments {
     private final LongHeapPriorityQueue[] byMark = new LongHeapPriorityQueue[KINDS.length];
     private final Int2LongOpenHashMap batchBytes = new Int2LongOpenHashMap();
     private final Int2LongOpenHashMap uncountedBytes = new Int2LongOpenHashMap();
+    private int pagesWithBits;
 
     private static final class Page {
         final long[] marks = new long[1 << PAGE_BITS];
@@ -53,12 +55,16 @@ final class ClosedSegments {
         final byte[] kinds = new byte[1 << PAGE_BITS];
         final byte[] lanes = new byte[1 << PAGE_BITS];
         final @Nullable Holders[] holders = new Holders[1 << PAGE_BITS];
-        /** The {@link Holder#bits} of a row's holders, from the lowest node up. */
-        final short[] holderBits = new short[1 << PAGE_BITS];
+        /** The {@link Holder#bits} of a row's holders, from the lowest node up. Most pages have none. */
+        short @Nullable [] holderBits;
 
         int rows;
         /** The page as the last snapshot holds it, unless it has changed since. */
         byte @Nullable [] encoded;
+
+        int holderBits(int row) {
+            return holderBits == null ? 0 : holderBits[row];
+        }
     }
 
     ClosedSegments() {
@@ -73,7 +79,7 @@ final class ClosedSegments {
     /** About what it takes on the heap, with the last snapshot. */
     long memoryBytes() {
         long rows = Arrays.stream(byMark).mapToLong(LongHeapPriorityQueue::size).sum();
-        return pages.size() * PAGE_BYTES + rows * ROW_BYTES;
+        return pages.size() * PAGE_BYTES + pagesWithBits * HOLDER_BITS_BYTES + rows * ROW_BYTES;
     }
 
     void add(Closed segment, IntList nodes) {
@@ -113,7 +119,7 @@ final class ClosedSegments {
         IntList nodes = Objects.requireNonNull(page.holders[row(segment)]).nodes;
         List<Holder> holders = new ArrayList<>();
         for (int i = 0; i < nodes.size(); i++) {
-            holders.add(Holder.of(nodes.getInt(i), page.holderBits[row(segment)] >> (i * Holder.BITS)));
+            holders.add(Holder.of(nodes.getInt(i), page.holderBits(row(segment)) >> (i * Holder.BITS)));
         }
         return holders;
     }
@@ -149,7 +155,7 @@ final class ClosedSegments {
     private void drop(long segment) {
         unlist(segment);
         if (--page(segment).rows == 0) {
-            pages.remove(pageNumber(segment));
+            pagesWithBits -= pages.remove(pageNumber(segment)).holderBits == null ? 0 : 1;
         }
     }
 
@@ -219,10 +225,10 @@ final class ClosedSegments {
             Holders holders = page.holders[row];
             if (holders != null) {
                 out.writeByte(row).writeByte(page.lanes[row]);
-                if (page.holderBits[row] == 0) {
+                if (page.holderBits(row) == 0) {
                     out.writeByte(page.kinds[row]);
                 } else {
-                    out.writeByte(page.kinds[row] | HAS_BITS).writeShort(page.holderBits[row]);
+                    out.writeByte(page.kinds[row] | HAS_BITS).writeShort(page.holderBits(row));
                 }
                 out.writeInt(page.lengths[row]).writeLong(page.marks[row]);
                 int place = named.indexOf(holders);
@@ -239,6 +245,7 @@ final class ClosedSegments {
 
     void load(ByteBuf in) {
         pages.clear();
+        pagesWithBits = 0;
         groups.clear();
         batchBytes.clear();
         uncountedBytes.clear();
@@ -282,7 +289,13 @@ final class ClosedSegments {
         holders.add(segment);
         Page page = page(segment);
         page.holders[row(segment)] = holders;
-        page.holderBits[row(segment)] = (short) holderBits;
+        if (page.holderBits == null && holderBits != 0) {
+            page.holderBits = new short[1 << PAGE_BITS];
+            pagesWithBits++;
+        }
+        if (page.holderBits != null) {
+            page.holderBits[row(segment)] = (short) holderBits;
+        }
         page.encoded = null;
         count(segment, 1);
     }

@@ -56,7 +56,12 @@ final class Copies {
     /** The latest turn that was taken from a node, and whether that incarnation has taken its inventory. */
     private record Standing(long incarnation, long turn, boolean inventoried) {}
 
-    Copies(RootState root, ClosedSegments closed, UnclosedSegments unclosed, Retention retention, UncountedCopies uncounted) {
+    Copies(
+            RootState root,
+            ClosedSegments closed,
+            UnclosedSegments unclosed,
+            Retention retention,
+            UncountedCopies uncounted) {
         this.root = root;
         this.closed = closed;
         this.unclosed = unclosed;

@@ -1,7 +1,7 @@
 package io.weft.core.catalog;
 
-import io.weft.core.catalog.CatalogMessages.CountCopies;
 import io.weft.core.catalog.CatalogMessages.Closed;
+import io.weft.core.catalog.CatalogMessages.CountCopies;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Setting;
 import io.weft.core.root.Requests;
@@ -61,7 +61,8 @@ final class UncountedCopies {
             }
             List<Holder> holders = closed.holdersInFull(segment);
             if (holders.stream().anyMatch(holder -> holder.node() == node && holder.uncounted())) {
-                holders.replaceAll(holder -> holder.node() == node ? new Holder(node, holder.standIn(), false) : holder);
+                holders.replaceAll(
+                        holder -> holder.node() == node ? new Holder(node, holder.standIn(), false) : holder);
                 closed.setHolders(segment, holders);
             }
         }

@@ -39,7 +39,8 @@ public final class PublishersRoom {
         SettingsInForce.follow(
                 cluster,
                 settings,
-                inForce -> limitBytes = StoreSettings.retentionBytes(inForce, cluster.self().id()));
+                inForce -> limitBytes =
+                        StoreSettings.retentionBytes(inForce, cluster.self().id()));
         check();
     }
 
@@ -56,12 +57,12 @@ public final class PublishersRoom {
                         checkAfter(TICK_NS);
                     } else {
                         cluster.askRoot(
-                        new CountCopies(cluster.self().id()),
-                        done -> checkAfter(AFTER_ASKING_NS),
-                failure -> checkAfter(AFTER_ASKING_NS));
-}
-},
-failure -> checkAfter(TICK_NS));
+                                new CountCopies(cluster.self().id()),
+                                done -> checkAfter(AFTER_ASKING_NS),
+                                failure -> checkAfter(AFTER_ASKING_NS));
+                    }
+                },
+                failure -> checkAfter(TICK_NS));
     }
 
     private void checkAfter(long delayNs) {

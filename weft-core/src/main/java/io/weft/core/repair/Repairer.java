@@ -1,6 +1,5 @@
 package io.weft.core.repair;
 
-import io.weft.core.replica.FreeFiles;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.Closed;
@@ -13,6 +12,7 @@ import io.weft.core.host.Host;
 import io.weft.core.replica.AppendLane;
 import io.weft.core.replica.Copy;
 import io.weft.core.replica.DiskLoops;
+import io.weft.core.replica.FreeFiles;
 import io.weft.core.replica.FreeFiles.Use;
 import io.weft.core.replica.LocalCopies;
 import io.weft.core.replica.SegmentFiles;
@@ -123,7 +123,8 @@ public final class Repairer {
 
         /** A copy that replaces a damaged one here takes no more room in the end, so it may use the reserve meanwhile. */
         private Copy create(long heldBytes) throws IOException {
-            if (!localCopies.has(segment.id()) && !localCopies.hasSpare(segment.length() + heldBytes / PublishersRoom.SHARE)) {
+            if (!localCopies.has(segment.id())
+                    && !localCopies.hasSpare(segment.length() + heldBytes / PublishersRoom.SHARE)) {
                 throw new FreeFiles.FullException();
             }
             return localCopies.create(segment.id(), use, true);

@@ -228,8 +228,7 @@ public final class FreeFiles {
             reusedNs = nowNs;
         }
         long keepNs = nowNs - reusedNs < IDLE_NS ? KEEP_NS : IDLE_NS;
-        boolean unwanted =
-                !used.isEmpty() && (used.size() > mostUsedFiles || nowNs - used.getFirst().sinceNs > keepNs);
+        boolean unwanted = !used.isEmpty() && (used.size() > mostUsedFiles || nowNs - used.getFirst().sinceNs > keepNs);
         return unwanted ? used.removeFirst() : null;
     }
 

@@ -69,7 +69,8 @@ class RepairRoomTest {
         }
 
         Status.Report report = filled.cluster.status();
-        assertThat((report.end() - report.start()) * FilledCluster.MESSAGE_BYTES).isGreaterThan(3L << 20);
+        assertThat((report.end() - report.start()) * FilledCluster.MESSAGE_BYTES)
+                .isGreaterThan(3L << 20);
     }
 
     @Test
