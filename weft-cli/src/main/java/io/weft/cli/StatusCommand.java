@@ -1,5 +1,6 @@
 package io.weft.cli;
 
+import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.weft.cli.common.Caller;
 import io.weft.cli.common.Output;
@@ -98,12 +99,17 @@ final class StatusCommand implements Callable<Integer> {
         System.out.println("Cluster " + report.clusterId() + ", f = " + report.faults() + ": "
                 + (report.ready() ? "ready" : "not ready: " + report.waitingFor()));
         if (report.rootLeader() != 0 && report.survives() < report.faults()) {
+            List<String> machines = report.nodes().stream()
+                    .filter(Status.Node::voter)
+                    .map(Status.Node::machine)
+                    .toList();
             System.out.printf(
-                    "Failures that it survives: only %d, since f = %d takes %d root voters and it has %d%n",
+                    "Failures that it survives: only %d. f = %d takes %d root voters on as many machines, and it has %d on %d%n",
                     report.survives(),
                     report.faults(),
                     2 * report.faults() + 1,
-                    report.nodes().stream().filter(Status.Node::voter).count());
+                    machines.size(),
+                    Set.copyOf(machines).size());
         }
         if (report.rootLeader() != 0) {
             System.out.printf(

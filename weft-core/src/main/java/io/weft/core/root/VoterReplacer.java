@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import java.util.Optional;
 import io.weft.core.cluster.Member;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.Consensus.Voter;
@@ -10,9 +11,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** The leader's work on voters: a spare takes the place of one that has stayed dead, or that the operator has drained. */
+/**
+ * The leader's work on voters: a spare takes the place of one that has stayed dead, that the operator has drained, or that shares
+ * a machine or a rack which the spare does not. Only a drain ever leaves more voters on one machine than before, since a machine
+ * that has a majority acknowledges entries that nobody else has.
+ */
 final class VoterReplacer {
     private static final long TICK_NS = 500_000_000L;
+
+    /** With how many other voters a node shares its machine, and its rack. Machines count first. */
+    private record Crowding(int machine, int rack) implements Comparable<Crowding> {
+        @Override
+        public int compareTo(Crowding other) {
+            return machine != other.machine ? Integer.compare(machine, other.machine) : Integer.compare(rack, other.rack);
+        }
+    }
+
+    /** A voter, the best spare for it, and how crowded each is among the other voters. */
+    private record Move(int node, Member spare, Crowding before, Crowding after) {}
 
     private final Leadership leadership;
     private final RootState state;
@@ -42,11 +58,19 @@ final class VoterReplacer {
         List<Integer> voters = consensus.voters().stream().map(Voter::node).toList();
         downSinceNs.keySet().removeIf(node -> !voters.contains(node) || isUp(node));
         voters.stream().filter(node -> !isUp(node)).forEach(node -> downSinceNs.putIfAbsent(node, nowNs));
+        boolean isWhole = downSinceNs.isEmpty() && state.view().hasFormat(3);
         voters.stream()
-                .filter(node ->
-                        members.isDrained(node) || nowNs - downSinceNs.getOrDefault(node, nowNs) >= replaceAfterNs)
-                .min(Comparator.comparing(this::isUp))
-                .ifPresent(node -> replace(node, voters));
+                .flatMap(node -> bestMove(node, voters).stream())
+                .filter(move -> isDue(move, nowNs) || (isWhole && move.after.compareTo(move.before) < 0))
+                .min(Comparator.comparing((Move move) -> isUp(move.node))
+                        .thenComparing(move -> !members.isDrained(move.node))
+                        .thenComparing(move -> move.node == consensus.leader()))
+                .ifPresent(move -> make(move, voters.size()));
+    }
+
+    private boolean isDue(Move move, long nowNs) {
+        boolean isDead = downSinceNs.containsKey(move.node) && nowNs - downSinceNs.get(move.node) >= replaceAfterNs;
+        return members.isDrained(move.node) || (isDead && move.after.machine <= move.before.machine);
     }
 
     /** A node that has come back without the root role is as good as dead. */
@@ -55,23 +79,37 @@ final class VoterReplacer {
         return member != null && member.up() && member.has(Role.ROOT);
     }
 
-    private void replace(int node, List<Integer> voters) {
+    private Optional<Move> bestMove(int node, List<Integer> voters) {
         Map<Integer, Member> all = state.view().members();
         List<Member> staying = voters.stream()
                 .filter(voter -> voter != node)
                 .map(all::get)
                 .filter(Objects::nonNull)
                 .toList();
-        Member spare = all.values().stream()
+        Member old = all.get(node);
+        // A first voter that has never joined may be anywhere.
+        Crowding before = old == null ? new Crowding(staying.size(), staying.size()) : crowding(old, staying);
+        return all.values().stream()
                 .filter(member -> member.takes(Role.ROOT) && !voters.contains(member.id()))
-                .min(Comparator.comparingInt(member -> staying.stream()
-                        .mapToInt(voter -> ShardPlacement.closeness(voter, member))
-                        .sum()))
-                .orElse(null);
-        if (spare != null && node == consensus.leader() && voters.size() > 1) {
+                .map(spare -> new Move(node, spare, before, crowding(spare, staying)))
+                .min(Comparator.comparing(Move::after));
+    }
+
+    private static Crowding crowding(Member member, List<Member> others) {
+        return new Crowding(
+                (int) others.stream()
+                        .filter(other -> other.machine().equals(member.machine()))
+                        .count(),
+                (int) others.stream()
+                        .filter(other -> other.rack().equals(member.rack()))
+                        .count());
+    }
+
+    private void make(Move move, int voters) {
+        if (move.node == consensus.leader() && voters > 1) {
             consensus.handOver(done -> {});
-        } else if (spare != null) {
-            consensus.replaceVoter(node, new Voter(spare.id(), spare.address()));
+        } else {
+            consensus.replaceVoter(move.node, new Voter(move.spare.id(), move.spare.address()));
         }
     }
 }
