@@ -1,5 +1,6 @@
 package io.weft.core;
 
+import io.weft.core.consensus.Consensus;
 import io.weft.core.access.Authenticator;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
@@ -172,7 +173,11 @@ public final class Node {
     private Root startRoot(SummaryService summaries) {
         Root root = new Root(host, agent);
         root.addAll(each -> addParts(each, summaries));
-        root.start(machine -> RaftConsensus.start(host, root.loop(), machine));
+        root.start(machine -> {
+            Consensus consensus = RaftConsensus.start(host, root.loop(), machine);
+            agent.onJoined(root.loop(), consensus::onJoined);
+            return consensus;
+        });
         return root;
     }
 

@@ -1,5 +1,6 @@
 package io.weft.core.consensus;
 
+import io.weft.core.cluster.Cluster;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.ClusterView;
 import java.util.List;
@@ -31,6 +32,9 @@ public interface Consensus {
     void barrier(Consumer<Boolean> onDone);
 
     List<Voter> voters();
+
+    /** This node has joined its cluster, which therefore has a log, and whose leader the seeds may not lead to. */
+    void onJoined(Cluster cluster);
 
     /** Says what this voter waits for before it takes part, or is empty. */
     String waitingFor();

@@ -2,6 +2,8 @@ package io.weft.core.consensus;
 
 import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
+import io.weft.protocol.net.Endpoint;
+import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.VoterSearch;
 import io.weft.core.consensus.Messages.Admitted;
 import io.weft.core.consensus.Messages.Envelope;
@@ -63,6 +65,7 @@ public final class RaftConsensus implements Consensus {
     private final Replica.Owner owner = new Lifecycle();
     private @Nullable Restart restart;
     private @Nullable Replica replica;
+    private @Nullable Cluster joined;
 
     /** The image that is being written, between a restart and its replica or between two replicas. */
     private @Nullable Image starting;
@@ -152,6 +155,7 @@ public final class RaftConsensus implements Consensus {
             run(image, identity, null);
         });
         boot = restart.standing().boot();
+        suggestLeader();
     }
 
     private void run(Image image, Identity identity, @Nullable Identity votedFor) {
@@ -219,7 +223,7 @@ public final class RaftConsensus implements Consensus {
     }
 
     private void onDeclare(NewLog.Declare declare, Reply<Done> reply) {
-        Failure refusal = restart == null ? NewLog.EXISTS : restart.declareNew();
+        Failure refusal = restart == null || joined != null ? NewLog.EXISTS : restart.declareNew();
         if (refusal == null) {
             reply.send(new Done());
         } else {
@@ -286,6 +290,20 @@ public final class RaftConsensus implements Consensus {
         Leader leader = leading();
         if (leader == null || !leader.barrier(onDone)) {
             context.loop().execute(() -> onDone.accept(false));
+        }
+    }
+
+    @Override
+    public void onJoined(Cluster cluster) {
+        joined = cluster;
+        cluster.onChange(this::suggestLeader);
+        suggestLeader();
+    }
+
+    private void suggestLeader() {
+        Endpoint leader = joined == null ? null : joined.rootLeader();
+        if (restart != null && leader != null) {
+            restart.suggest(leader.address());
         }
     }
 

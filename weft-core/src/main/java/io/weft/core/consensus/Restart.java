@@ -95,6 +95,7 @@ final class Restart {
 
     private Loop.@Nullable Timer asleep;
     private String waitingFor = "the other root voters to answer";
+    private String suggested = "";
     private boolean lost;
     private boolean isRosterFresh;
     private boolean searching;
@@ -166,6 +167,18 @@ final class Restart {
             return;
         }
         contacts.put(node, address);
+        wake();
+    }
+
+    /** The rest of this node has heard of a leader. A spare that has its roster lets it be, since there may be hundreds. */
+    void suggest(String address) {
+        if (!isRosterFresh && !address.equals(suggested)) {
+            wake();
+        }
+        suggested = address;
+    }
+
+    private void wake() {
         naps.reset();
         if (asleep != null) {
             asleep.cancel();
@@ -380,6 +393,7 @@ final class Restart {
             if (latest != null) {
                 latest.members().all().forEach(member -> addresses.add(member.address()));
             }
+            addresses.add(suggested);
             addresses.remove(self.address());
             addresses.remove("");
             addresses.forEach(this::ask);

@@ -3,6 +3,8 @@ package io.weft.testing.recovery;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
+import io.weft.core.consensus.NewLog;
 import io.weft.client.Admin;
 import io.weft.client.Weft;
 import io.weft.core.recovery.Backup;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
 /** Whole clusters whose voters are no longer their seeds. */
 class VoterChangesTest {
     private static final String ALL_ROLES = "broker,sequencer,root";
+    private static final List<Integer> SEEDS = List.of(1, 2, 3);
 
     @Test
     void aRestoredClusterStarts() throws IOException {
@@ -76,6 +79,54 @@ class VoterChangesTest {
 
         awaitVoters(cluster, List.of(2));
         assertThat(publish(cluster)).isEqualTo(end + 1);
+    }
+
+    @Test
+    void seedsThatHaveRetiredAndLostTheirDisksRefuseANewLog() {
+        SimCluster cluster = withRetiredSeeds();
+        for (int id : SEEDS) {
+            cluster.stop(id);
+            cluster.machine(id).disk().wipe();
+            cluster.start(id);
+            cluster.awaitHealthy();
+        }
+        for (int id : SEEDS) {
+            cluster.stop(id);
+            cluster.start(id);
+            cluster.awaitHealthy();
+        }
+        CompletableFuture<String> answer = new CompletableFuture<>();
+        NewLog.declare(
+                cluster.clientMachine("operator").newLoop(),
+                SEEDS.stream().map(id -> cluster.machine(id).address()).toList(),
+                ofSeconds(5).toNanos(),
+                () -> answer.complete("accepted"),
+                refusal -> answer.complete(refusal.message()));
+
+        assertThat(cluster.await(answer)).contains("has formed already");
+    }
+
+    @Test
+    void aSpareWhoseSeedsHaveNoRootRoleStillLearnsWhoVotes() {
+        SimCluster cluster = withRetiredSeeds();
+        for (int id : SEEDS) {
+            cluster.stop(id);
+            cluster.machine(id).disk().wipe();
+            cluster.set(id, "roles", id == 3 ? ALL_ROLES : "broker").start(id);
+            cluster.awaitHealthy();
+        }
+        cluster.world().run(ofSeconds(1));
+
+        assertThat(cluster.machine(3).disk().paths()).anyMatch(path -> path.endsWith("raft/roster"));
+    }
+
+    private static SimCluster withRetiredSeeds() {
+        SimCluster cluster = new SimCluster(1, 1);
+        SEEDS.forEach(seed -> cluster.addNode(ALL_ROLES));
+        Admin admin = cluster.start().client("drainer").admin();
+        SEEDS.forEach(id -> cluster.await(admin.drain(id)));
+        awaitVoters(cluster, List.of(4, 5, 6));
+        return cluster;
     }
 
     private static SimCluster withVoters345() {
