@@ -16,8 +16,8 @@ best log's witnesses waits for the roster's voters.
 all along. `spec/succession.pml` fails with `NO_ROSTER`.
 
 **Cost** A new small file, `root/raft/roster`, on spares, which older releases ignore. A roster travels as a log's summary with term 0, so
-an older voter also waits for its members. A spare's question to the leader, every 10 s, now costs one round of beats. After a cold start a
-spare may take a second or two longer than the voters to store its roster, and status does not show that. Reasoned, not measured.
+an older voter also waits for its members. A spare's question to the leader, every 10 s, now costs one round of beats. A spare stores its roster about when its node joins, and status does not wait for
+that. Reasoned, not measured.
 
 **Tried and failed** Weighed and not built: a copy of the whole log on every spare, which hundreds of nodes would fetch from the leader at
 once. Refreshing only a log that is missing or names the node is not enough either: a disk can go back to before the node was a voter.

@@ -1,6 +1,5 @@
 package io.weft.cli;
 
-import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.weft.cli.common.Caller;
 import io.weft.cli.common.Output;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;

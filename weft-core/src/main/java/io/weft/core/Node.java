@@ -1,6 +1,5 @@
 package io.weft.core;
 
-import io.weft.core.consensus.Consensus;
 import io.weft.core.access.Authenticator;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
@@ -16,6 +15,7 @@ import io.weft.core.cluster.Health;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.NodeAgent;
 import io.weft.core.cluster.Upgrade;
+import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.RaftConsensus;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.group.Coordinator;

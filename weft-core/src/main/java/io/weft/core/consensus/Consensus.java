@@ -1,7 +1,7 @@
 package io.weft.core.consensus;
 
-import io.weft.core.cluster.Cluster;
 import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterView;
 import java.util.List;
 import java.util.function.Consumer;

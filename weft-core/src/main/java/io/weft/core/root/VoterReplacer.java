@@ -1,6 +1,5 @@
 package io.weft.core.root;
 
-import java.util.Optional;
 import io.weft.core.cluster.Member;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.Consensus.Voter;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * The leader's work on voters: a spare takes the place of one that has stayed dead, that the operator has drained, or that shares
@@ -23,7 +23,9 @@ final class VoterReplacer {
     private record Crowding(int machine, int rack) implements Comparable<Crowding> {
         @Override
         public int compareTo(Crowding other) {
-            return machine != other.machine ? Integer.compare(machine, other.machine) : Integer.compare(rack, other.rack);
+            return machine != other.machine
+                    ? Integer.compare(machine, other.machine)
+                    : Integer.compare(rack, other.rack);
         }
     }
 

@@ -1,11 +1,11 @@
 package io.weft.protocol.front;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.Collection;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Asks any node how the cluster is. It answers from the moment that it listens, also while there is no leader. */
 @Tag(0x9432BC12)

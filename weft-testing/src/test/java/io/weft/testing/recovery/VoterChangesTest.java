@@ -3,10 +3,9 @@ package io.weft.testing.recovery;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.CompletableFuture;
-import io.weft.core.consensus.NewLog;
 import io.weft.client.Admin;
 import io.weft.client.Weft;
+import io.weft.core.consensus.NewLog;
 import io.weft.core.recovery.Backup;
 import io.weft.core.recovery.BackupFolder;
 import io.weft.core.recovery.Restore;
@@ -16,6 +15,7 @@ import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Whole clusters whose voters are no longer their seeds. */
