@@ -9,6 +9,7 @@ import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the publishers, readers and admin calls of one loop share: the cluster's topology, and a way to ask any node. All
@@ -20,12 +21,22 @@ public final class ClientContext {
     private static final long REFRESH_TIMEOUT_NS = 5_000_000_000L;
     private static final long SEARCH_NS = 1_500_000_000L;
 
+    /**
+     * An idle client asks again after this long for each server, so that they cannot all be replaced unseen. What that costs a
+     * server does not grow with the cluster.
+     */
+    private static final long WATCH_NS_A_SERVER = 1_000_000_000L;
+
+    private static final int LEAST_WATCHED = 3;
+
     private final Loop loop;
     private final Binding binding;
     private final FrontCalls calls;
     private final FrontCalls summaryCalls;
     private final List<Runnable> listeners = new ArrayList<>();
     private Topology topology = new Topology(-1, List.of());
+    private Loop.@Nullable Timer watch;
+    private boolean closed;
     private boolean refreshing;
     private boolean disputed;
     private boolean searching;
@@ -117,6 +128,8 @@ public final class ClientContext {
     }
 
     private void close(Failure cause) {
+        closed = true;
+        watchServers();
         calls.close(cause);
         summaryCalls.close(cause);
     }
@@ -139,7 +152,16 @@ public final class ClientContext {
 
     private void refreshed() {
         refreshing = false;
+        watchServers();
         nextRefreshNs = loop.nowNs() + REFRESH_PAUSE_NS + loop.random().nextLong(REFRESH_PAUSE_NS);
+    }
+
+    private void watchServers() {
+        if (watch != null) {
+            watch.cancel();
+        }
+        long pauseNs = Math.max(LEAST_WATCHED, topology.servers().size()) * WATCH_NS_A_SERVER;
+        watch = closed ? null : loop.schedule(pauseNs, this::refresh);
     }
 
     private Topology learn(Topology described) {
@@ -149,14 +171,17 @@ public final class ClientContext {
         }
         boolean changed = !described.servers().equals(topology.servers());
         topology = described;
+        watchServers();
         if (disputed && !changed) {
             // A node that is cut off from the rest goes on describing what it last knew.
             calls.tryAnotherNode();
         }
         disputed = false;
         if (changed) {
-            List<String> addresses =
-                    described.servers().stream().map(Describe.Server::address).toList();
+            List<String> addresses = described.servers().stream()
+                    .map(Describe.Server::address)
+                    .distinct()
+                    .toList();
             calls.setServers(addresses);
             summaryCalls.setServers(addresses);
             List.copyOf(listeners).forEach(Runnable::run);

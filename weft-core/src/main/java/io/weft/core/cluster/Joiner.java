@@ -5,6 +5,8 @@ import io.weft.core.cluster.MemberMessages.Joined;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
+import io.weft.protocol.admin.SettingsMessages.ListSettings;
+import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
@@ -155,15 +157,38 @@ final class Joiner {
         onJoined.accept(joined);
     }
 
-    /** An id that is up elsewhere may belong to this node's last process, which will soon be declared dead. */
     private void onRefused(Failure failure, Cluster cluster) {
         if (failure.equals(Upgrade.OUTDATED) && !Upgrade.hasMark(process, Upgrade.NEWEST_FORMAT)) {
             process = Upgrade.marked(process, Upgrade.NEWEST_FORMAT);
             joinAfter(0, cluster);
         } else if (failure.isPassing() || (failure.code() == Failure.Code.FENCED && ++refusals < PATIENCE)) {
             joinAfter(2 * timeoutNs, cluster);
+        } else if (failure.code() == Failure.Code.FENCED) {
+            outwaitLastProcess(failure, cluster);
         } else {
-            host.halt("cannot join the cluster: " + failure.message());
+            giveUp(failure);
         }
+    }
+
+    /** An id that is up elsewhere may belong to this node's last process, which the cluster's timeout declares dead, and not this file's. */
+    private void outwaitLastProcess(Failure refusal, Cluster cluster) {
+        cluster.askRoot(
+                new ListSettings(),
+                all -> {
+                    Settings inForce = new SettingsInForce(all.settings().stream()
+                                    .map(setting -> new SettingText(setting.key(), setting.value()))
+                                    .toList())
+                            .over(host.settings());
+                    if (refusals * timeoutNs < PATIENCE * inForce.get(ClusterSettings.FAILURE_TIMEOUT)) {
+                        joinAfter(2 * timeoutNs, cluster);
+                    } else {
+                        giveUp(refusal);
+                    }
+                },
+                failure -> giveUp(refusal));
+    }
+
+    private void giveUp(Failure refusal) {
+        host.halt("cannot join the cluster: " + refusal.message());
     }
 }

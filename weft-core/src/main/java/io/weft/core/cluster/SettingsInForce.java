@@ -21,13 +21,14 @@ public record SettingsInForce(List<SettingText> values) {
     /** A node's own settings, with the cluster's in their place wherever it has a value. */
     public static Settings over(Settings own, ClusterView view) {
         SettingsInForce fact = view.fact(SettingsInForce.class);
-        if (fact == null) {
-            return own;
-        }
-        Map<String, String> values = new HashMap<>(own.values());
+        return fact == null ? own : fact.over(own);
+    }
+
+    Settings over(Settings own) {
+        Map<String, String> merged = new HashMap<>(own.values());
         // Release 0.2 took M for minutes, and may have stored it.
-        fact.values.forEach(value -> values.put(value.key(), value.value().replaceFirst("M$", "m")));
-        return new Settings(values);
+        values.forEach(value -> merged.put(value.key(), value.value().replaceFirst("M$", "m")));
+        return new Settings(merged);
     }
 
     /** Gives a listener the settings in force, now and after each change. It stays for as long as the loop does. */

@@ -1,6 +1,7 @@
 package io.weft.core.index;
 
 import io.weft.core.epoch.Epoch;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.segment.Fetcher;
 import java.util.List;
 
@@ -8,8 +9,8 @@ import java.util.List;
 final class Archive {
     private final RecordCache<ArchiveRecord> records;
 
-    Archive(Fetcher fetcher, long cacheBytes, Runnable onProgress) {
-        records = new RecordCache<>(fetcher, cacheBytes, ArchiveRecord::decode, record -> {}, onProgress);
+    Archive(Loop loop, Fetcher fetcher, long cacheBytes, Runnable onProgress) {
+        records = new RecordCache<>(loop, fetcher, cacheBytes, ArchiveRecord::decode, record -> {}, onProgress);
     }
 
     /** Finds the first epoch that reaches a value. One of the spans must reach it. */

@@ -56,7 +56,7 @@ final class Archiver {
         this.sessions = new Sessions(cluster.loop(), new Routes());
         this.aloneUntilNs = cluster.loop().nowNs();
         this.fetcher = new Fetcher(cluster.loop(), cluster::askRoot);
-        this.archive = new Archive(fetcher, 8L * BLOCK_BYTES, this::trim);
+        this.archive = new Archive(cluster.loop(), fetcher, 8L * BLOCK_BYTES, this::trim);
     }
 
     void start() {

@@ -46,8 +46,8 @@ final class Epochs {
             onProgress.run();
         });
         Fetcher fetcher = new Fetcher(cluster.loop(), places);
-        this.archive = new Archive(fetcher, cacheBytes, onProgress);
-        this.slices = new RecordCache<>(fetcher, cacheBytes, this::keep, ByteBuf::release, onProgress);
+        this.archive = new Archive(cluster.loop(), fetcher, cacheBytes, onProgress);
+        this.slices = new RecordCache<>(cluster.loop(), fetcher, cacheBytes, this::keep, ByteBuf::release, onProgress);
     }
 
     /** Drops the oldest quarter of the window once it is full, unless there is no archive to find them in. */

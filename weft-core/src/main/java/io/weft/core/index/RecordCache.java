@@ -1,9 +1,11 @@
 package io.weft.core.index;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.wire.Failure;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decoded records of segments, fetched once however many ask. The least recently used go when it is full. */
 final class RecordCache<T> {
+    private static final long RETRY_NS = 200_000_000;
+
+    private final Loop loop;
     private final Fetcher fetcher;
     private final long mostBytes;
     private final Function<ByteBuf, T> decode;
@@ -26,7 +31,13 @@ final class RecordCache<T> {
 
     /** {@code decode} borrows a payload. {@code onProgress} runs after each fetch, while its record is sure to be here. */
     RecordCache(
-            Fetcher fetcher, long mostBytes, Function<ByteBuf, T> decode, Consumer<T> onDropped, Runnable onProgress) {
+            Loop loop,
+            Fetcher fetcher,
+            long mostBytes,
+            Function<ByteBuf, T> decode,
+            Consumer<T> onDropped,
+            Runnable onProgress) {
+        this.loop = loop;
         this.fetcher = fetcher;
         this.mostBytes = mostBytes;
         this.decode = decode;
@@ -42,9 +53,21 @@ final class RecordCache<T> {
             fetcher.fetch(
                     ref,
                     record -> put(ref, Optional.of(decode.apply(record.slice().skipBytes(Records.HEADER_BYTES)))),
-                    failure -> put(ref, Optional.empty()));
+                    failure -> onFailure(ref, failure));
         }
         return known == null ? null : known.orElse(null);
+    }
+
+    /** Only the root's word makes a record trimmed. After any other failure the next look fetches it again. */
+    private void onFailure(RecordRef ref, Failure failure) {
+        if (failure.code() == Failure.Code.TRIMMED) {
+            put(ref, Optional.empty());
+        } else {
+            loop.schedule(RETRY_NS, () -> {
+                underWay.remove(ref);
+                onProgress.run();
+            });
+        }
     }
 
     boolean isTrimmed(RecordRef ref) {

@@ -90,7 +90,21 @@ final class Members implements RootPart {
     /** A process learns the cluster's format from this refusal, so it must not cost a commit. */
     @Override
     public @Nullable Failure admit(Request<?> command) {
-        return command instanceof Join join && !hasOurMark(join) ? Upgrade.OUTDATED : null;
+        if (!(command instanceof Join join)) {
+            return null;
+        }
+        return hasOurMark(join) ? refusalOfAddress(join.node()) : Upgrade.OUTDATED;
+    }
+
+    /** It passes, since a member that has lost its address to this node will be declared dead. */
+    private @Nullable Failure refusalOfAddress(Member node) {
+        return machine.view().members().values().stream()
+                .filter(other ->
+                        other.up() && other.id() != node.id() && other.address().equals(node.address()))
+                .map(other -> new Failure(
+                        Failure.Code.UNAVAILABLE, "node " + other.id() + " has the address " + node.address()))
+                .findAny()
+                .orElse(null);
     }
 
     private boolean hasOurMark(Join join) {

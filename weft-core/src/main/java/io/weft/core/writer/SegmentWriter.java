@@ -58,12 +58,11 @@ public final class SegmentWriter {
 
     private static final long MAX_SYSTEM_SEGMENT_BYTES = 32 << 20;
     private static final long REVIEW_NS = 200_000_000;
-    private static final long IDLE_NS = 10_000_000_000L;
-    private static final long MAX_AGE_NS = 600_000_000_000L;
 
     private final Cluster cluster;
     private final Loop loop;
     private final Listener listener;
+    private final SegmentLifetime lifetime;
     private final Peers peers;
     private final WriterSegments segments;
     private final Lateness lateness;
@@ -81,7 +80,6 @@ public final class SegmentWriter {
     private final SettingsInForce.Follower retention;
     private int segmentBytes;
     private int chunkBytes;
-    private long maxAgeNs;
 
     /** Every chunk that has not been reported, oldest first. */
     private final ArrayDeque<Chunk> backlog = new ArrayDeque<>();
@@ -120,10 +118,11 @@ public final class SegmentWriter {
         this.cluster = cluster;
         this.loop = cluster.loop();
         this.listener = listener;
+        this.lifetime = new SegmentLifetime(loop.nowNs());
         this.retention = new SettingsInForce.Follower(settings, inForce -> {
             segmentBytes = segmentBytes(inForce, kind);
             chunkBytes = Math.min(MAX_CHUNK_BYTES, segmentBytes / 2);
-            maxAgeNs = Math.min(MAX_AGE_NS, inForce.get(StoreSettings.RETENTION_TIME) / 4);
+            lifetime.follow(segmentBytes, inForce.get(StoreSettings.RETENTION_TIME));
         });
         retention.onView(cluster.view());
         String label = kind.name().toLowerCase(Locale.ROOT);
@@ -457,7 +456,7 @@ public final class SegmentWriter {
         long nowNs = loop.nowNs();
         retention.onView(cluster.view());
         peers.review(nowNs, segments::uses);
-        segments.finish(segment -> nowNs - segment.lastAppendNs > IDLE_NS || nowNs - segment.openedNs > maxAgeNs);
+        segments.finish(segment -> lifetime.ends(segment, nowNs));
         flush.request();
     }
 }

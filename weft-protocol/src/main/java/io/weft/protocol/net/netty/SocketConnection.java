@@ -178,11 +178,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         }
     }
 
-    void fail(Failure cause) {
+    void fail(Failure why) {
         if (open) {
-            if (awaitsWelcome && cause.code() == Failure.Code.DENIED) {
-                loop.transport().turnedAway(cause);
-            }
+            Failure cause = awaitsWelcome && why.code() == Failure.Code.DENIED
+                    ? loop.transport().turnedAway(why, isPeerVerified())
+                    : why;
             end();
             if (channel.isRegistered()) {
                 // Past TLS, which would first encrypt the whole backlog and try for three seconds to send it.
@@ -192,6 +192,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
             }
             report(cause);
         }
+    }
+
+    private boolean isPeerVerified() {
+        TlsHandler handler = channel.pipeline().get(TlsHandler.class);
+        return handler != null && handler.handshakeFuture().isSuccess();
     }
 
     void fail(Throwable cause) {
@@ -208,6 +213,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
             Hello.readPreamble(body);
             Greeting welcome = Greeting.read(body, History.UNNAMED);
             awaitsWelcome = false;
+            loop.transport().welcomed();
             peerRelease = welcome.release();
             if (receiver != null) {
                 receiver.onWelcome(welcome.history());

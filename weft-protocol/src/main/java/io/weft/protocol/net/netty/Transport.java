@@ -39,6 +39,7 @@ public final class Transport implements AutoCloseable {
     private final Resolver resolver = new Resolver();
     private volatile @Nullable Listener listener;
     private volatile Consumer<Channel> onSecured = channel -> {};
+    private volatile boolean hasMetCluster;
     private volatile long nextWarningNs = System.nanoTime();
 
     /** {@code onEscape} gets whatever a task or a receiver throws, on that loop. If it returns, the loop carries on. */
@@ -91,12 +92,22 @@ public final class Transport implements AutoCloseable {
         onEscape.accept(thrown);
     }
 
-    /** A client's caller is told why it was turned away. A node only tries again, so its operator must be told. */
-    void turnedAway(Failure why) {
+    void welcomed() {
+        hasMetCluster = true;
+    }
+
+    /**
+     * Returns what a refused connection means to its caller. An address may have gone to another cluster, and is then as good as dead.
+     * So a node only tries again, and its operator must be told. So does a client that has met its cluster, unless the peer has shown
+     * that it belongs to it.
+     */
+    Failure turnedAway(Failure why, boolean peerIsVerified) {
         if (!credentials.clusterId().isEmpty() && System.nanoTime() - nextWarningNs >= 0) {
             nextWarningNs = System.nanoTime() + WARNING_PAUSE_NS;
             LoggerFactory.getLogger(Transport.class).warn("This node was turned away: {}", why.message());
         }
+        boolean passes = listener != null || (hasMetCluster && !peerIsVerified);
+        return passes ? new Failure(Failure.Code.UNREACHABLE, why.message()) : why;
     }
 
     void setListener(Listener listener) {

@@ -6,6 +6,7 @@ import static io.weft.protocol.memory.MemoryUse.UNSENT_FRAMES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -289,9 +290,16 @@ class TransportTest {
             while (share.usedBytes() < frameBytes * 15 / 16) {
                 Thread.sleep(1);
             }
-            Peer late = peer(false, 0);
-            late.send(FrameType.BYTES, bytes(frameBytes));
-            assertThat(Peer.await(closedAtNode).message()).contains("no memory for more unfinished frames");
+            // A frame that one read finishes needs no budget, so this one stays unfinished too.
+            try (Socket late = socket()) {
+                DataOutputStream lateOut = new DataOutputStream(late.getOutputStream());
+                lateOut.write(hello(new Hello("", Service.BROKER, 0, "")));
+                lateOut.writeInt(frameBytes);
+                lateOut.write(FrameType.BYTES.ordinal());
+                assertThat(late.getInputStream().read()).as("the welcome").isZero();
+                catchIOException(() -> lateOut.write(new byte[frameBytes - 2]));
+                assertThat(Peer.await(closedAtNode).message()).contains("no memory for more unfinished frames");
+            }
             assertEchoes(peer(false, 0));
         }
         while (share.usedBytes() > 0) {

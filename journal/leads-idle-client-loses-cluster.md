@@ -1,0 +1,16 @@
+# A client that was idle while every node was replaced never found the cluster again
+
+**Found by** an independent test that followed up suspected faults.
+
+**How it showed.** Its next message was lost at the delivery timeout, on a healthy cluster.
+
+**Cause.** A client asked for the list of servers only when it had a doubt.
+
+**Fix.** It also asks when its list is older than one second for each server, and three at least. A small cluster can be replaced quickly, and is cheap to describe.
+
+**Test.** `MovedNodesTest.aClientThatIsIdleWhileEveryNodeIsReplacedFindsTheNewOnes`.
+
+**Cost.** It needs the new client. Each of a client's loops that has been used sends one small request in that time, and with fewer than five servers keeps a connection open.
+By arithmetic, 40,000 clients ask each of 48 servers 17 times a second.
+
+**Tried and failed.** Keeping a connection open and asking when it closes was dropped on paper. That node may be the last of the old ones to go.
