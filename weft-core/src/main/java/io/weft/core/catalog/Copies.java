@@ -227,8 +227,7 @@ final class Copies {
                         holders -> placement().spread(members(holders)))
                 .thenComparingInt(holders ->
                         members(holders).stream().mapToInt(this::worth).sum())
-                .thenComparingLong(holders ->
-                        members(holders).stream().map(Member::rack).distinct().count())
+                .thenComparingLong(holders -> ReplicaPlacement.racks(members(holders)))
                 .thenComparingLong(
                         holders -> -holders.stream().filter(Holder::standIn).count());
         for (Holder left : all) {

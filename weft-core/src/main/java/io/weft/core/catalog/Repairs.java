@@ -170,11 +170,12 @@ final class Repairs {
                     .mapToObj(members::get)
                     .filter(this::isStaying)
                     .toList();
-            if (spreads ? !copies.placement().isEnough(staying) : staying.size() <= root.faults()) {
+            if (spreads ? isWanting(staying) : staying.size() <= root.faults()) {
                 needs.add(new Need(group, staying));
             }
         }
-        needs.sort(Comparator.comparingInt(need -> need.staying.size()));
+        needs.sort(Comparator.<Need>comparingInt(need -> need.staying.size())
+                .thenComparingLong(need -> copies.placement().spread(need.staying)));
         Set<Holders> copying = new HashSet<>();
         busy.forEach((target, group) -> {
             if (target.equals(members.get(target.id()))) {
@@ -228,6 +229,13 @@ final class Repairs {
     private boolean isWithin(int limits, Member member, Closed segment) {
         long bytes = closed.batchBytesOn(member.id()) + closed.uncountedBytesOn(member.id()) + segment.length();
         return segment.kind() != Kind.BATCHES || bytes / limits <= retention.limitOf(member.id());
+    }
+
+    /** Racks can wait until no holder is restarting. */
+    private boolean isWanting(List<Member> staying) {
+        ReplicaPlacement placement = copies.placement();
+        return !placement.isEnough(staying)
+                || (!placement.isInEnoughRacks(staying) && staying.stream().allMatch(this::isPresent));
     }
 
     private boolean isPresent(Member member) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +23,14 @@ import org.jspecify.annotations.Nullable;
  * share a machine only in a cluster that has too few, never because some have failed or are being restarted.
  */
 public final class ReplicaPlacement {
+    /** A writer looks for other racks among this many brokers for each copy. */
+    private static final int NEAR = 2;
+
     private final List<Member> ring;
     private final int copies;
     private final long machinesNeeded;
+    /** The number of racks that writers reach from every place on the ring, or 0 until it is asked for. */
+    private long racksReached;
 
     public ReplicaPlacement(Collection<Member> members, int copies) {
         List<Member> brokers = members.stream()
@@ -65,18 +71,34 @@ public final class ReplicaPlacement {
                         + " machines, and the brokers that are up and not draining are on " + machines(up);
     }
 
-    /** A broker that brings holders closer to being {@link #isEnough enough}, or null. See {@link #complete}. */
+    /** Whether holders are in as many racks as a writer's copies are while every broker is up. */
+    public boolean isInEnoughRacks(List<Member> holders) {
+        if (racksReached == 0) {
+            racksReached = IntStream.range(0, ring.size())
+                    .mapToLong(first -> racks(IntStream.range(first, first + NEAR * copies)
+                            .mapToObj(i -> ring.get(i % ring.size()))
+                            .toList()))
+                    .reduce(Math.max(1, machinesNeeded), Math::min);
+        }
+        return racks(holders) >= racksReached;
+    }
+
+    /**
+     * A broker that brings holders closer to being {@link #isEnough enough}, or that adds a rack if they are. It is null if there
+     * is none. See {@link #complete}.
+     */
     public @Nullable Member next(List<Member> holders, int from, Predicate<Member> usable) {
         List<Member> kept = holders;
         Predicate<Member> helps = usable;
         if (holders.size() >= copies) {
+            Function<Member, Object> place = isSpread(holders) ? Member::rack : Member::machine;
             kept = new ArrayList<>();
             for (Member holder : holders) {
-                if (isNew(kept, holder, Member::machine)) {
+                if (isNew(kept, holder, place)) {
                     kept.add(holder);
                 }
             }
-            helps = usable.and(member -> isNew(holders, member, Member::machine));
+            helps = usable.and(member -> isNew(holders, member, Member::machine) && isNew(holders, member, place));
         }
         List<Member> chosen = extend(kept, from, helps);
         return chosen.size() > kept.size() ? chosen.get(kept.size()) : null;
@@ -112,7 +134,7 @@ public final class ReplicaPlacement {
         Collections.rotate(candidates.subList(successors, candidates.size()), HashCommon.murmurHash3(from));
         List<Member> chosen = new ArrayList<>(given);
         // Looking far for another rack would send a small rack far more than its share.
-        List<Member> near = candidates.subList(0, Math.min(candidates.size(), 2 * copies));
+        List<Member> near = candidates.subList(0, Math.min(candidates.size(), NEAR * copies));
         add(chosen, near, copies, next -> isNew(chosen, next, Member::rack) && isNew(chosen, next, Member::machine));
         add(chosen, candidates, copies, next -> isNew(chosen, next, Member::machine));
         int sharing = chosen.size() - (int) machines(chosen);
@@ -143,6 +165,10 @@ public final class ReplicaPlacement {
 
     private static boolean isNew(List<Member> chosen, Member next, Function<Member, Object> key) {
         return chosen.stream().noneMatch(member -> key.apply(member).equals(key.apply(next)));
+    }
+
+    public static long racks(List<Member> members) {
+        return members.stream().map(Member::rack).distinct().count();
     }
 
     private static long machines(List<Member> members) {

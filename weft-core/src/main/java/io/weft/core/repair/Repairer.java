@@ -25,6 +25,7 @@ import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class Repairer {
     private static final int LEAST_STEP_BYTES = 64 << 10;
     private static final int MOST_STEP_BYTES = 2 << 20;
     private static final long FETCH_TIMEOUT_NS = 5_000_000_000L;
+    private static final long SLOWEST_LINK_BYTES_PER_S = 256 << 10;
 
     private final Cluster cluster;
     private final Loop loop;
@@ -92,6 +94,8 @@ public final class Repairer {
         /** The new file, until the local copies has it. */
         private @Nullable Copy making;
 
+        private Loop.@Nullable Timer timeout;
+
         /** How long the last step took to write and sync. */
         private long syncNs;
 
@@ -141,24 +145,36 @@ public final class Repairer {
                 loop.schedule(waitNs, () -> fetch(copy, offset));
                 return;
             }
-            Fetcher.Fetch[] fetch = new Fetcher.Fetch[1];
-            Loop.Timer timeout = loop.schedule(FETCH_TIMEOUT_NS, () -> {
-                fetch[0].cancel();
-                fail(new Failure(Failure.Code.UNAVAILABLE, "no replica has good bytes at offset " + offset));
-            });
-            fetch[0] = fetcher.fetchSome(
+            Fetcher.Fetch fetch = fetcher.fetchSome(
                     segment.id(),
                     offset,
                     (int) Math.max(LEAST_STEP_BYTES, Math.min(budget.stepBytes(Work.REPAIR, syncNs), MOST_STEP_BYTES)),
                     segment.length(),
                     records -> {
-                        timeout.cancel();
+                        stopWaiting();
                         write(copy, offset, records.retain());
                     },
                     failure -> {
-                        timeout.cancel();
+                        stopWaiting();
                         fail(failure);
                     });
+            await(fetch, offset, loop.nowNs());
+        }
+
+        /** A record comes whole or not at all, so a large one gets the time that it takes on a slow link. */
+        private void await(Fetcher.Fetch fetch, int offset, long sinceNs) {
+            timeout = loop.schedule(FETCH_TIMEOUT_NS, () -> {
+                if (loop.nowNs() - sinceNs < fetch.awaitedBytes() * 1_000_000_000L / SLOWEST_LINK_BYTES_PER_S) {
+                    await(fetch, offset, sinceNs);
+                } else {
+                    fetch.cancel();
+                    fail(new Failure(Failure.Code.UNAVAILABLE, "no replica has sent good bytes for offset " + offset));
+                }
+            });
+        }
+
+        private void stopWaiting() {
+            Objects.requireNonNull(timeout).cancel();
         }
 
         /** Each step is synced, so that no large flush gets in the way of appends. */

@@ -196,6 +196,16 @@ public final class Fetcher {
             done = true;
         }
 
+        /** The most bytes that it has asked a replica for and has no answer to. A large record makes that more than its length. */
+        public int awaitedBytes() {
+            return sources.values().stream()
+                    .flatMap(source -> source.attempts.values().stream())
+                    .filter(attempt -> attempt.fetch == this)
+                    .mapToInt(attempt -> attempt.length)
+                    .max()
+                    .orElse(0);
+        }
+
         private boolean isOver() {
             return done || closed;
         }

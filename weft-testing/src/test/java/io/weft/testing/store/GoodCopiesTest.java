@@ -47,6 +47,33 @@ class GoodCopiesTest {
     }
 
     @Test
+    void whatWasWrittenOrRepairedWhileARackWasAwayIsSpreadOnceItIsBack() {
+        SimCluster cluster = FilledCluster.withBrokers(4);
+        List.of(4, 5, 6, 7).forEach(node -> cluster.set(node, "rack", node < 6 ? "near" : "far"));
+        FilledCluster filled = new FilledCluster(cluster).publish(100).settle();
+
+        List.of(6, 7).forEach(cluster::stop);
+        filled.publish(100).run(15);
+        filled.destroy(7);
+        List.of(6, 7).forEach(cluster::start);
+        filled.settle();
+
+        assertThat(filled.holders().values())
+                .allSatisfy(nodes -> assertThat(nodes).hasSize(2));
+        List.of(4, 5).forEach(filled::destroy);
+        filled.readAll();
+    }
+
+    @Test
+    void aSmallRackIsGivenNoMoreThanWritersGiveIt() {
+        SimCluster cluster = FilledCluster.withBrokers(8).set("rack", "large").set(4, "rack", "small");
+
+        new FilledCluster(cluster).publish(200).settle();
+
+        assertThat(cluster.metric("weft.store.repaired.bytes")).isZero();
+    }
+
+    @Test
     void segmentsOnOneMachineAreSpreadOnceAnotherHasJoined() {
         SimCluster cluster = FilledCluster.withBrokers(2).set("machine", "near");
         FilledCluster filled = new FilledCluster(cluster).publish(200).settle();
@@ -57,6 +84,22 @@ class GoodCopiesTest {
 
         List.of(4, 5).forEach(filled::destroy);
         filled.readAll();
+    }
+
+    @Test
+    void aLargeBatchIsRepairedOverASlowLink() {
+        FilledCluster filled = new FilledCluster(FilledCluster.withBrokers(2).set("segment.bytes", "128MiB"));
+        SimCluster cluster = filled.cluster;
+        cluster.await(
+                cluster.await(filled.weft.publisher().maxMessageBytes(8 << 20).openAsync())
+                        .publish("t", new byte[8_000_000]));
+        filled.settle().destroy(5);
+
+        cluster.world().network().cap(cluster.machine(5), 1 << 20);
+        cluster.start(5);
+        filled.settle();
+
+        assertThat(cluster.metric("weft.store.repaired.bytes")).isBetween(8e6, 9e6);
     }
 
     @Test
