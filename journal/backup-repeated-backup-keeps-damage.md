@@ -11,3 +11,6 @@
 **Test.** `BackupTest.aRepeatedBackupCopiesAgainWhatIsDamaged`.
 
 **Cost.** A repeated backup reads the whole folder once. The cluster does no more work. Reasoned, not measured.
+
+**Also.** An independent test of the operator's tools found that a restore from a read-only folder failed, since the manifest was
+opened for writing. It is now opened as the segments are. `BackupTest.aRestoreOnlyReadsTheBackup` shows it.

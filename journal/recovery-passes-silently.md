@@ -12,7 +12,7 @@ count before the first, and the shard sets it back at its next open. Where slice
 be right. Readers and groups still pass over the positions, which is what the operator accepts with the plan, and the guarantee
 now says so. While a node of 0.2 is a member, counts stay as they were.
 
-**Test.** `LossRecoveryTest.noNameResumesPastAMessageThatWasGivenUp`.
+**Test.** `LossRecoveryTest.noNameResumesPastAMessageThatWasGivenUp` and `ResumeAfterRecoveryTest`.
 
 **Cost.** A name may repeat kept messages. A plan that gives up messages loads every bucket and reads every slice. The view keeps
 16 bytes for each such name until the next recovery that gives up messages. A trim no longer restarts a stopped log if a name had

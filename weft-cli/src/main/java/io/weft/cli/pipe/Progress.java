@@ -3,6 +3,8 @@ package io.weft.cli.pipe;
 import io.weft.client.Publisher;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -43,15 +45,25 @@ final class Progress {
 
     /** The fingerprint in the name's note that ends at its count, or else the last before that. */
     static Optional<Fingerprint> stored(Publisher publisher) {
+        return inNote(publisher).stream()
+                .filter(fingerprint -> fingerprint.to() <= publisher.orderedBefore())
+                .reduce((earlier, later) -> later);
+    }
+
+    /** Whether the count is below all of the note, so that a recovery has set it back. The log may have later lines too. */
+    static boolean wasSetBack(Publisher publisher) {
+        return stored(publisher).isEmpty() && !inNote(publisher).isEmpty();
+    }
+
+    private static List<Fingerprint> inNote(Publisher publisher) {
         ByteBuffer note = ByteBuffer.wrap(publisher.note().orElse(new byte[0]));
-        Optional<Fingerprint> last = Optional.empty();
+        List<Fingerprint> all = new ArrayList<>();
         if (note.remaining() % FINGERPRINT_BYTES == HEADER_BYTES && note.get() == VERSION) {
             for (long from = note.getLong(); note.hasRemaining(); ) {
-                Fingerprint next = new Fingerprint(from, note.getLong(), note.getLong());
-                last = next.to() <= publisher.orderedBefore() ? Optional.of(next) : last;
+                all.add(new Fingerprint(from, note.getLong(), note.getLong()));
             }
         }
-        return last;
+        return all;
     }
 
     void onLine(Line line) {

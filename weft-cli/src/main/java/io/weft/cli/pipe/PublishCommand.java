@@ -114,7 +114,11 @@ public final class PublishCommand implements Callable<Integer> {
             List<Fingerprint> known = new ArrayList<>(stored.stream().toList());
             long knownTo =
                     stored.filter(last -> last.from() == 0).map(Fingerprint::to).orElse(0L);
-            if (knownTo < count) {
+            boolean setBack = Progress.wasSetBack(publisher);
+            if (setBack && !trustInput) {
+                throw Resumption.uncheckable(
+                        "a recovery has set the name back to " + count + " lines, which cannot be checked");
+            } else if (!setBack && knownTo < count) {
                 known.addAll(new LogSearch(weft, publisher, topic, Duration.ofSeconds(timeoutSeconds)).backTo(knownTo));
             }
             sender.resume(new Resumption(count, known, topic, trustInput));

@@ -41,6 +41,10 @@ final class Resumption {
                 "Resume with the same input, --topic and --key-separator as before, or give other input a name of its own");
     }
 
+    static UncheckedIOException uncheckable(String why) {
+        return refusal(why, "If this is the input that the name had, add --trust-input for this run");
+    }
+
     private static UncheckedIOException refusal(String why, String advice) {
         return new UncheckedIOException(
                 new IOException("cannot resume: " + why + ". Nothing was published. " + advice));
@@ -73,10 +77,9 @@ final class Resumption {
             coveredTo = Math.max(coveredTo, part.to());
         }
         if (covered < count && !trusted) {
-            throw refusal(
+            throw uncheckable(
                     (count - covered) + " of the " + count + " lines to skip cannot be checked, since their publisher"
-                            + " kept no fingerprint and they were not found in the log within --timeout",
-                    "If this is the input that the name had, add --trust-input for this run");
+                            + " kept no fingerprint and they were not found in the log within --timeout");
         }
         return input;
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
+import io.weft.core.host.Disk;
 import io.weft.core.recovery.Backup;
 import io.weft.core.recovery.BackupFolder;
 import io.weft.core.recovery.Restore;
@@ -17,6 +18,7 @@ import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +131,26 @@ class BackupTest {
         site.restore("backup", 1, 2, 3);
         site.restartAll();
         assertThat(site.read()).isEqualTo(acknowledged);
+    }
+
+    /** Of a folder's calls, only these two work on a read-only mount. */
+    @Test
+    void aRestoreOnlyReadsTheBackup() throws IOException {
+        SimCluster cluster = new SimCluster(7, 0).start();
+        new Site(cluster).publish("kept", 3);
+        cluster.await(backUp(cluster));
+        new Site(cluster).wipeAll();
+        Disk vault = cluster.clientMachine("vault").disk().folder("backup");
+        Disk readOnly = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (proxy, method, arguments) -> {
+                    assertThat(method.getName()).isIn("list", "openUncached");
+                    return method.invoke(vault, arguments);
+                });
+
+        Restore.Restored restored =
+                Restore.node(cluster.machine(1).start(cluster.settings(1)), new BackupFolder(readOnly));
+
+        assertThat(restored.end()).isEqualTo(3);
     }
 
     private static CompletableFuture<Snapshot> backUp(SimCluster cluster) {
