@@ -74,6 +74,8 @@ public final class Groups {
 
     /**
      * The same for many groups at little more cost, by name. Until the cluster is upgraded, these are {@link GroupInfo#lag}.
+     * So is that of a group with more partitions than a node has the memory to count. One with too many members and topics
+     * has no shares.
      *
      * @param withShares whether to count for each member and Kafka partition too
      */
@@ -91,10 +93,9 @@ public final class Groups {
         AskLags question = new AskLags(first.stream().map(GroupInfo::name).toList(), withShares, below);
         return log.askIfUpgraded(question)
                 .thenApply(answer -> answer.map(Lag::counted).orElseGet(() -> Lag.bounded(first)))
-                .exceptionallyCompose(thrown -> first.size() > 1
-                                && thrown.getCause() instanceof WeftException refusal
+                .exceptionallyCompose(thrown -> thrown.getCause() instanceof WeftException refusal
                                 && refusal.code() == Failure.Code.FULL
-                        ? lagsInHalves(first, withShares, below)
+                        ? lagsInParts(first, withShares, below)
                         : CompletableFuture.failedFuture(thrown))
                 .thenCompose(lags -> lagsAsync(groups.subList(first.size(), groups.size()), withShares, below)
                         .thenApply(rest -> {
@@ -103,8 +104,13 @@ public final class Groups {
                         }));
     }
 
-    /** For more than a node has the memory to count at once. */
-    private CompletableFuture<Map<String, Lag>> lagsInHalves(List<GroupInfo> groups, boolean withShares, long below) {
+    /** For more than a node has the memory to count at once. One group that is too wide costs no other its lag. */
+    private CompletableFuture<Map<String, Lag>> lagsInParts(List<GroupInfo> groups, boolean withShares, long below) {
+        if (groups.size() == 1) {
+            return withShares
+                    ? lagsAsync(groups, false, below)
+                    : CompletableFuture.completedFuture(Lag.bounded(groups));
+        }
         int half = groups.size() / 2;
         return lagsAsync(groups.subList(0, half), withShares, below)
                 .thenCompose(lags -> lagsAsync(groups.subList(half, groups.size()), withShares, below)

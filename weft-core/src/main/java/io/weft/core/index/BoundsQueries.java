@@ -24,7 +24,7 @@ final class BoundsQueries {
     private static final int MOST_WAITING = 65_536;
 
     private final Epochs epochs;
-    private final List<Seek> seeks = new ArrayList<>();
+    private final WaitingQuestions<Seek> seeks;
     private final SharedQuestion<Consumer<Asker>> rootProgress;
 
     BoundsQueries(Cluster cluster, Epochs epochs, Routes routes) {
@@ -33,16 +33,17 @@ final class BoundsQueries {
                 answer -> onAnswer.accept(asker -> asker.then.accept(answer)),
                 failure -> onAnswer.accept(asker -> asker.reply.fail(failure))));
         this.epochs = epochs;
+        this.seeks = new WaitingQuestions<>(cluster.loop(), this::answer);
         routes.onRequest(AskBounds.class, this::onAskBounds).onRequest(SeekTime.class, this::onSeekTime);
     }
 
     boolean awaitsEpochs() {
-        return !seeks.isEmpty();
+        return seeks.size() > 0;
     }
 
     /** Answers the seeks that waited for epochs. */
     void pump() {
-        seeks.removeIf(this::answer);
+        seeks.retry();
     }
 
     private void onAskBounds(AskBounds ask, Reply<Bounds> reply) {
@@ -50,10 +51,7 @@ final class BoundsQueries {
     }
 
     private void onSeekTime(SeekTime seek, Reply<Found> reply) {
-        withProgress(reply, progress -> {
-            seeks.add(new Seek(seek, progress, reply));
-            pump();
-        });
+        withProgress(reply, progress -> seeks.ask(new Seek(seek, progress, reply)));
     }
 
     private boolean answer(Seek seek) {

@@ -41,7 +41,7 @@ public final class IndexServer {
 
     private final Cluster cluster;
     private final EpochWindow window;
-    private final Routes readerRoutes = new Routes();
+    private final Routes readerRoutes = new Routes().limitMessages(Filter.MAX_MESSAGE_BYTES);
     private final Routes nodeRoutes = new Routes();
     private final EpochFeed children;
     private final Map<Session, EntryFollower> readers = new LinkedHashMap<>();

@@ -1,5 +1,6 @@
 package io.weft.core.relay;
 
+import io.weft.protocol.feed.Filter;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
@@ -70,6 +71,7 @@ final class FeedLane {
 
     Routes routes() {
         return new Routes()
+                .limitMessages(Filter.MAX_MESSAGE_BYTES)
                 .onNotice(OpenPull.class, (session, open) -> open(session, open, false))
                 .onNotice(Subscribe.class, (session, subscribe) -> open(session, subscribe.pull(), true))
                 .onNotice(MoreChunks.class, (session, more) -> with(session, more.pull(), pull -> pull.grant(more)))

@@ -78,6 +78,7 @@ public final class FetchLane {
 
     public Routes routes() {
         return new Routes()
+                .limitMessages(Filter.MAX_MESSAGE_BYTES)
                 .onFrame(FrameType.FETCH, (session, body) -> reader(session).onFetch(body))
                 .onNotice(FetchMessages.Damaged.class, (session, damaged) -> {
                     if (reader(session).allowed && localCopies.has(damaged.segment())) {
@@ -110,9 +111,8 @@ public final class FetchLane {
         /** Ranges, and the definitions of filters between them. */
         private final ArrayDeque<Object> queued = new ArrayDeque<>();
 
-        private final @Nullable Filter[] filters = new Filter[FetchMessages.FILTERS];
+        private final DefinedFilters filters;
         private final CatchUpQueue catchingUp = new CatchUpQueue(background, loop, this::serve);
-        private long filterBytes;
         private long busyBytes;
         private boolean paused;
         private boolean serving;
@@ -120,6 +120,8 @@ public final class FetchLane {
         Reader(Session session) {
             this.session = session;
             this.connection = session.connection();
+            this.filters = new DefinedFilters(
+                    loop, session, filterMemory, () -> busyBytes == 0 && queued.isEmpty() && catchingUp.size() == 0);
             this.allowed = connection.principal().mayAll(Principal.Right.READ);
             this.mayHaveAnyKind = connection.principal().mayAll(Principal.Right.ADMIN);
         }
@@ -138,32 +140,21 @@ public final class FetchLane {
             MalformedException.require(FetchRequest.isFilterNumber(define.number()), "no such filter");
             if (!allowed) {
                 deny();
-            } else if (filterMemory.tryTake(define.filter().memoryBytes())) {
-                filterBytes += define.filter().memoryBytes();
+            } else if (filters.tryReserve(define.filter())) {
                 queued.add(define);
                 serve();
             } else {
-                filterMemory.noteShortage();
                 session.close();
             }
         }
 
         void onClose() {
-            filterMemory.giveBack(filterBytes);
+            filters.close();
         }
 
         private void deny() {
             MalformedException.require(connection.isWritable(), "FETCH without the right to it");
             session.tell(new FetchMessages.FetchDenied("fetching from a replica needs the right to read every topic"));
-        }
-
-        private void define(DefineFilter define) {
-            Filter replaced = filters[define.number()];
-            if (replaced != null) {
-                filterBytes -= replaced.memoryBytes();
-                filterMemory.giveBack(replaced.memoryBytes());
-            }
-            filters[define.number()] = define.filter();
         }
 
         void serve() {
@@ -174,14 +165,14 @@ public final class FetchLane {
             while (busyBytes < MAX_BUSY_BYTES && session.isOpen() && connection.isWritable()) {
                 // A filter is not replaced while fetches are held, since its memory is counted only until then.
                 Object next = queued.peekFirst() instanceof DefineFilter define
-                                && filters[define.number()] != null
+                                && filters.has(define.number())
                                 && catchingUp.size() > 0
                         ? null
                         : queued.pollFirst();
                 if (next instanceof FetchRequest fetch) {
-                    serve(fetch, fetch.filter < 0 ? null : filters[fetch.filter], true);
+                    serve(fetch, fetch.filter < 0 ? null : filters.use(fetch.filter), true);
                 } else if (next != null) {
-                    define((DefineFilter) next);
+                    filters.define((DefineFilter) next);
                 } else {
                     Runnable held = catchingUp.poll();
                     if (held == null) {

@@ -127,15 +127,11 @@ final class LagCounter {
             }
             while (!failed && describing < GROUPS_AT_ONCE && !undescribed.isEmpty()) {
                 String name = undescribed.remove();
-                describe(
-                        name,
-                        (state, readable) -> groups.add(new GroupBacklog(
-                                name,
-                                state,
-                                readable,
-                                withShares,
-                                partitionCounts,
-                                key -> backlogs.computeIfAbsent(key, Backlog::new))));
+                describe(name, (state, readable) -> {
+                    if (!failed) {
+                        groups.add(new GroupBacklog(name, state, readable, withShares, partitionCounts, this::backlog));
+                    }
+                });
             }
             if (!failed && describing == 0) {
                 // One summary names a topic only once.
@@ -143,6 +139,13 @@ final class LagCounter {
                         topic -> topic.partitions() == 1,
                         () -> summarize(topic -> topic.partitions() > 1, this::finish));
             }
+        }
+
+        /** Beyond the share the question is about to fail, so it makes no more. */
+        private Backlog backlog(Backlog.Key key) {
+            return (long) backlogs.size() * BACKLOG_BYTES > memory.limitBytes()
+                    ? backlogs.values().iterator().next()
+                    : backlogs.computeIfAbsent(key, Backlog::new);
         }
 
         private void summarize(Predicate<Partitioned> chosen, Runnable then) {

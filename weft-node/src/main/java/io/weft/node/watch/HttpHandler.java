@@ -8,6 +8,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.weft.protocol.memory.MemoryShare;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -43,6 +44,11 @@ import org.slf4j.LoggerFactory;
 public final class HttpHandler implements Consumer<Channel> {
     private static final Logger LOG = LoggerFactory.getLogger(HttpHandler.class);
     private static final long LIFE_SECONDS = 10;
+
+    /** An answer of this size counts as part of its connection, so that probes are always answered. */
+    private static final int FREE_BYTES = 4 << 10;
+
+    private static final int USUAL_BYTES = 256 << 10;
     private static final String CONTENT_POLICY =
             "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:;"
                     + " frame-ancestors 'none'";
@@ -102,7 +108,7 @@ public final class HttpHandler implements Consumer<Channel> {
 
         Visit(Channel channel) {
             this.channel = channel;
-            answer.thenAccept(this::send);
+            answer.thenAccept(this::sendIfRoom);
         }
 
         @Override
@@ -159,6 +165,20 @@ public final class HttpHandler implements Consumer<Channel> {
                         return Answer.line(INTERNAL_SERVER_ERROR, "this failed. The node's log says why");
                     })
                     .thenAccept(answer::complete);
+        }
+
+        /** Large answers leave half of the memory to the usual ones. */
+        private void sendIfRoom(Answer made) {
+            MemoryShare memory = site.answers();
+            int bytes = made.body().length;
+            if (bytes <= FREE_BYTES) {
+                send(made);
+            } else if (bytes <= USUAL_BYTES ? memory.tryTake(bytes) : memory.tryTakeSpare(bytes)) {
+                whenGone(() -> memory.giveBack(bytes));
+                send(made);
+            } else {
+                send(Answer.line(SERVICE_UNAVAILABLE, memory.refusal(Failure.Code.UNAVAILABLE, "try again").message()));
+            }
         }
 
         private void send(Answer made) {

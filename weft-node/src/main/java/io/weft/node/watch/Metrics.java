@@ -97,9 +97,9 @@ public final class Metrics {
                     Tags.empty(),
                     report.absentVoters().size());
         });
-        for (GroupInfo group : consumption.groups()) {
+        for (WatchedGroup group : consumption.groups()) {
             Tags tags = Tags.of("group", group.name());
-            constant(registry, "weft.group.members", tags, group.members().size());
+            constant(registry, "weft.group.members", tags, group.members());
             Optional.ofNullable(consumption.lag(group))
                     .ifPresent(lag -> constant(registry, "weft.group.lag", tags, lag));
         }

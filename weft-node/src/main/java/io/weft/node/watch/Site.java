@@ -6,6 +6,8 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.memory.MemoryShare;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -36,6 +38,7 @@ public final class Site {
     private final PrometheusMeterRegistry metrics;
     private final Node node;
     private final Loop loop;
+    private final MemoryShare answers;
     private final int id;
     private final String address;
     private volatile boolean stopping;
@@ -60,13 +63,8 @@ public final class Site {
             List<String> topics,
             int members,
             @Nullable Long lag) {
-        static GroupRow of(GroupInfo group, @Nullable Long lag) {
-            return new GroupRow(
-                    group.name(),
-                    group.mode(),
-                    group.topicsRead(),
-                    group.members().size(),
-                    lag);
+        static GroupRow of(WatchedGroup group, @Nullable Long lag) {
+            return new GroupRow(group.name(), group.mode(), group.abridged().topics(), group.members(), lag);
         }
     }
 
@@ -75,6 +73,7 @@ public final class Site {
         this.metrics = metrics;
         this.node = node;
         loop = host.newLoop("web");
+        answers = host.memory().share(MemoryUse.WEB_ANSWERS);
         id = host.settings().get(NodeSettings.NODE_ID);
         address = NodeSettings.address(host.settings());
         node.front().onRequest(Vitals.AskVitals.class, (cluster, request, reply) -> {
@@ -83,6 +82,11 @@ public final class Site {
                         .thenAcceptAsync(reply::send, cluster.loop());
             }
         });
+    }
+
+    /** For answers that wait to be sent. */
+    MemoryShare answers() {
+        return answers;
     }
 
     /** From now on the node is not ready. */

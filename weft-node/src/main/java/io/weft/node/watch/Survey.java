@@ -28,6 +28,9 @@ final class Survey {
     /** Only this many topics are shown: those that have had most messages. */
     private static final int MAX_TOPICS = 1000;
 
+    /** Beyond this much, further groups keep only their first topics. */
+    private static final int MAX_TOPIC_BYTES = 4 << 20;
+
     private static final int GROUPS_AT_ONCE = 32;
     private static final long STATUS_NS = 2_500_000_000L;
     private static final long VITALS_NS = 500_000_000;
@@ -36,7 +39,7 @@ final class Survey {
     private final Sessions sessions;
     private final Weft weft;
     private final CachedAnswer<Optional<Status.Report>> status;
-    private final CachedAnswer<List<GroupInfo>> groups;
+    private final CachedAnswer<List<WatchedGroup>> groups;
     private final CachedAnswer<Map<String, Lag>> lags;
     private final CachedAnswer<Totals> totals;
     private final CachedAnswer<Sample> sample;
@@ -48,11 +51,11 @@ final class Survey {
     record Totals(long atMs, Map<String, Long> topics) {}
 
     /** What one watcher may see. A group has no lag if it has committed nothing, or if that could not be counted in time. */
-    record Consumption(List<GroupInfo> groups, Map<String, Lag> lags, Totals totals) {
+    record Consumption(List<WatchedGroup> groups, Map<String, Lag> lags, Totals totals) {
         static final Consumption NONE = new Consumption(List.of(), Map.of(), new Totals(0, Map.of()));
 
         @Nullable
-        Long lag(GroupInfo group) {
+        Long lag(WatchedGroup group) {
             Lag lag = lags.get(group.name());
             return lag == null ? null : lag.messages();
         }
@@ -66,7 +69,7 @@ final class Survey {
         groups = new CachedAnswer<>(
                 () -> weft.groups().listAsync().thenCompose(names -> describe(names, 0, new ArrayList<>())), List.of());
         lags = new CachedAnswer<>(
-                () -> groups.get().thenComposeAsync(all -> weft.groups().lagsAsync(all, false), loop), Map.of());
+                () -> groups.get().thenComposeAsync(all -> weft.groups().lagsAsync(all.stream().map(WatchedGroup::bare).toList(), false), loop), Map.of());
         totals = new CachedAnswer<>(
                 () -> {
                     long atMs = loop.nowNs() / 1_000_000;
@@ -83,7 +86,7 @@ final class Survey {
     }
 
     CompletableFuture<Consumption> consumption(Principal watcher) {
-        CompletableFuture<List<GroupInfo>> described = groups.get();
+        CompletableFuture<List<WatchedGroup>> described = groups.get();
         CompletableFuture<Map<String, Lag>> counted = lags.get();
         CompletableFuture<Totals> topics = totals.get();
         return CompletableFuture.allOf(described, counted, topics)
@@ -95,16 +98,9 @@ final class Survey {
                         shown(topics.join(), watcher)));
     }
 
-    private static Map<String, Lag> shown(Map<String, Lag> all, List<GroupInfo> groups, Principal watcher) {
+    private static Map<String, Lag> shown(Map<String, Lag> all, List<WatchedGroup> groups, Principal watcher) {
         Map<String, Lag> lags = new TreeMap<>(all);
-        for (GroupInfo group : groups) {
-            List<String> topics = group.topicsRead().stream()
-                    .filter(topic -> !topic.equals(KafkaGroups.WHOLE_LOG))
-                    .toList();
-            if (!watcher.maySeeLag(group.name(), topics)) {
-                lags.remove(group.name());
-            }
-        }
+        groups.stream().filter(group -> !group.showsLagTo(watcher)).forEach(group -> lags.remove(group.name()));
         return lags;
     }
 
@@ -132,7 +128,7 @@ final class Survey {
                 .thenApply(nodes -> new Sample(atMs, nodes));
     }
 
-    private CompletableFuture<List<GroupInfo>> describe(List<String> names, int from, List<GroupInfo> described) {
+    private CompletableFuture<List<WatchedGroup>> describe(List<String> names, int from, List<WatchedGroup> described) {
         int end = Math.min(from + GROUPS_AT_ONCE, Math.min(names.size(), MAX_GROUPS));
         if (from == end) {
             return CompletableFuture.completedFuture(described);
@@ -140,10 +136,14 @@ final class Survey {
         return gather(names.subList(from, end).stream()
                         .map(name -> weft.groups()
                                 .describeAsync(name)
-                                .handle((group, deletedOrFailed) -> Optional.ofNullable(group)))
+                                .handle((group, deletedOrFailed) -> Optional.ofNullable(group).map(WatchedGroup::of)))
                         .toList())
                 .thenCompose(more -> {
-                    described.addAll(more);
+                    long bytes = described.stream().mapToLong(WatchedGroup::topicBytes).sum();
+                    for (WatchedGroup group : more) {
+                        described.add(bytes + group.topicBytes() <= MAX_TOPIC_BYTES ? group : group.abridged());
+                        bytes += described.get(described.size() - 1).topicBytes();
+                    }
                     return describe(names, end, described);
                 });
     }

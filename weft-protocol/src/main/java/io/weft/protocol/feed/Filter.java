@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record Filter(List<String> topics, Slots slots) {
     public static final int MAX_TOPICS = 1024;
+
+    /** Enough for a request or a notice that holds the largest. */
+    public static final int MAX_MESSAGE_BYTES = 512 << 10;
+
     public static final Filter ALL = new Filter(List.of(), Slots.ALL);
 
     private static final int BYTES_PER_FILTER = 512;

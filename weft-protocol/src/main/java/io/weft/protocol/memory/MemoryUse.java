@@ -9,6 +9,7 @@ import java.util.Locale;
 public enum MemoryUse {
     UNFINISHED_FRAMES(Pool.BUFFERS, 11, "unfinished frames"),
     UNSENT_FRAMES(Pool.BUFFERS, 12, "answers that clients have not read"),
+    WEB_ANSWERS(Pool.BUFFERS, 2, "pages and metrics that have not been read"),
     RINGS(Pool.BUFFERS, 6, "batches that wait for their copies"),
     APPENDS(Pool.BUFFERS, 6, "copies that wait for the disk"),
     DISK_WRITES(Pool.BUFFERS, 3, "buffers of the threads that write to the disk"),

@@ -30,14 +30,19 @@ public final class Routes {
     private @Nullable MemoryShare requestMemory;
     private int maxRequestBytes = Connection.MAX_FRAME_BYTES;
 
+    /** Decodes no larger request or notice. Such a request fails as invalid, and such a notice is malformed. */
+    public Routes limitMessages(int bytes) {
+        maxRequestBytes = bytes;
+        return this;
+    }
+
     /**
-     * Fails larger requests as invalid, without decoding them. Any that is not small draws on {@code memory} until it is
-     * answered, and fails as unavailable if there is no room.
+     * The same, and any request that is not small draws on {@code memory} until it is answered. It fails as unavailable if
+     * there is no room.
      */
     public Routes limitRequests(int bytes, MemoryShare memory) {
-        maxRequestBytes = bytes;
         requestMemory = memory;
-        return this;
+        return limitMessages(bytes);
     }
 
     public <R, Q extends Request<R>> Routes onRequest(Class<Q> type, BiConsumer<Q, Reply<R>> handler) {
@@ -82,7 +87,10 @@ public final class Routes {
 
     /** Handles a record that expects no reply. */
     public <N extends Record> Routes onNotice(Class<N> type, BiConsumer<Session, N> handler) {
-        return add(notices, Wire.tag(type), (session, body) -> handler.accept(session, Wire.read(body, type)));
+        return add(notices, Wire.tag(type), (session, body) -> {
+            MalformedException.require(body.readableBytes() <= maxRequestBytes, "the notice is too large");
+            handler.accept(session, Wire.read(body, type));
+        });
     }
 
     /** Handles a frame with a hand-written layout, under the rules of {@link Receiver#onFrame}. */

@@ -1,5 +1,6 @@
 package io.weft.protocol.net.netty;
 
+import io.weft.protocol.memory.MemoryShare;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -33,6 +34,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private static final int FILE_CHUNK_BYTES = 256 << 10;
     private static final int TLS_READ_BYTES = 128 << 10;
 
+    /** A client's unfinished frame may stand still this long while over half of the share for those is spent. */
+    private static final long STALLED_FRAME_NS = 2_000_000_000L;
+
     private final NettyLoop loop;
     private final Channel channel;
     private final String peer;
@@ -48,6 +52,8 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private boolean awaitsWelcome;
     private boolean flushRequested;
     private boolean open = true;
+    private boolean watchesFrame;
+    private boolean heard;
 
     /** {@code peer} names the other end in messages. */
     SocketConnection(NettyLoop loop, Channel channel, String peer, Principal principal) {
@@ -79,6 +85,22 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private void settle() {
         if (budget != null && !budget.hold(reader.heldBytes())) {
             refuse(budget.share().refusal(Failure.Code.UNAVAILABLE, "try again"));
+        }
+        watchFrame();
+    }
+
+    private void watchFrame() {
+        if (budget != null && !watchesFrame && reader.heldBytes() > FrameBudget.FREE_BYTES) {
+            MemoryShare share = budget.share();
+            watchesFrame = true;
+            heard = false;
+            loop.schedule(STALLED_FRAME_NS, () -> {
+                watchesFrame = false;
+                if (!heard && channel.config().isAutoRead() && share.isHalfSpent() && reader.heldBytes() > 0) {
+                    refuse(share.refusal(Failure.Code.UNAVAILABLE, "a frame stood still half sent. Send it again"));
+                }
+                watchFrame();
+            });
         }
     }
 
@@ -144,6 +166,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     @Override
     public void setReading(boolean reading) {
         if (open) {
+            heard = true;
             channel.config().setAutoRead(reading);
         }
     }
@@ -237,6 +260,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     /** Handles bytes that have arrived, and releases them. */
     void take(ByteBuf bytes) {
         try {
+            heard = true;
             reader.feed(bytes);
             settle();
         } catch (MalformedException e) {

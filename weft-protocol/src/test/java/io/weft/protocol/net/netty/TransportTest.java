@@ -311,6 +311,26 @@ class TransportTest {
     }
 
     @Test
+    void aFrameThatStandsStillLosesItsRoomWhileOverHalfIsSpent() throws Exception {
+        int frameBytes = 8 << 20;
+        memory.with(UNFINISHED_FRAMES, frameBytes * 3 / 2);
+        listener = new Listener(node, options(0));
+        listener.serve(Service.BROKER, List.of(new Listener.Lane(lanes.get(0), routes())));
+        try (Socket paused = socket()) {
+            DataOutputStream out = new DataOutputStream(paused.getOutputStream());
+            out.write(hello(new Hello("", Service.BROKER, 0, "")));
+            out.writeInt(frameBytes);
+            out.write(FrameType.BYTES.ordinal());
+            out.write(new byte[frameBytes - 2]);
+            assertThat(Peer.await(closedAtNode).message()).contains("stood still");
+
+            Peer next = peer(false, 0);
+            next.send(FrameType.BYTES, bytes(frameBytes));
+            assertThat(next.next()).hasSize(frameBytes);
+        }
+    }
+
+    @Test
     void aClientThatKeepsAskingAndNeverReadsIsCutOff() throws Exception {
         byte[] body = bytes(1 << 20);
         try (Socket deaf = socket()) {

@@ -1,0 +1,55 @@
+package io.weft.node.watch;
+
+import io.weft.client.KafkaGroups;
+import io.weft.client.GroupInfo;
+import io.weft.protocol.net.Principal;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/**
+ * What the page and the metrics keep of a group's description, which can take a MiB.
+ *
+ * @param bare has just enough to ask for its lag
+ */
+record WatchedGroup(GroupInfo bare, String mode, int members, List<String> topics) {
+    private static final int SHOWN_TOPICS = 16;
+    private static final int BYTES_PER_NAME = 48;
+
+    static WatchedGroup of(GroupInfo group) {
+        OptionalLong position =
+                group.lag().stream().map(lag -> group.end() - lag).findAny();
+        GroupInfo bare = new GroupInfo(group.name(), false, List.of(), 0, List.of(), position, group.end(), Map.of(), 0);
+        return new WatchedGroup(bare, group.mode(), group.members().size(), group.topicsRead());
+    }
+
+    String name() {
+        return bare.name();
+    }
+
+    long topicBytes() {
+        return topics.stream().mapToLong(topic -> BYTES_PER_NAME + topic.length()).sum();
+    }
+
+    /** With only its first topics. No pattern but {@code *} matches the words that stand for the others. */
+    WatchedGroup abridged() {
+        if (topics.size() <= SHOWN_TOPICS + 1) {
+            return this;
+        }
+        Stream<String> others = Stream.of("… and " + (topics.size() - SHOWN_TOPICS) + " more");
+        return new WatchedGroup(
+                bare,
+                mode,
+                members,
+                Stream.concat(topics.stream().limit(SHOWN_TOPICS), others).toList());
+    }
+
+    boolean showsLagTo(Principal watcher) {
+        return watcher.maySeeLag(
+                name(),
+                topics.stream()
+                        .filter(topic -> !topic.equals(KafkaGroups.WHOLE_LOG))
+                        .toList());
+    }
+}
