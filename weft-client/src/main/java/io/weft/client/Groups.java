@@ -93,10 +93,10 @@ public final class Groups {
         AskLags question = new AskLags(first.stream().map(GroupInfo::name).toList(), withShares, below);
         return log.askIfUpgraded(question)
                 .thenApply(answer -> answer.map(Lag::counted).orElseGet(() -> Lag.bounded(first)))
-                .exceptionallyCompose(thrown -> thrown.getCause() instanceof WeftException refusal
-                                && refusal.code() == Failure.Code.FULL
-                        ? lagsInParts(first, withShares, below)
-                        : CompletableFuture.failedFuture(thrown))
+                .exceptionallyCompose(thrown ->
+                        thrown.getCause() instanceof WeftException refusal && refusal.code() == Failure.Code.FULL
+                                ? lagsInParts(first, withShares, below)
+                                : CompletableFuture.failedFuture(thrown))
                 .thenCompose(lags -> lagsAsync(groups.subList(first.size(), groups.size()), withShares, below)
                         .thenApply(rest -> {
                             rest.putAll(lags);

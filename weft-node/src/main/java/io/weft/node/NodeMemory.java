@@ -88,7 +88,14 @@ final class NodeMemory {
     private boolean has(MemoryUse use) {
         Set<Role> roles = settings.get(NodeSettings.ROLES);
         return switch (use) {
-            case UNFINISHED_FRAMES, UNSENT_FRAMES, WEB_ANSWERS, INDEX_CACHE, CONNECTIONS, REQUESTS, USERS, SUMMARY_QUESTIONS -> true;
+            case UNFINISHED_FRAMES,
+                    UNSENT_FRAMES,
+                    WEB_ANSWERS,
+                    INDEX_CACHE,
+                    CONNECTIONS,
+                    REQUESTS,
+                    USERS,
+                    SUMMARY_QUESTIONS -> true;
             case RINGS, APPENDS, DISK_WRITES, DISK_READS, PARKED, BATCH_NOTES -> roles.contains(Role.BROKER);
             case FEED_CACHE, FEED_READS, FILTERS -> roles.contains(Role.BROKER) || roles.contains(Role.RELAY);
             case ROOT_LOG, EPOCHS, CATALOG, SUMMARIES -> roles.contains(Role.ROOT);

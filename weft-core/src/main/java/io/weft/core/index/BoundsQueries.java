@@ -11,8 +11,6 @@ import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.SharedQuestion;
 import io.weft.protocol.wire.Failure;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**

@@ -1,6 +1,5 @@
 package io.weft.core.relay;
 
-import io.weft.protocol.feed.Filter;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
@@ -12,6 +11,7 @@ import io.weft.protocol.feed.FeedMessages.MoreChunks;
 import io.weft.protocol.feed.FeedMessages.OpenPull;
 import io.weft.protocol.feed.FeedMessages.PullFailed;
 import io.weft.protocol.feed.FeedMessages.Subscribe;
+import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Stripes;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Connection;

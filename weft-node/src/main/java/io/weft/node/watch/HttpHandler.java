@@ -8,7 +8,6 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.weft.protocol.memory.MemoryShare;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -24,6 +23,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.netty.Gate;
@@ -177,7 +177,9 @@ public final class HttpHandler implements Consumer<Channel> {
                 whenGone(() -> memory.giveBack(bytes));
                 send(made);
             } else {
-                send(Answer.line(SERVICE_UNAVAILABLE, memory.refusal(Failure.Code.UNAVAILABLE, "try again").message()));
+                send(Answer.line(
+                        SERVICE_UNAVAILABLE,
+                        memory.refusal(Failure.Code.UNAVAILABLE, "try again").message()));
             }
         }
 

@@ -6,18 +6,17 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.weft.protocol.memory.MemoryUse;
-import io.weft.protocol.memory.MemoryShare;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.weft.client.GroupInfo;
 import io.weft.core.Node;
 import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.Health;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import java.io.IOException;

@@ -1,7 +1,5 @@
 package io.weft.node.watch;
 
-import io.weft.client.GroupInfo;
-import io.weft.client.KafkaGroups;
 import io.weft.client.Lag;
 import io.weft.client.Weft;
 import io.weft.protocol.front.Status;
@@ -69,7 +67,16 @@ final class Survey {
         groups = new CachedAnswer<>(
                 () -> weft.groups().listAsync().thenCompose(names -> describe(names, 0, new ArrayList<>())), List.of());
         lags = new CachedAnswer<>(
-                () -> groups.get().thenComposeAsync(all -> weft.groups().lagsAsync(all.stream().map(WatchedGroup::bare).toList(), false), loop), Map.of());
+                () -> groups.get()
+                        .thenComposeAsync(
+                                all -> weft.groups()
+                                        .lagsAsync(
+                                                all.stream()
+                                                        .map(WatchedGroup::bare)
+                                                        .toList(),
+                                                false),
+                                loop),
+                Map.of());
         totals = new CachedAnswer<>(
                 () -> {
                     long atMs = loop.nowNs() / 1_000_000;
@@ -136,10 +143,13 @@ final class Survey {
         return gather(names.subList(from, end).stream()
                         .map(name -> weft.groups()
                                 .describeAsync(name)
-                                .handle((group, deletedOrFailed) -> Optional.ofNullable(group).map(WatchedGroup::of)))
+                                .handle((group, deletedOrFailed) ->
+                                        Optional.ofNullable(group).map(WatchedGroup::of)))
                         .toList())
                 .thenCompose(more -> {
-                    long bytes = described.stream().mapToLong(WatchedGroup::topicBytes).sum();
+                    long bytes = described.stream()
+                            .mapToLong(WatchedGroup::topicBytes)
+                            .sum();
                     for (WatchedGroup group : more) {
                         described.add(bytes + group.topicBytes() <= MAX_TOPIC_BYTES ? group : group.abridged());
                         bytes += described.get(described.size() - 1).topicBytes();

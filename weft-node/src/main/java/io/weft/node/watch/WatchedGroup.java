@@ -1,7 +1,7 @@
 package io.weft.node.watch;
 
-import io.weft.client.KafkaGroups;
 import io.weft.client.GroupInfo;
+import io.weft.client.KafkaGroups;
 import io.weft.protocol.net.Principal;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,8 @@ record WatchedGroup(GroupInfo bare, String mode, int members, List<String> topic
     static WatchedGroup of(GroupInfo group) {
         OptionalLong position =
                 group.lag().stream().map(lag -> group.end() - lag).findAny();
-        GroupInfo bare = new GroupInfo(group.name(), false, List.of(), 0, List.of(), position, group.end(), Map.of(), 0);
+        GroupInfo bare =
+                new GroupInfo(group.name(), false, List.of(), 0, List.of(), position, group.end(), Map.of(), 0);
         return new WatchedGroup(bare, group.mode(), group.members().size(), group.topicsRead());
     }
 
@@ -29,7 +30,9 @@ record WatchedGroup(GroupInfo bare, String mode, int members, List<String> topic
     }
 
     long topicBytes() {
-        return topics.stream().mapToLong(topic -> BYTES_PER_NAME + topic.length()).sum();
+        return topics.stream()
+                .mapToLong(topic -> BYTES_PER_NAME + topic.length())
+                .sum();
     }
 
     /** With only its first topics. No pattern but {@code *} matches the words that stand for the others. */

@@ -6,20 +6,29 @@ import io.weft.cli.local.LocalCluster;
 import io.weft.core.cluster.ClusterSettings;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Kafka's Java clients with the largest records that docs/kafka.md allows, and consumers at many places. */
 final class KafkaCrowd {
     private static final int RECORD_BYTES = 8_000_000;
+    private static final int MOST_HEADERS = 800_000;
+    private static final int LONGEST_LIST = 16_000;
     private static final List<TopicPartition> LARGE = List.of(new TopicPartition(NativeCrowd.LARGE_TOPIC, 0));
 
     private final Crowd crowd;
@@ -54,6 +63,24 @@ final class KafkaCrowd {
             producers
                     .get(round % 2)
                     .send(new ProducerRecord<>(NativeCrowd.LARGE_TOPIC, value))
+                    .get();
+            return 1;
+        });
+        List<Header> headers = Collections.nCopies(MOST_HEADERS, new RecordHeader("", null));
+        crowd.repeat("Kafka's headers", 1, ofSeconds(20), round -> {
+            producers
+                    .get(round % 2)
+                    .send(new ProducerRecord<>(NativeCrowd.LARGE_TOPIC, 0, new byte[0], new byte[0], headers))
+                    .get();
+            return 1;
+        });
+        Admin admin = crowd.keep(Admin.create(with(Map.of())));
+        List<ConfigResource> topics = IntStream.range(0, LONGEST_LIST)
+                .mapToObj(
+                        i -> new ConfigResource(ConfigResource.Type.TOPIC, i == 0 ? NativeCrowd.LARGE_TOPIC : "t" + i))
+                .toList();
+        crowd.repeat("Kafka's long lists", 2, ofSeconds(10), round -> {
+            Objects.requireNonNull(admin.describeConfigs(topics).values().get(topics.get(0)))
                     .get();
             return 1;
         });

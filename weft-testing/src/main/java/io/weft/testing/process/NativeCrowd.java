@@ -44,6 +44,7 @@ final class NativeCrowd {
     static final String LARGE_TOPIC = "large";
 
     private static final int CONNECTIONS = 1500;
+    private static final int FOLLOWERS = 12;
     private static final int NAME_CHARS = 249;
     private static final Duration READING = ofSeconds(10);
 
@@ -60,6 +61,7 @@ final class NativeCrowd {
     void start() throws IOException {
         publishLargeBatches();
         readAtManyPlaces();
+        followLargeBatches();
         fillTables();
         crowd.repeat("connections", 1, ofSeconds(20), round -> holdConnections());
     }
@@ -114,6 +116,29 @@ final class NativeCrowd {
                 round -> read(wefts, round, reader -> reader.topics(LARGE_TOPIC)));
         crowd.repeat("plain readers", 10, ofSeconds(10), round -> read(wefts, round, reader -> reader));
         crowd.repeat("largest filters", 20, ofSeconds(10), round -> read(wefts, round, reader -> reader.topics(most)));
+    }
+
+    /** Each client has a filter or a subscription of its own, by which a node could multiply a batch. */
+    private void followLargeBatches() {
+        crowd.repeat(
+                "key shares at the end",
+                FOLLOWERS,
+                ofSeconds(5),
+                round -> follow(reader -> reader.keyShare(round % FOLLOWERS, FOLLOWERS)));
+        crowd.repeat("subscribers", FOLLOWERS, ofSeconds(5), round -> follow(reader -> reader));
+    }
+
+    private long follow(UnaryOperator<ReaderBuilder> filter) throws IOException {
+        long messages = 0;
+        try (Weft weft = connect();
+                Reader reader = filter.apply(
+                                weft.reader().topics(LARGE_TOPIC).fromEnd().bufferBytes(1 << 20))
+                        .open()) {
+            for (long endNs = System.nanoTime() + 2 * READING.toNanos(); System.nanoTime() - endNs < 0; ) {
+                messages += reader.poll(ofSeconds(1), message -> {});
+            }
+        }
+        return messages;
     }
 
     /** Reads slowly from a random place. It returns the number of positions that it passed. */
@@ -194,10 +219,14 @@ final class NativeCrowd {
     }
 
     private Weft client() throws IOException {
-        return crowd.keep(Weft.builder(cluster.servers())
+        return crowd.keep(connect());
+    }
+
+    private Weft connect() throws IOException {
+        return Weft.builder(cluster.servers())
                 .credentials(cluster.credentials())
                 .threads(1)
-                .connect());
+                .connect();
     }
 
     private static long done(CompletableFuture<?> call) {

@@ -16,7 +16,8 @@ public enum Fuzz {
     BATCHES(BatchesTarget::new),
     SHARDS(ShardStateTarget::new),
     FILES(FilesTarget::new),
-    REQUESTS(RequestsTarget::new);
+    REQUESTS(RequestsTarget::new),
+    KAFKA(KafkaTarget::new);
 
     private static Target chosen;
 
@@ -33,6 +34,10 @@ public enum Fuzz {
         for (int i = 0; i < seeds.size(); i++) {
             Files.write(Path.of(arguments[1], "seed-" + i), seeds.get(i));
         }
+    }
+
+    public static void fuzzerTearDown() throws IOException {
+        chosen.close();
     }
 
     public static void fuzzerTestOneInput(byte[] input) throws IOException {

@@ -40,7 +40,11 @@ class FuzzTest {
                 }
             }
         }
-        inputs.forEach(input -> assertPasses(target, input));
+        try {
+            inputs.forEach(input -> assertPasses(target, input));
+        } finally {
+            target.close();
+        }
     }
 
     @ParameterizedTest

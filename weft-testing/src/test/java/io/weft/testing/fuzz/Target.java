@@ -9,6 +9,9 @@ import java.util.stream.IntStream;
 public interface Target {
     void run(byte[] input) throws IOException;
 
+    /** Stops what it has started. */
+    default void close() throws IOException {}
+
     /** Inputs that get deep, to start from. Random bytes do, for a target that makes choices with them. */
     default List<byte[]> seeds() {
         return IntStream.range(0, 10)

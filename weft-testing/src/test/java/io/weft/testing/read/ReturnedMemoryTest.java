@@ -67,10 +67,12 @@ class ReturnedMemoryTest {
             questions[0] += frame.service() == Service.FRONT && frame.type() == FrameType.REQUEST ? 1 : 0;
             return Verdict.DELIVER;
         });
-        on(Service.FEED, session -> IntStream.range(0, 5_000).forEach(pull -> {
-            session.tell(new Subscribe(new OpenPull(pull, 0, Long.MAX_VALUE, ONE_TOPIC, 1 << 20)));
-            session.tell(new CancelPull(pull));
-        }));
+        on(
+                Service.FEED,
+                session -> IntStream.range(0, 5_000).forEach(pull -> {
+                    session.tell(new Subscribe(new OpenPull(pull, 0, Long.MAX_VALUE, ONE_TOPIC, 1 << 20)));
+                    session.tell(new CancelPull(pull));
+                }));
         scene.run(2_000);
 
         assertThat(questions[0]).isLessThan(500);
@@ -81,10 +83,12 @@ class ReturnedMemoryTest {
     void aCancelledPullCountsWhileTheCacheKeepsItsDemand() {
         limit(MemoryUse.FILTERS, 64 << 10);
         scene.start();
-        on(Service.FEED, session -> IntStream.range(0, 5_000).forEach(pull -> {
-            session.tell(new OpenPull(pull, 0, 100, ONE_TOPIC, 1 << 20));
-            session.tell(new CancelPull(pull));
-        }));
+        on(
+                Service.FEED,
+                session -> IntStream.range(0, 5_000).forEach(pull -> {
+                    session.tell(new OpenPull(pull, 0, 100, ONE_TOPIC, 1 << 20));
+                    session.tell(new CancelPull(pull));
+                }));
         scene.run(3_000);
 
         assertThat(refusals).hasSizeGreaterThan(4_000);
@@ -135,8 +139,8 @@ class ReturnedMemoryTest {
                 .onNotice(PullFailed.class, (from, failed) -> refusals.add(failed))
                 .onFrame(FrameType.CHUNK, (from, body) -> {})
                 .onClose((from, why) -> closings.add(why));
-        loop.execute(() ->
-                task.accept(Session.connect(loop, new Endpoint(cluster.machine(1).address(), service), routes)));
+        loop.execute(() -> task.accept(
+                Session.connect(loop, new Endpoint(cluster.machine(1).address(), service), routes)));
     }
 
     private void limit(MemoryUse use, long bytes) {

@@ -1,6 +1,5 @@
 package io.weft.protocol.net.netty;
 
-import io.weft.protocol.memory.MemoryShare;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -8,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultFileRegion;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FileRange;
