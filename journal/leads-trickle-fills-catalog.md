@@ -6,9 +6,11 @@
 
 **Cause.** A writer closed a segment after 10 idle seconds, whatever its size.
 
-**Fix.** `SegmentLifetime` lets idleness end four small segments in a row, and then one in ten minutes. The others stay open until they are ten minutes old.
+**Fix.** `SegmentLifetime` lets idleness end two small segments in a row, and then one in ten minutes. The others stay open until they are ten minutes old.
 
 **Test.** `TrickleTest`.
 
 **Cost.** A writer that is never idle for long still takes a segment every ten minutes, and up to two with the idle ones. That fills the same catalog in over two years
 for one writer, if nothing is ever trimmed. Closed segments are not merged.
+
+**Tried and failed.** Four in a row changed nothing in the first case, since the messages take turns among three brokers.

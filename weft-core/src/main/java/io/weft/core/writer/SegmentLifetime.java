@@ -7,7 +7,7 @@ package io.weft.core.writer;
 final class SegmentLifetime {
     private static final long IDLE_NS = 10_000_000_000L;
     private static final long MAX_AGE_NS = 600_000_000_000L;
-    private static final int SMALL_IN_A_ROW = 4;
+    private static final int SMALL_IN_A_ROW = 2;
     private static final int SMALL_SHARE = 16;
 
     private long maxAgeNs = MAX_AGE_NS;

@@ -93,10 +93,9 @@ final class LoneRoot implements Requests {
         machine.addCommand(type, apply);
     }
 
+    /** Nobody asks it any. */
     @Override
-    public <R, Q extends Request<R>> void query(Class<Q> type, Function<Q, R> answer) {
-        throw new UnsupportedOperationException("members and shards have no queries");
-    }
+    public <R, Q extends Request<R>> void query(Class<Q> type, Function<Q, R> answer) {}
 
     @Override
     public Routes routes() {
