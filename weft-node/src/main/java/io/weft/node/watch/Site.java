@@ -51,6 +51,7 @@ public final class Site {
     private record Overview(
             int servedBy,
             Status.@Nullable Report status,
+            int survives,
             Survey.Sample sample,
             List<Double> bucketsMs,
             List<GroupRow> groups,
@@ -151,6 +152,7 @@ public final class Site {
                         all -> asJson(new Overview(
                                 id,
                                 status.join().orElse(null),
+                                status.join().map(Status.Report::survives).orElse(0),
                                 sample.join(),
                                 Metrics.BUCKETS_MS,
                                 seen.join().groups().stream()

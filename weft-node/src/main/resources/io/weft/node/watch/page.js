@@ -136,7 +136,7 @@ function showState(tone, state, notice) {
 }
 
 function draw(overview, points) {
-  const {status, groups} = overview;
+  const {status, survives, groups} = overview;
   const up = status.nodes.filter((node) => node.up).length;
   const short = status.underReplicatedSegments;
   if (!status.ready) showState('bad', 'waiting', `The cluster waits for ${status.waitingFor}.`);
@@ -144,7 +144,6 @@ function draw(overview, points) {
   else showState('good', 'healthy');
 
   const log = status.end < 0 ? '' : ` · ${(status.end - status.start).toLocaleString('en')} messages kept`;
-  const survives = Math.max(0, (status.nodes.filter((node) => node.voter).length - 1) >> 1);
   const fewVoters = status.rootLeader && survives < status.faults ? `, but its voters survive only ${survives}` : '';
   find('#cluster').textContent = `f = ${status.faults}${fewVoters}${log} · seen from node ${overview.servedBy} of ${status.clusterId}`;
   find('#nodes-note').textContent =
