@@ -8,6 +8,6 @@
 
 **Fix.** Such segments are short of copies in the status, and repair moves a copy to another machine at once. See [the one test for enough copies](storage-repair-puts-copies-on-one-machine.md).
 
-**Test.** `GoodCopiesTest.segmentsOnOneMachineAreSpreadOnceAnotherHasJoined`.
+**Test.** `GoodCopiesTest.segmentsOnOneMachineAreSpreadOnceAnotherHasJoined` and `HoldersTest.segmentsThatShareAMachineDoNotHoldAnUpgradeUp`.
 
-**Cost.** Those segments are copied once, at the pace of repair, from format 3 on. Status counts them from the moment that a leader runs this release, so during an upgrade of such a cluster the count does not reach 0.
+**Cost.** Those segments are copied once, at the pace of repair, from format 3 on. Status counts them only from then on too, since a rolling upgrade waits after each node for a count of 0.

@@ -1,5 +1,6 @@
 package io.weft.core.catalog;
 
+import java.util.function.Predicate;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.AskFates;
 import io.weft.core.catalog.CatalogMessages.Closed;
@@ -215,15 +216,17 @@ public final class Catalog implements RootPart {
 
     @Override
     public long underReplicatedSegments() {
+        // Nothing can be spread before format 3, and an upgrade waits after each node for this count to reach 0.
+        Predicate<List<Member>> isEnough =
+                root.view().hasFormat(3) ? copies.placement()::isEnough : holders -> holders.size() > root.faults();
         long open = root.view().unclosedSegments().values().stream()
                 .filter(segment -> segment.closing() || unclosed.soFar(segment).length() > 0)
-                .filter(segment -> !copies.placement()
-                        .isEnough(segment.replicas().stream()
-                                .filter(this::isUp)
-                                .map(replica -> root.view().members().get(replica.node()))
-                                .toList()))
+                .filter(segment -> !isEnough.test(segment.replicas().stream()
+                        .filter(this::isUp)
+                        .map(replica -> root.view().members().get(replica.node()))
+                        .toList()))
                 .count();
-        return open + copies.segmentsWhere(nodes -> !copies.isFullyReplicated(nodes));
+        return open + copies.segmentsWhere(nodes -> !isEnough.test(copies.counting(nodes)));
     }
 
     @Override

@@ -92,12 +92,9 @@ final class Copies {
         return placement;
     }
 
-    boolean isFullyReplicated(IntList nodes) {
-        return placement()
-                .isEnough(nodes.intStream()
-                        .filter(this::counts)
-                        .mapToObj(this::member)
-                        .toList());
+    /** The holders whose copies count. */
+    List<Member> counting(IntList nodes) {
+        return nodes.intStream().filter(this::counts).mapToObj(this::member).toList();
     }
 
     /** Whether a node may have copies to serve, whether they count yet or not. */
@@ -264,7 +261,7 @@ final class Copies {
                 .filter(segment -> {
                     IntList holders = closed.holders(segment);
                     return holders != null
-                            ? !holders.contains(node) && isFullyReplicated(holders)
+                            ? !holders.contains(node) && placement().isEnough(counting(holders))
                             : segment < root.view().nextSegment()
                                     && !root.view().unclosedSegments().containsKey(segment);
                 })
