@@ -1,6 +1,5 @@
 package io.weft.core.catalog;
 
-import java.util.function.Predicate;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.AskFates;
 import io.weft.core.catalog.CatalogMessages.Closed;
@@ -40,6 +39,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

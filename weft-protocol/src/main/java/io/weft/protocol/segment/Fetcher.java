@@ -342,7 +342,7 @@ public final class Fetcher {
             return session;
         }
 
-        void ask(Fetch fetch, int length) {
+        Attempt ask(Fetch fetch, int length) {
             Session open = connect();
             long nowNs = loop.nowNs();
             if (attempts.isEmpty()) {
@@ -354,11 +354,13 @@ public final class Fetcher {
                 bytes += fetch.further[i];
             }
             allOutstandingBytes += bytes;
-            attempts.put(id, new Attempt(fetch, bytes, nowNs, allOutstandingBytes * QUEUED_NS_A_BYTE));
+            Attempt attempt = new Attempt(fetch, bytes, nowNs, allOutstandingBytes * QUEUED_NS_A_BYTE);
+            attempts.put(id, attempt);
             outstandingBytes += bytes;
             int filter = fetch.filter == null ? -1 : filters.numberOf(fetch.filter, open);
             FetchMessages.fetch(open.connection(), id, fetch.segment, fetch.offset, length, filter, fetch.further);
             keepTicking();
+            return attempt;
         }
 
         private void onBytes(Session from, ByteBuf body) {
@@ -403,8 +405,9 @@ public final class Fetcher {
             }
             int claimed = Records.claimedLength(body, body.readerIndex());
             if (claimed > attempt.length && claimed <= Math.min(Records.MAX_BYTES, fetch.end - fetch.offset)) {
-                if (!attempt.overtaken) {
-                    ask(fetch, claimed);
+                // On a slow link every attempt is overtaken.
+                if (!attempt.overtaken || fetch.awaitedBytes() < claimed) {
+                    ask(fetch, claimed).overtaken = attempt.overtaken;
                 }
                 return;
             }

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -95,11 +96,14 @@ class GoodCopiesTest {
                         .publish("t", new byte[8_000_000]));
         filled.settle().destroy(5);
 
+        long receivedBefore = cluster.machine(5).traffic().bytesReceived(Service.FETCH);
         cluster.world().network().cap(cluster.machine(5), 1 << 20);
         cluster.start(5);
         filled.settle();
 
         assertThat(cluster.metric("weft.store.repaired.bytes")).isBetween(8e6, 9e6);
+        assertThat(cluster.machine(5).traffic().bytesReceived(Service.FETCH) - receivedBefore)
+                .isLessThan(11_000_000);
     }
 
     @Test

@@ -54,7 +54,8 @@ class HoldersTest {
         root.change(ViewChange.FactSet.of(new Upgrade.Finished(2)));
 
         assertThat(root.catalog().underReplicatedSegments()).isZero();
-        assertThat(root.ask(new ShedCopies(new Turn(three, 2), new long[] {segment})).segments())
+        assertThat(root.ask(new ShedCopies(new Turn(three, 2), new long[] {segment}))
+                        .segments())
                 .as("a copy on another machine is kept for when the upgrade has ended")
                 .isEmpty();
     }
@@ -85,7 +86,8 @@ class HoldersTest {
     }
 
     private long closed() {
-        long id = root.ask(new RegisterSegment(one, 1, Kind.BATCHES, 0, List.of(one, two))).id();
+        long id = root.ask(new RegisterSegment(one, 1, Kind.BATCHES, 0, List.of(one, two)))
+                .id();
         root.order(new RecordRef(id, 0, 50));
         root.ask(new RetireSegments(new long[] {id}));
         root.confirm(root.view().version());
