@@ -9,10 +9,12 @@ import io.weft.kafka.common.Operations;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.wire.MalformedException;
 import java.util.AbstractList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +57,8 @@ public final class Discovery {
                     .thenApply(found -> describe(principal, request.data(), found.keySet(), found, Errors.NONE));
         }
         List<String> topics = request.topics().stream().distinct().toList();
+        MalformedException.require(
+                topics.stream().allMatch(Objects::nonNull), "Weft finds topics by name, and not by id");
         return table.look(
                         topics.stream()
                                 .filter(topic -> TopicTable.maySee(principal, topic))

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.cli.local.Layout;
 import io.weft.protocol.batch.Header;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +28,12 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -122,6 +127,22 @@ class KafkaWideRequestsTest {
                 .flatMap(OffsetFetchResponseData.OffsetFetchResponseTopic::partitions)
                 .singleElement()
                 .satisfies(partition -> assertThat(partition.metadata()).hasSize(4_000));
+    }
+
+    @Test
+    void aProduceThatNamesOneTopicVeryOftenClosesTheConnection() throws IOException {
+        int times = 20_000;
+        RequestHeader header = new RequestHeader(ApiKeys.PRODUCE, (short) 3, "", 0);
+        ByteBuffer request = ByteBuffer.allocate(8 * times)
+                .put(MessageUtil.toByteBufferAccessor(header.data(), header.headerVersion())
+                        .buffer());
+        // No transaction, acks=1, a timeout, and then each time a name and no partitions.
+        request.putShort((short) -1).putShort((short) 1).putInt(0).putInt(times);
+        IntStream.range(0, times)
+                .forEach(i -> request.putShort((short) 1).put((byte) 't').putInt(0));
+        line.sendFrame(Arrays.copyOf(request.array(), request.position()));
+
+        assertThat(line.isClosedByListener()).isTrue();
     }
 
     @Test
