@@ -1,5 +1,6 @@
 package io.weft.client;
 
+import io.weft.client.context.Call;
 import io.weft.client.context.Change;
 import io.weft.client.context.ClientContext;
 import io.weft.protocol.admin.AdminChange;
@@ -218,6 +219,11 @@ public final class Admin {
 
     /** For Weft's own commands: makes any change, such as one to the cluster's users. */
     public <R> CompletableFuture<R> change(AdminChange<R> request) {
+        return change(request, Change.unguarded(context, request, TIMEOUT_NS, ATTEMPT_NS));
+    }
+
+    /** {@code bare} sends it to a node that knows no tickets. */
+    <R> CompletableFuture<R> change(AdminChange<R> request, Call<R> bare) {
         return turns.take(
                 "",
                 () -> Weft.start(context.loop(), (onMade, onFailure) -> {
@@ -233,8 +239,7 @@ public final class Admin {
                                     verdict -> onMade.accept(Wire.fromBytes(verdict.reply(), Wire.replyType(request))),
                                     failure -> {
                                         if (failure.equals(Request.TOO_NEW)) {
-                                            Change.unguarded(context, request, TIMEOUT_NS, ATTEMPT_NS)
-                                                    .start(onMade, onFailure);
+                                            bare.start(onMade, onFailure);
                                         } else {
                                             onFailure.accept(failure);
                                         }

@@ -90,7 +90,8 @@ public final class Log {
 
     /** For the Kafka listener: has each of these topics' partitions summarized. It needs the admin right. */
     public CompletableFuture<?> setPartitionsAsync(List<Partitioned> topics) {
-        return askSummaries(new SetPartitions(topics));
+        SetPartitions request = new SetPartitions(topics);
+        return weft.admin().change(request, (onSet, onFailure) -> home.loop().execute(() -> home.askSummaries(request, onSet, onFailure)));
     }
 
     /** Empty if the cluster keeps no summaries yet. */

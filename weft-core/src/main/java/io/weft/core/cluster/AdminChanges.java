@@ -84,7 +84,8 @@ public final class AdminChanges {
         }
     }
 
-    private static <R, Q> void takeBare(
+    /** Takes an old client's change, on any loop. The sender has the admin right. */
+    public static <R, Q> void takeBare(
             Cluster cluster, Q request, Reply<R> reply, PendingChange.Handler<Q, R> handler) {
         Consumer<Verdict> unwrap = verdict -> {
             Failure refusal = verdict.refusal();

@@ -1,5 +1,7 @@
 package io.weft.core.shard;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.weft.core.cluster.ShardRequests;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
@@ -33,6 +35,13 @@ final class Identities {
     private final long startNs;
     private final CountsSetBack setBack;
     private final long firstId;
+
+    /**
+     * By bucket, what an open must replace to create a name. It is negative, so no identity equals it. Each owner draws its own,
+     * and a new one after every deletion of a name, also a missing one, and every refusal for lack of room.
+     */
+    private final Map<Integer, Long> revisions = new HashMap<>();
+
     private int publishers;
     private int names;
 
@@ -59,7 +68,7 @@ final class Identities {
         Bucket bucket = buckets.get(request.bucket());
         boolean named = !request.name().isEmpty();
         Bucket.Name name = bucket.name(request.name());
-        long current = name == null ? 0 : table.id(bucket.row(name));
+        long current = name != null ? table.id(bucket.row(name)) : named ? revision(bucket) : 0;
         long nonce = name == null ? request.nonce() : Stamps.atLeast(request.nonce(), name.stamp());
         if (name != null && table.principal(bucket.row(name)) != principal) {
             refuse(reply, Failure.Code.DENIED, "the name '" + name.text() + "' belongs to another principal");
@@ -69,15 +78,17 @@ final class Identities {
             refuse(reply, Failure.Code.FENCED, "the name '" + name.text() + "' has been opened in a later term");
         } else if (bucket.mayHaveForgotten(request)) {
             refuse(reply, Failure.Code.NOT_FOUND, "the name '" + request.name() + "' may have expired since that hour");
-        } else if (named && request.replaces() != current) {
-            slices.reply(reply, () -> new OpenPublisher.Conflict(current));
         } else if (name == null
                 && (publishers >= memory.maxPublishers() || table.size(bucket.number) == Publishers.MAX_SLOTS)) {
             memory.onRefused(false);
+            revisions.remove(bucket.number);
             refuse(reply, Failure.Code.FULL, "too many publishers: close some, or raise shard.publishers" + MORE_ROOM);
         } else if (name == null && named && (names >= memory.maxNames() || bucket.names() == MAX_NAMES_IN_BUCKET)) {
             memory.onRefused(true);
+            revisions.remove(bucket.number);
             refuse(reply, Failure.Code.FULL, "too many publisher names: delete some, or raise shard.names" + MORE_ROOM);
+        } else if (named && request.replaces() != current) {
+            slices.reply(reply, () -> new OpenPublisher.Conflict(current));
         } else {
             if (name != null) {
                 setBackIfGivenUp(bucket, name);
@@ -124,6 +135,9 @@ final class Identities {
                 change(new Change.PublisherOpened(id, request.principal(), true, name.text(), 0, name.term()));
             }
             change(new Change.NameDeleted(name.text()));
+        }
+        if (name == null) {
+            revisions.remove(bucket.number);
         }
         slices.reply(reply, () -> new DeleteName.Remaining(meant ? 0 : current));
     }
@@ -204,6 +218,10 @@ final class Identities {
                         id, expiryNs, name.orderedBefore(), slices.grants().resolve(earlier), mayHaveExpired));
     }
 
+    private long revision(Bucket bucket) {
+        return revisions.computeIfAbsent(bucket.number, number -> loop.random().nextLong(Long.MIN_VALUE, -1));
+    }
+
     private ShardSettings settings() {
         return context.settings();
     }
@@ -218,6 +236,9 @@ final class Identities {
         bucket.apply(change);
         count(bucket, 1);
         slices.record(change);
+        if (change instanceof Change.NameDeleted) {
+            revisions.remove(bucket.number);
+        }
     }
 
     private void count(Bucket bucket, int sign) {

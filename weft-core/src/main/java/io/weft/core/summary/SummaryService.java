@@ -4,6 +4,7 @@ import static io.weft.protocol.summary.SummaryMessages.MAX_GROUPS_ASKED;
 import static io.weft.protocol.summary.SummaryMessages.MAX_PARTITIONS_ASKED;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 
+import io.weft.core.cluster.AdminChanges;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
@@ -83,7 +84,12 @@ public final class SummaryService {
         brokerLanes = host.settings().get(NodeSettings.LANES);
         routes.limitRequests(MAX_REQUEST_BYTES, host.memory().share(MemoryUse.REQUESTS))
                 .onRequest(AskTally.class, this::tally);
-        onQuestion(SetPartitions.class, this::setPartitions);
+        PartitionSetter setter = new PartitionSetter();
+        onQuestion(SetPartitions.class, (SetPartitions request, Reply<Done> reply) -> {
+            if (FrontRoutes.isAdmin(reply)) {
+                AdminChanges.takeBare(joined().cluster, request, reply, setter);
+            }
+        });
         onQuestion(AskSummaries.class, this::summarize);
         onQuestion(AskLags.class, this::countLags);
         onQuestion(
@@ -105,8 +111,9 @@ public final class SummaryService {
         return lane;
     }
 
-    /** Has the node take an admin's trims, and first note which records Kafka's partitions lose by them. */
+    /** Has the node take Kafka's partitions and an admin's trims, and first note which records Kafka's partitions lose by them. */
     public void addFrontRoutes(FrontRoutes front) {
+        front.onChange(SetPartitions.class, new PartitionSetter());
         front.onChange(Trim.class, (Cluster cluster, Trim request, PendingChange<Trimmed> change) -> {
             if (cluster.view().upgraded()) {
                 trimWhenSummarized(front, cluster, request.position(), change);
@@ -184,27 +191,6 @@ public final class SummaryService {
                 check += lane.addTo(tally, Math.max(0, request.from()), request.to());
             }
             reply.send(new Tallied(check, tally.tracks()));
-        }
-    }
-
-    private void setPartitions(SetPartitions request, Reply<Done> reply) {
-        if (FrontRoutes.isAdmin(reply)) {
-            Cluster cluster = joined().cluster;
-            cluster.askRoot(
-                    new AskRoomForPartitions(request.topics()),
-                    room -> {
-                        Consumer<Done> onSet = room.all()
-                                ? reply::send
-                                : done -> reply.fail(
-                                        Failure.Code.FULL,
-                                        "the root has no memory to summarize more partitions: delete topics, or give the voters more");
-                        if (room.fitting().isEmpty()) {
-                            onSet.accept(new Done());
-                        } else {
-                            cluster.askRoot(new PartitionTopics(room.fitting()), onSet, reply::fail);
-                        }
-                    },
-                    reply::fail);
         }
     }
 

@@ -15,8 +15,8 @@ import java.util.List;
  * @param name empty for none
  * @param nonce random, and the same in every repeat of one open. A repeat of a named open gets the same identity.
  *     That of a temporary name may carry one of the {@link Stamps}
- * @param replaces the name's current identity, which this open fences, or 0 if the name is thought to be new. If that
- *     is wrong then nothing happens, and the reply is {@link Conflict}. So a delayed copy fences nobody
+ * @param replaces what the last {@link Conflict} gave, or 0 at first. If that is out of date then nothing happens, and the reply
+ *     is another. So a delayed copy fences nobody, and brings no deleted name back
  * @param stopAtLoss whether the first lost batch makes every later one lost too
  * @param term 0, or a number above it for a temporary name, which is deleted after {@link Opened#expiryNs} of idleness. An open with a
  *     lower term than the name's fails as fenced, and one with a higher term starts the name's count afresh
@@ -58,7 +58,7 @@ public record OpenPublisher(String name, long nonce, long replaces, boolean stop
     public record Opened(long publisher, long expiryNs, long ordered, List<Outcome> unconfirmed, boolean mayHaveExpired)
             implements Result {}
 
-    /** The name's current identity, or 0 if it has none. To take the name over, open again and replace that one. */
+    /** The name's current identity, or a negative revision if it has none. To take the name, open again and replace that. */
     @Tag(0xE1478FF2)
     public record Conflict(long current) implements Result {}
 

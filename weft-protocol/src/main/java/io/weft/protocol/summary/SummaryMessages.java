@@ -1,5 +1,6 @@
 package io.weft.protocol.summary;
 
+import io.weft.protocol.admin.AdminChange;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
@@ -54,9 +55,9 @@ public final class SummaryMessages {
         }
     }
 
-    /** Has each of these topics' partitions summarized, in place of any others that it had. It needs the admin right. */
+    /** Has each of these topics' partitions summarized, in place of any others that it had. It needs the admin right. With a ticket, it goes to {@code FRONT}. */
     @Tag(0x4E6D80AB)
-    public record SetPartitions(List<Partitioned> topics) implements Request<Done> {}
+    public record SetPartitions(List<Partitioned> topics) implements AdminChange<Done> {}
 
     /** The answer covers all that was acknowledged before this was sent. It needs the right to read the topics. */
     @Tag(0xC336D86B)

@@ -3,6 +3,8 @@ package io.weft.testing.late;
 import static io.weft.testing.late.Operator.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.protocol.publish.OpenPublisher;
+import io.weft.protocol.publish.OpenPublisher.Conflict;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Publisher;
@@ -85,7 +87,7 @@ class LateCopiesTest {
 
     /** The first only wraps others. The second ends the history, and with it every client: see {@code LossRecoveryTest}. */
     private static final Set<String> WITHOUT_A_CASE =
-            Set.of("ChangeCluster", "PlanRecovery", "Recover", "SetPartitions", "OpenPublisher");
+            Set.of("ChangeCluster", "PlanRecovery", "Recover");
 
     /** {@code call} sends the requests, and {@code later} does what they must not undo. */
     record Case(String name, List<Class<?>> requests, Consumer<Operator> call, Consumer<Operator> later) {
@@ -153,7 +155,7 @@ class LateCopiesTest {
                             assertThat(o.await(o.admin.deleteEmptyTopics(List.of("clicks"))))
                                     .containsExactly("clicks");
                         },
-                        o -> createKafkaTopic(o, 4)));
+                        o -> createKafkaTopic(o, 8)));
     }
 
     private static List<Case> groupsCases() {
@@ -208,6 +210,8 @@ class LateCopiesTest {
 
     private static List<Case> publishersCases() {
         return List.of(new Case(
+ "an open, then the name's deletion", List.of(OpenPublisher.class), o -> o.await(openNamed(o).closeAsync()), LateCopiesTest::deleteName),
+new Case(
                 "a name's whole life, then its next",
                 List.of(ClosePublisher.class, NameNote.class, DeleteName.class),
                 o -> {
@@ -229,6 +233,17 @@ class LateCopiesTest {
     @MethodSource("cases")
     void neitherDoThoseOfAClientOfRelease2(Case late) {
         check(late, 2, JoinAt.class);
+    }
+
+    @Test
+    void aListenerThatKnowsOnlyATopicsEarlierPartitionsChangesNothing() {
+        Operator operator = new Operator(Connection.RELEASE);
+        createKafkaTopic(operator, 8);
+        List<Object> before = seen(operator);
+
+        operator.await(operator.weft.log().setPartitionsAsync(List.of(new Partitioned("clicks", 4))));
+
+        assertThat(seen(operator)).isEqualTo(before);
     }
 
     @Test
@@ -270,7 +285,7 @@ class LateCopiesTest {
                 o.await(o.admin.settings()),
                 o.await(o.weft.topicsAsync()),
                 o.ask(new ListUsers(-1)),
-                o.ask(new DeleteName(NAME, -1)),
+                o.ask(new OpenPublisher(NAME, 1, -1, true)) instanceof Conflict conflict ? Math.max(0, conflict.current()) : "opened",
                 o.await(o.weft.log().summarizeAsync(List.of(new Partitioned("clicks", 1))))
                         .get(0)
                         .topic()

@@ -117,8 +117,13 @@ final class ShardRig {
                 open(new OpenPublisher(name, world.random().nextLong(), replaces, true));
     }
 
+    /** If the name is new, as the request expects, asks again with the revision for that, as a client does. */
     OpenPublisher.Result open(OpenPublisher request) {
-        return call(request.bucket(), new ShardRequests.Open(0, request));
+        OpenPublisher.Result result = call(request.bucket(), new ShardRequests.Open(0, request));
+        if (request.replaces() <= 0 && result instanceof OpenPublisher.Conflict conflict && conflict.current() < 0) {
+            return open(new OpenPublisher(request.name(), request.nonce(), conflict.current(), request.stopAtLoss(), request.term()));
+        }
+        return result;
     }
 
     <R> R call(int bucket, Request<R> request) {
