@@ -7,6 +7,7 @@ import io.weft.protocol.admin.AdminChange;
 import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
 import io.weft.protocol.admin.AdminMessages.Recover;
+import io.weft.protocol.admin.AdminMessages.RecoverAt;
 import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.AdminMessages.Trim;
@@ -55,6 +56,10 @@ public final class Admin {
     /** A node may take this long to find that the root has no leader. */
     private static final long ATTEMPT_NS = 2_000_000_000L;
 
+    /** A node asks the voters several times over, and waits for those that are silent. */
+    private static final long RECOVER_ATTEMPT_NS = 6_000_000_000L;
+
+    private static final long RECOVER_TIMEOUT_NS = 30_000_000_000L;
     private static final long POLL_NS = 200_000_000L;
 
     private final ClientContext context;
@@ -167,7 +172,10 @@ public final class Admin {
      * the latest entries, <b>acknowledged messages are lost</b> and their positions are given out again.
      */
     public CompletableFuture<Done> recover() {
-        return ask(new Recover(), TIMEOUT_NS);
+        Call<Done> guarded = Change.of(context, RecoverAt::new, RECOVER_TIMEOUT_NS, RECOVER_ATTEMPT_NS)
+                .map(consented -> new Done());
+        return Weft.start(
+                context.loop(), guarded.orIfTooNew(Change.unguarded(context, new Recover(), TIMEOUT_NS, ATTEMPT_NS)));
     }
 
     /** While the root waits for an operator: how far the best log of the running voters goes, which {@link #recover} keeps. */
@@ -235,15 +243,9 @@ public final class Admin {
                                     revision -> ChangeCluster.of(new Ticket(id, revision), request),
                                     TIMEOUT_NS,
                                     ATTEMPT_NS)
-                            .start(
-                                    verdict -> onMade.accept(Wire.fromBytes(verdict.reply(), Wire.replyType(request))),
-                                    failure -> {
-                                        if (failure.equals(Request.TOO_NEW)) {
-                                            bare.start(onMade, onFailure);
-                                        } else {
-                                            onFailure.accept(failure);
-                                        }
-                                    });
+                            .map(verdict -> Wire.fromBytes(verdict.reply(), Wire.replyType(request)))
+                            .orIfTooNew(bare)
+                            .start(onMade, onFailure);
                 }));
     }
 

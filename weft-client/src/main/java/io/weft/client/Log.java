@@ -91,7 +91,10 @@ public final class Log {
     /** For the Kafka listener: has each of these topics' partitions summarized. It needs the admin right. */
     public CompletableFuture<?> setPartitionsAsync(List<Partitioned> topics) {
         SetPartitions request = new SetPartitions(topics);
-        return weft.admin().change(request, (onSet, onFailure) -> home.loop().execute(() -> home.askSummaries(request, onSet, onFailure)));
+        return weft.admin()
+                .change(
+                        request,
+                        (onSet, onFailure) -> home.loop().execute(() -> home.askSummaries(request, onSet, onFailure)));
     }
 
     /** Empty if the cluster keeps no summaries yet. */

@@ -11,6 +11,7 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,7 +41,12 @@ final class FrontCalls {
     private final List<String> seeds;
     private final ArrayDeque<Call<?>> waiting = new ArrayDeque<>();
     private final Set<Call<?>> running = new LinkedHashSet<>();
+
+    /** The addresses that it has moved on from since its last success. A new list of servers must not lead it back to them. */
+    private final Set<String> left = new HashSet<>();
+
     private List<String> addresses;
+    private String connectedTo = "";
     private int current;
     private @Nullable Session session;
     private long lastHeardNs;
@@ -79,7 +85,13 @@ final class FrontCalls {
     }
 
     void tryAnotherNode() {
-        current = (current + 1) % addresses.size();
+        left.add(connectedTo);
+        if (left.containsAll(addresses)) {
+            left.clear();
+        }
+        do {
+            current = (current + 1) % addresses.size();
+        } while (left.contains(addresses.get(current)));
         disconnect();
     }
 
@@ -118,7 +130,8 @@ final class FrontCalls {
 
     private Session session() {
         if (session == null || !session.isOpen()) {
-            session = Session.connect(loop, new Endpoint(addresses.get(current), service), new Routes());
+            connectedTo = addresses.get(current);
+            session = Session.connect(loop, new Endpoint(connectedTo, service), new Routes());
             lastSuccessNs = loop.nowNs();
             lastHeardNs = Long.MIN_VALUE;
         }
@@ -194,6 +207,7 @@ final class FrontCalls {
         private void succeed(R reply) {
             lastHeardNs = loop.nowNs();
             lastSuccessNs = lastHeardNs;
+            left.clear();
             if (end()) {
                 onReply.accept(reply);
             }

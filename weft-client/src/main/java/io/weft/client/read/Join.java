@@ -6,7 +6,6 @@ import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.JoinAt;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.wire.Failure;
-import io.weft.protocol.wire.Request;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -16,12 +15,8 @@ final class Join {
 
     static void ask(ClientContext client, JoinGroup join, Consumer<Assignment> onJoined, Consumer<Failure> onFailure) {
         Change.of(client, revision -> new JoinAt(join, revision), ReadLoop.TIMEOUT_NS)
-                .start(joined -> onJoined.accept(Objects.requireNonNull(joined.assignment())), failure -> {
-                    if (failure.equals(Request.TOO_NEW)) {
-                        client.ask(join, ReadLoop.TIMEOUT_NS, onJoined, onFailure);
-                    } else {
-                        onFailure.accept(failure);
-                    }
-                });
+                .map(joined -> Objects.requireNonNull(joined.assignment()))
+                .orIfTooNew((onReply, onRefused) -> client.ask(join, ReadLoop.TIMEOUT_NS, onReply, onRefused))
+                .start(onJoined, onFailure);
     }
 }

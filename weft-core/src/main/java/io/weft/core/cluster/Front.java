@@ -4,9 +4,11 @@ import io.weft.core.cluster.MemberMessages.AskWaiting;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.protocol.admin.AdminChange;
+import io.weft.protocol.admin.AdminMessages.Consented;
 import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
 import io.weft.protocol.admin.AdminMessages.Recover;
+import io.weft.protocol.admin.AdminMessages.RecoverAt;
 import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
@@ -48,7 +50,14 @@ public final class Front implements FrontRoutes {
         this.cluster = agent.handle(agent.controlLoop());
         this.status = new StatusService(host.settings(), cluster);
         routes.onRequest(Status.class, (request, reply) -> status.answer(reply));
-        routes.onRequest(Recover.class, this::recover);
+        routes.onRequest(
+                RecoverAt.class,
+                (RecoverAt request, Reply<Consented> reply) ->
+                        whenRestarted(reply, voters -> new ColdStarts(loop(), voters).take(request, reply)));
+        routes.onRequest(
+                Recover.class,
+                (Recover bare, Reply<Done> reply) ->
+                        whenRestarted(reply, voters -> new ColdStarts(loop(), voters).takeBare(reply)));
         routes.onRequest(
                 AskRootRemains.class,
                 (AskRootRemains ask, Reply<RootRemains> reply) ->
@@ -119,10 +128,6 @@ public final class Front implements FrontRoutes {
         return new Describe.Topology(view.version(), servers);
     }
 
-    private void recover(Recover request, Reply<Done> reply) {
-        whenRestarted(reply, voters -> tellVoters(voters, request, reply));
-    }
-
     /** A node that joined the earlier history stops at the new one. If a voter did, the root would be left waiting again. */
     private void whenRestarted(Reply<?> reply, Consumer<List<String>> task) {
         if (FrontRoutes.isAdmin(reply)) {
@@ -171,16 +176,5 @@ public final class Front implements FrontRoutes {
                                 () -> reply.fail(
                                         Failure.Code.INVALID,
                                         "no voter that this node can reach is waiting with a log: see `weft status`")));
-    }
-
-    /** Every voter that can be reached is told, and one that waits is enough. */
-    private void tellVoters(List<String> voters, Recover request, Reply<Done> reply) {
-        OneCall.sendToAll(loop(), voters, Service.ROOT, request, RECOVER_NS, recovering -> {
-            if (recovering.isEmpty()) {
-                reply.fail(Failure.Code.INVALID, "no voter that this node can reach is waiting: see `weft status`");
-            } else {
-                reply.send(new Done());
-            }
-        });
     }
 }

@@ -25,7 +25,6 @@ import io.weft.core.epoch.Propose;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
-import io.weft.protocol.admin.AdminMessages.Recover;
 import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.ChangeMessages.ChangeCluster;
 import io.weft.protocol.admin.ChangeMessages.Verdict;
@@ -261,14 +260,9 @@ public final class Root implements Requests, LocalRoot {
                 (LeaderTerm leading, AskHealth ask, Reply<Status.Report> reply) ->
                         reporter.onAskHealth(leading, reply));
         routes.onRequest(AskWaiting.class, (ask, reply) -> reply.send(new Waiting(node, consensus.waitingFor())));
-        routes.onRequest(Recover.class, (recover, reply) -> {
-            if (consensus.waitingFor().isEmpty()) {
-                reply.fail(Failure.Code.UNAVAILABLE, "node " + node + " waits for nothing");
-            } else {
-                consensus.recover();
-                reply.send(new Done());
-            }
-        });
+        VoterWait wait = new VoterWait(loop, consensus);
+        wait.addRoutes(routes);
+        consensus.onChange(wait::onConsensusChange);
         routes.onRequest(AskRootRemains.class, (AskRootRemains ask, Reply<RootRemains> reply) -> {
             RootMachine blank = Objects.requireNonNull(machine.blank());
             Consensus.LogEnd last = consensus.preview(blank);

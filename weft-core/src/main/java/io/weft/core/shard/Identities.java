@@ -1,7 +1,5 @@
 package io.weft.core.shard;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.weft.core.cluster.ShardRequests;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
@@ -11,7 +9,9 @@ import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.Stamps;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Opens, fences, closes and expires the publishers of one shard, and keeps their number within its limits. Each step is

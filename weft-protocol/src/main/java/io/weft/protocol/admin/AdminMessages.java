@@ -1,6 +1,7 @@
 package io.weft.protocol.admin;
 
 import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 
@@ -31,7 +32,18 @@ public final class AdminMessages {
     @Tag(0xB672FE6D)
     public record MoveShard(int shard, int node) implements AdminChange<Done> {}
 
-    /** Lets the voter that gets this go on with a cold start, without the voters that it waits for. */
+    /** Lets a cold start go on without the voters that it waits for. The revision stands for the running voters' present waits. */
+    @Tag(0x6C1A7E05)
+    public record RecoverAt(long revision) implements Request<Consented>, Guarded {
+        @Override
+        public int release() {
+            return 3;
+        }
+    }
+
+    public record Consented(boolean made, long revision) implements Guarded.Answer {}
+
+    /** The same, from a client or to a voter before release 3. */
     @Tag(0xA3BFC544)
     public record Recover() implements Request<Done> {}
 }

@@ -3,8 +3,6 @@ package io.weft.testing.late;
 import static io.weft.testing.late.Operator.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.protocol.publish.OpenPublisher;
-import io.weft.protocol.publish.OpenPublisher.Conflict;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Publisher;
@@ -39,6 +37,8 @@ import io.weft.protocol.net.Connection;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;
+import io.weft.protocol.publish.OpenPublisher;
+import io.weft.protocol.publish.OpenPublisher.Conflict;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.summary.SummaryMessages.SetPartitions;
 import io.weft.protocol.wire.Request;
@@ -85,9 +85,11 @@ class LateCopiesTest {
             "SeekTime",
             "Status");
 
-    /** The first only wraps others. The second ends the history, and with it every client: see {@code LossRecoveryTest}. */
-    private static final Set<String> WITHOUT_A_CASE =
-            Set.of("ChangeCluster", "PlanRecovery", "Recover");
+    /**
+     * The first only wraps others. A recovery ends the history, and with it every client: see {@code LossRecoveryTest}. Consent to a
+     * cold start is in {@link LateConsentTest}.
+     */
+    private static final Set<String> WITHOUT_A_CASE = Set.of("ChangeCluster", "PlanRecovery", "Recover", "RecoverAt");
 
     /** {@code call} sends the requests, and {@code later} does what they must not undo. */
     record Case(String name, List<Class<?>> requests, Consumer<Operator> call, Consumer<Operator> later) {
@@ -209,18 +211,22 @@ class LateCopiesTest {
     }
 
     private static List<Case> publishersCases() {
-        return List.of(new Case(
- "an open, then the name's deletion", List.of(OpenPublisher.class), o -> o.await(openNamed(o).closeAsync()), LateCopiesTest::deleteName),
-new Case(
-                "a name's whole life, then its next",
-                List.of(ClosePublisher.class, NameNote.class, DeleteName.class),
-                o -> {
-                    Publisher named = openNamed(o);
-                    o.await(named.keepNoteAsync(new byte[] {1}));
-                    o.await(named.closeAsync());
-                    deleteName(o);
-                },
-                LateCopiesTest::openNamed));
+        return List.of(
+                new Case(
+                        "an open, then the name's deletion",
+                        List.of(OpenPublisher.class),
+                        o -> o.await(openNamed(o).closeAsync()),
+                        LateCopiesTest::deleteName),
+                new Case(
+                        "a name's whole life, then its next",
+                        List.of(ClosePublisher.class, NameNote.class, DeleteName.class),
+                        o -> {
+                            Publisher named = openNamed(o);
+                            o.await(named.keepNoteAsync(new byte[] {1}));
+                            o.await(named.closeAsync());
+                            deleteName(o);
+                        },
+                        LateCopiesTest::openNamed));
     }
 
     @ParameterizedTest
@@ -285,7 +291,9 @@ new Case(
                 o.await(o.admin.settings()),
                 o.await(o.weft.topicsAsync()),
                 o.ask(new ListUsers(-1)),
-                o.ask(new OpenPublisher(NAME, 1, -1, true)) instanceof Conflict conflict ? Math.max(0, conflict.current()) : "opened",
+                o.ask(new OpenPublisher(NAME, 1, -1, true)) instanceof Conflict conflict
+                        ? Math.max(0, conflict.current())
+                        : "opened",
                 o.await(o.weft.log().summarizeAsync(List.of(new Partitioned("clicks", 1))))
                         .get(0)
                         .topic()

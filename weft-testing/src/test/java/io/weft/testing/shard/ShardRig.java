@@ -121,7 +121,8 @@ final class ShardRig {
     OpenPublisher.Result open(OpenPublisher request) {
         OpenPublisher.Result result = call(request.bucket(), new ShardRequests.Open(0, request));
         if (request.replaces() <= 0 && result instanceof OpenPublisher.Conflict conflict && conflict.current() < 0) {
-            return open(new OpenPublisher(request.name(), request.nonce(), conflict.current(), request.stopAtLoss(), request.term()));
+            return open(new OpenPublisher(
+                    request.name(), request.nonce(), conflict.current(), request.stopAtLoss(), request.term()));
         }
         return result;
     }
