@@ -11,6 +11,7 @@ import io.weft.client.ReaderBuilder;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.net.Loop;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
 import java.time.Duration;
@@ -136,6 +137,26 @@ class MemberLifeTest {
         scene.run(1_000);
         assertThat(standbys).noneMatch(app -> app.reader.isActive());
         apps.forEach(app -> scene.cluster.await(app.reader.commitAsync()));
+    }
+
+    @Test
+    void aBusyClientLeavesANodeThatIsCutOffButStillAnswersSomeOfItsQuestions() {
+        List<Reader> readers = new ArrayList<>();
+        for (int i = 0; i < 9; i++) {
+            Weft weft = scene.cluster.client("app-" + i);
+            readers.add(scene.cluster.await(weft.reader().group("g" + i).openAsync()));
+            Loop loop = scene.cluster.clientMachine("app-" + i).newLoop();
+            loop.execute(() -> loop.every(100_000_000, weft::describeAsync));
+        }
+        scene.run(10_000);
+        SimMachine shard = scene.cluster.machine(shardNode("g0"));
+        List<SimMachine> others = new ArrayList<>(scene.cluster.machines());
+        others.remove(shard);
+
+        scene.cluster.world().network().partition(List.of(shard), others);
+        scene.run(12_000);
+
+        readers.forEach(reader -> scene.cluster.await(reader.commitAsync()));
     }
 
     @Test

@@ -1,0 +1,41 @@
+package io.weft.testing.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.GroupInfo;
+import io.weft.client.Groups;
+import io.weft.client.Reader;
+import io.weft.testing.cluster.SimCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A shard confirms heartbeats in another way before format 3. */
+class MembersInAnUpgradeTest {
+    @Test
+    void aMemberKeepsItsPlaceThroughTheUpgradeAndASilentOneIsDropped() throws IOException {
+        SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("a0de73b.zip")));
+        cluster.machine(3).speakRelease(2);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        Groups groups = cluster.client("admin").groups();
+        Reader reader = cluster.await(cluster.client("stays").reader().group("moving").openAsync());
+        List<GroupInfo.Member> first = cluster.await(groups.describeAsync("moving")).members();
+        cluster.await(cluster.client("dies").reader().group("moving").openAsync());
+        cluster.clientMachine("dies").kill();
+
+        cluster.world().run(Duration.ofSeconds(10));
+        assertThat(cluster.node(1).format()).isEqualTo(2);
+        assertThat(cluster.await(groups.describeAsync("moving")).members()).isEqualTo(first);
+        assertThat(reader.poll(Duration.ZERO, 1)).hasSize(1);
+
+        cluster.stop(3);
+        cluster.machine(3).speakRelease(3);
+        cluster.start(3);
+        cluster.world().run(Duration.ofSeconds(15));
+        assertThat(cluster.node(1).format()).isEqualTo(3);
+        assertThat(cluster.await(groups.describeAsync("moving")).members()).isEqualTo(first);
+        assertThat(reader.poll(Duration.ZERO, 1)).hasSize(1);
+    }
+}
