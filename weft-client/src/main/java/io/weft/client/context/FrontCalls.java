@@ -32,6 +32,9 @@ final class FrontCalls {
     /** A node that has only refused for this long may be cut off from the rest. */
     private static final long REFUSING_NS = 300_000_000L;
 
+    /** So may one that has failed one call for this long, however many others it answers from what it knows itself. */
+    private static final long FAILING_NS = 1_000_000_000L;
+
     static final Failure CLOSED = new Failure(Failure.Code.INVALID, "this Weft has been closed");
     private static final Failure LATE = new Failure(
             Failure.Code.UNAVAILABLE, "the time ran out before the cluster could be asked: check `weft status`");
@@ -149,6 +152,10 @@ final class FrontCalls {
         /** Only an attempt that ran out of time gives the next one more. */
         private int timeouts;
 
+        /** The connection on which its last attempt failed, and when the first that failed there was sent. */
+        private @Nullable Session failingOn;
+
+        private long failingSinceNs;
         private Failure lastFailure = LATE;
         private @Nullable Failure refusal;
 
@@ -224,7 +231,10 @@ final class FrontCalls {
                     : new Failure(failure.code(), failure.message() + ". The last answer was: " + refusal.message());
             long nowNs = loop.nowNs();
             boolean silent = failure.code() == Failure.Code.UNREACHABLE && lastHeardNs < sentNs;
-            if (used == session && (silent || !used.isOpen() || nowNs - lastSuccessNs > REFUSING_NS)) {
+            failingSinceNs = used == failingOn ? failingSinceNs : sentNs;
+            boolean keepsFailing = used == failingOn && nowNs - failingSinceNs >= FAILING_NS;
+            failingOn = used;
+            if (used == session && (silent || !used.isOpen() || nowNs - lastSuccessNs > REFUSING_NS || keepsFailing)) {
                 tryAnotherNode();
             } else if (failure.code() == Failure.Code.UNAVAILABLE) {
                 lastHeardNs = nowNs;

@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Membership {
     private static final long MAX_BEAT_NS = 250_000_000;
+
+    /** Long enough for the client to leave a node that keeps failing a heartbeat. */
+    private static final long LEAST_BEAT_TIMEOUT_NS = 2_000_000_000L;
+
     private static final long LEAVE_TIMEOUT_NS = 3_000_000_000L;
     private static final long NOT_ASKING = Long.MIN_VALUE;
 
@@ -189,7 +193,7 @@ public final class Membership {
                 beat();
             }
         };
-        home.client().ask(keep, timeoutNs, onNews, this::onTrouble);
+        home.client().ask(keep, Math.max(timeoutNs, LEAST_BEAT_TIMEOUT_NS), onNews, this::onTrouble);
     }
 
     private void hear(long sentNs, News news) {
