@@ -20,8 +20,10 @@ class MembersInAnUpgradeTest {
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
         Groups groups = cluster.client("admin").groups();
-        Reader reader = cluster.await(cluster.client("stays").reader().group("moving").openAsync());
-        List<GroupInfo.Member> first = cluster.await(groups.describeAsync("moving")).members();
+        Reader reader =
+                cluster.await(cluster.client("stays").reader().group("moving").openAsync());
+        List<GroupInfo.Member> first =
+                cluster.await(groups.describeAsync("moving")).members();
         cluster.await(cluster.client("dies").reader().group("moving").openAsync());
         cluster.clientMachine("dies").kill();
 
