@@ -153,6 +153,7 @@ public final class Coordinator implements Tenant<GroupTable> {
     private static @Nullable Assignment join(Owned<GroupTable> bucket, JoinGroup join, long revision) {
         Group group = existingOrNew(bucket, join.group());
         if (group.member(join.member()) == null) {
+            KafkaUse.checkMayGetPosition(join.group(), group);
             if (!group.admits(join)) {
                 throw new Refusal(
                         Failure.Code.INVALID,
@@ -224,6 +225,7 @@ public final class Coordinator implements Tenant<GroupTable> {
 
     private static Attempt reset(Owned<GroupTable> bucket, ResetGroup reset) {
         checkIdle(bucket, reset.group());
+        KafkaUse.checkMayGetPosition(reset.group(), existingOrNew(bucket, reset.group()));
         checkQuota(bucket, reset.group(), false, List.of(), List.of());
         return recordIf(existingOrNew(bucket, reset.group()).changedAt() <= reset.revision(), bucket, reset);
     }
@@ -234,6 +236,7 @@ public final class Coordinator implements Tenant<GroupTable> {
         if (group == null) {
             return recordIf(true, bucket, GroupTable.DELETE_NONE);
         }
+        KafkaUse.checkHasNoConsumers(delete.group(), group);
         // Kafka's tools make and delete groups without end, and a fence for each would fill the bucket.
         CommitOffsets forget = new CommitOffsets(
                 delete.group(), group.fence(), List.of(new Offset(GroupMessages.FORGET, 0, "")), delete.revision());

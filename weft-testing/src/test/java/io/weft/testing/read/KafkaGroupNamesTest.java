@@ -1,0 +1,69 @@
+package io.weft.testing.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.GroupInfo.Member;
+import io.weft.client.GroupInfo.Offset;
+import io.weft.client.KafkaGroups;
+import io.weft.client.Weft;
+import io.weft.testing.cluster.SimCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Weft's own calls meet a group that a Kafka listener has stored, with one member. */
+class KafkaGroupNamesTest {
+    private static final String GROUP = "billing";
+
+    private final SimCluster cluster = new SimCluster(1, 1).start();
+    private final Weft weft = cluster.client("program");
+
+    @BeforeEach
+    void storeTheGroupAsAListenerDoes() {
+        Map<String, Offset> offsets = Map.of(
+                KafkaGroups.IDLE,
+                new Offset(0, ""),
+                KafkaGroups.ROSTER,
+                new Offset(1, ""),
+                KafkaGroups.OWNERS,
+                KafkaGroups.owners(1, List.of(new Member(7, 1, OptionalLong.empty()))),
+                "orders/0",
+                new Offset(0, ""));
+        cluster.await(weft.groups().commitOffsetsAsync(GROUP, 1, offsets));
+        assertThat(cluster.await(weft.groups().describeAsync(GROUP)).members()).hasSize(1);
+    }
+
+    @Test
+    void itIsNotDeleted() {
+        assertRefused(weft.groups().deleteAsync(GROUP));
+    }
+
+    @Test
+    void itIsNotReset() {
+        assertRefused(weft.groups().resetAsync(GROUP, 0));
+    }
+
+    @Test
+    void noReaderJoinsIt() {
+        assertRefused(weft.reader().group(GROUP).openAsync());
+    }
+
+    @Test
+    @ExpectedToFail("clients-weft-reader-hides-kafka-group")
+    void aListenerDoesNotTakeOverOneOfWeftsGroups() {
+        cluster.await(weft.groups().resetAsync("native", 0));
+
+        assertRefused(weft.groups().commitOffsetsAsync("native", 1, Map.of(KafkaGroups.IDLE, new Offset(0, ""))));
+    }
+
+    private void assertRefused(CompletableFuture<?> call) {
+        Throwable failure = cluster.await(call.handle((reply, thrown) -> thrown));
+
+        assertThat(failure).hasMessageContaining("Kafka");
+        assertThat(cluster.await(weft.groups().describeAsync(GROUP)).position()).isEmpty();
+    }
+}
