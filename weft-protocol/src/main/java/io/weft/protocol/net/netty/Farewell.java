@@ -1,11 +1,11 @@
 package io.weft.protocol.net.netty;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
-import io.weft.protocol.wire.Failure;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,14 +18,15 @@ final class Farewell extends ChannelInboundHandlerAdapter {
     private Farewell() {}
 
     /** Takes the place of the channel's last handler. */
-    static void say(Channel channel, Failure why) {
+    static void say(Channel channel, ByteBuf goodbye) {
         if (!channel.isActive()) {
+            goodbye.release();
             channel.close();
             return;
         }
         channel.pipeline().removeLast();
         channel.pipeline().addLast(new Farewell());
-        channel.writeAndFlush(Frames.goodbye(why), channel.voidPromise());
+        channel.writeAndFlush(goodbye, channel.voidPromise());
         channel.config().setAutoRead(true);
         Future<?> timer = channel.eventLoop().schedule(() -> channel.close(), LINGER_MS, TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(closed -> timer.cancel(false));

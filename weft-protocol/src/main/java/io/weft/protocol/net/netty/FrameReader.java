@@ -41,6 +41,7 @@ final class FrameReader {
     private FrameType partialType = FrameType.HELLO;
     private int partialBodyBytes;
     private long receivedBytes;
+    private int trailerBytes;
     private boolean lastWasLarge;
     private boolean readingIntoSlab;
     private boolean ended;
@@ -77,6 +78,11 @@ final class FrameReader {
         }
         receivedBytes += bytes.readableBytes();
         cut(bytes);
+    }
+
+    /** The limit on frames does not count the trailer of {@link Checksums}. */
+    void allowTrailers() {
+        trailerBytes = Checksums.TRAILER_BYTES;
     }
 
     /** The size of the buffer of the unfinished frame. */
@@ -122,7 +128,7 @@ final class FrameReader {
     }
 
     private void startFrame(int length, int typeCode, ByteBuf bytes) {
-        if (length < 1 || length > MAX_FRAME_BYTES) {
+        if (length < 1 || length > MAX_FRAME_BYTES + trailerBytes) {
             throw new MalformedException("a frame of " + Integer.toUnsignedString(length) + " bytes. The limit is "
                     + MAX_FRAME_BYTES + ", and the least is 1");
         }

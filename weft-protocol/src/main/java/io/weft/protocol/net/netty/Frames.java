@@ -36,6 +36,12 @@ final class Frames {
         return frame.setInt(frame.readerIndex(), (int) length);
     }
 
+    /** The same for one that will end with a trailer of {@link Checksums}, which the limit does not count. */
+    static ByteBuf sealForTrailer(ByteBuf frame, int tailBytes) {
+        seal(frame, tailBytes);
+        return frame.setInt(frame.readerIndex(), frame.getInt(frame.readerIndex()) + Checksums.TRAILER_BYTES);
+    }
+
     static ByteBuf goodbye(Failure why) {
         ByteBuf frame = start(FrameType.GOODBYE, 128);
         Wire.write(frame, Failure.class, why);

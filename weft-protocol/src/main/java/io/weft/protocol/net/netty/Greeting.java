@@ -16,6 +16,15 @@ record Greeting(int release, History history) {
         return rest.isReadable() ? Wire.read(rest, Greeting.class) : new Greeting(1, implied);
     }
 
+    /**
+     * Without TLS, a greeting whose {@link Checksums} did not fit is damaged, unless it is just what an earlier release sends.
+     *
+     * @param rest what is left of its frame
+     */
+    boolean lacksItsChecksum(ByteBuf rest) {
+        return release >= Checksums.RELEASE || rest.isReadable();
+    }
+
     static ByteBuf write(ByteBuf frame, History history) {
         Wire.write(frame, Greeting.class, new Greeting(Connection.RELEASE, history));
         return frame;

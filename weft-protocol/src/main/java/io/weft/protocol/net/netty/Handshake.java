@@ -40,6 +40,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
 
     private @Nullable SocketConnection connection;
     private @Nullable Failure refusedOnTheWay;
+    private boolean checked;
     private boolean ended;
 
     Handshake(Listener listener, NettyLoop loop, Channel channel) {
@@ -164,8 +165,13 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
             return;
         }
         ByteBuf body = bytes.skipBytes(HEADER_BYTES).readSlice(length - 1);
+        checked = tls == null && new Checksums().strip(FrameType.HELLO, body);
         Hello greeting = Hello.read(body);
         peer = Greeting.read(body, History.NONE);
+        if (tls == null && !checked && peer.lacksItsChecksum(body)) {
+            turnAway(Failure.Code.UNAVAILABLE, "the HELLO was damaged on its way");
+            return;
+        }
         hello = greeting;
         channel.config().setAutoRead(false);
         String ours = loop.transport().credentials().clusterId();
@@ -222,7 +228,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
             accepted.chargeTo(listener.options().memory());
         }
         channel.pipeline().replace(this, null, accepted);
-        accepted.setPeerRelease(peer.release());
+        accepted.setPeer(peer.release(), checked);
         History own = target.accept(accepted, peer.history(), accepted::setReceiver);
         accepted.send(Greeting.write(Hello.writePreamble(accepted.frame(FrameType.WELCOME, 32)), own));
         accepted.setReading(true);
@@ -240,7 +246,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
     private void turnAway(Failure.Code code, String message) {
         if (!ended) {
             end();
-            Farewell.say(channel, new Failure(code, message));
+            Farewell.say(channel, Frames.goodbye(new Failure(code, message)));
         }
     }
 

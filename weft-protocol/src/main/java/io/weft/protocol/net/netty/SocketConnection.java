@@ -1,6 +1,7 @@
 package io.weft.protocol.net.netty;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -48,6 +49,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private @Nullable ByteBuf gathered;
     private @Nullable FrameBudget budget;
     private @Nullable Backlog backlog;
+    private @Nullable Checksums checksums;
+    private @Nullable HeldFrames held;
+    private boolean delivering;
     private int peerRelease;
     private boolean awaitsWelcome;
     private boolean flushRequested;
@@ -108,13 +112,20 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         this.receiver = receiver;
     }
 
-    void setPeerRelease(int release) {
+    /** {@code checked} says whether frames have {@link Checksums} from now on, in both directions. */
+    void setPeer(int release, boolean checked) {
         peerRelease = release;
+        checksums = checked ? new Checksums() : null;
+        if (checked) {
+            reader.allowTrailers();
+        }
     }
 
     void sayHello(Hello hello, History expected) {
         awaitsWelcome = true;
+        checksums = tls ? null : new Checksums();
         send(Greeting.write(hello.write(frame(FrameType.HELLO, 128)), expected));
+        held = tls || !open ? null : new HeldFrames();
     }
 
     @Override
@@ -124,18 +135,43 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void send(ByteBuf frame) {
-        write(Frames.seal(frame, 0));
+        send(frame, Unpooled.EMPTY_BUFFER);
     }
 
     @Override
     public void send(ByteBuf frame, ByteBuf tail) {
-        write(Frames.seal(frame, tail.readableBytes()));
+        if (held != null) {
+            held.add(Frames.seal(frame, tail.readableBytes()).getInt(frame.readerIndex()), () -> send(frame, tail));
+            return;
+        }
+        ByteBuf trailer = seal(frame, tail, 0);
+        write(frame);
         write(tail);
+        write(trailer);
+    }
+
+    /** Gives a frame its length, and returns what must follow its tail. */
+    private ByteBuf seal(ByteBuf frame, ByteBuf tail, int fileBytes) {
+        if (checksums == null) {
+            Frames.seal(frame, tail.readableBytes() + fileBytes);
+            return Unpooled.EMPTY_BUFFER;
+        }
+        return checksums.trailer(Frames.sealForTrailer(frame, tail.readableBytes() + fileBytes), tail, fileBytes);
     }
 
     @Override
     public void send(ByteBuf frame, FileRange tail, Runnable onDone) {
-        write(Frames.seal(frame, tail.length()));
+        if (held != null) {
+            held.add(Frames.seal(frame, tail.length()).getInt(frame.readerIndex()), () -> send(frame, tail, onDone));
+            return;
+        }
+        ByteBuf trailer = seal(frame, Unpooled.EMPTY_BUFFER, tail.length());
+        write(frame);
+        sendFile(tail, onDone);
+        write(trailer);
+    }
+
+    private void sendFile(FileRange tail, Runnable onDone) {
         if (open && !tls && tail.length() >= SENDFILE_BYTES && tail.source() instanceof FileSource file) {
             passGathered();
             addFileBytes(tail.length());
@@ -160,7 +196,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public boolean isWritable() {
-        return open && channel.isWritable();
+        return open && channel.isWritable() && (held == null || !held.isFull());
     }
 
     @Override
@@ -196,16 +232,16 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         if (open) {
             passGathered();
             end();
-            Farewell.say(channel, why);
+            ByteBuf goodbye = Frames.goodbye(why);
+            Farewell.say(channel, goodbye.writeBytes(seal(goodbye, Unpooled.EMPTY_BUFFER, 0)));
             report(why);
         }
     }
 
     void fail(Failure why) {
         if (open) {
-            Failure cause = awaitsWelcome && why.code() == Failure.Code.DENIED
-                    ? loop.transport().turnedAway(why, isPeerVerified())
-                    : why;
+            Failure cause =
+                    awaitsWelcome && !why.isPassing() ? loop.transport().turnedAway(why, isPeerVerified()) : why;
             end();
             if (channel.isRegistered()) {
                 // Past TLS, which would first encrypt the whole backlog and try for three seconds to send it.
@@ -228,6 +264,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public boolean accept(FrameType type, ByteBuf body) {
+        boolean intact = checksums != null && checksums.strip(type, body);
+        MalformedException.require(intact || checksums == null || awaitsWelcome, "its checksum does not fit");
+        delivering = true;
         if (type == FrameType.GOODBYE) {
             Failure why = Wire.read(body, Failure.class);
             fail(new Failure(why.code(), peer + " closed the connection: " + why.message()));
@@ -235,16 +274,36 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
             MalformedException.require(type == FrameType.WELCOME, "no WELCOME");
             Hello.readPreamble(body);
             Greeting welcome = Greeting.read(body, History.UNNAMED);
-            awaitsWelcome = false;
-            loop.transport().welcomed();
-            peerRelease = welcome.release();
-            if (receiver != null) {
-                receiver.onWelcome(welcome.history());
-            }
+            MalformedException.require(tls || intact || !welcome.lacksItsChecksum(body), "a damaged WELCOME");
+            onWelcome(welcome, intact);
         } else if (receiver != null) {
             receiver.onFrame(type, body);
         }
+        delivering = false;
         return open;
+    }
+
+    /** The receiver comes first, since it closes a connection that has met another history. */
+    private void onWelcome(Greeting welcome, boolean checked) {
+        awaitsWelcome = false;
+        loop.transport().welcomed();
+        setPeer(welcome.release(), checked);
+        boolean wasFull = held != null && held.isFull();
+        if (receiver != null) {
+            receiver.onWelcome(welcome.history());
+        }
+        sendHeld();
+        if (wasFull) {
+            tellIfWritable();
+        }
+    }
+
+    private void sendHeld() {
+        HeldFrames frames = held;
+        held = null;
+        if (frames != null) {
+            frames.sendAll();
+        }
     }
 
     @Override
@@ -268,6 +327,8 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
                 fail(new Failure(
                         Failure.Code.UNREACHABLE,
                         peer + " does not answer as a Weft node does (" + e.getMessage() + "). Check the address"));
+            } else if (checksums != null && !delivering) {
+                refuse(new Failure(Failure.Code.UNREACHABLE, "a frame was damaged on its way: " + e.getMessage()));
             } else {
                 refuse(new Failure(Failure.Code.INVALID, "malformed frame: " + e.getMessage()));
             }
@@ -281,6 +342,10 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
+        tellIfWritable();
+    }
+
+    private void tellIfWritable() {
         if (channel.isWritable()) {
             loop.execute(() -> {
                 if (open && receiver != null) {
@@ -312,6 +377,10 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     private void write(ByteBuf bytes) {
         int length = bytes.readableBytes();
+        if (length == 0) {
+            bytes.release();
+            return;
+        }
         if (gathered != null && (length > SMALL_BYTES || gathered.readableBytes() + length > GATHER_BYTES)) {
             passGathered();
         }
@@ -375,6 +444,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     private void end() {
         open = false;
+        sendHeld();
         reader.end();
         settle();
         if (gathered != null) {

@@ -97,7 +97,7 @@ public final class Transport implements AutoCloseable {
     }
 
     /**
-     * Returns what a refused connection means to its caller. An address may have gone to another cluster, and is then as good as dead.
+     * Returns what a refused connection means to its caller. An address may have gone to another cluster, or the greeting been damaged.
      * So a node only tries again, and its operator must be told. So does a client that has met its cluster, unless the peer has shown
      * that it belongs to it.
      */

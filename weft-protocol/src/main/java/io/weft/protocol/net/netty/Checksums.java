@@ -1,0 +1,58 @@
+package io.weft.protocol.net.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.weft.protocol.net.FrameType;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * The trailer that ends each frame of a connection without TLS, if both ends know it: how many bytes at the body's end are left out
+ * (4 bytes), and the CRC-32C of the type and the rest of the body (4). Only a file's records are left out, which have checksums of their own.
+ * A damaged length puts the trailer elsewhere, so it is noticed too.
+ */
+final class Checksums {
+    static final int TRAILER_BYTES = 8;
+
+    /** The first release that has them. */
+    static final int RELEASE = 3;
+
+    private final CRC32C crc = new CRC32C();
+    private final ByteBuf trailer = Unpooled.unreleasableBuffer(Unpooled.buffer(TRAILER_BYTES));
+
+    /** For a frame with its header, a tail, and so many bytes of a file. It is good until the next call. */
+    ByteBuf trailer(ByteBuf frame, ByteBuf tail, int fileBytes) {
+        crc.reset();
+        add(frame, frame.readerIndex() + Integer.BYTES, frame.readableBytes() - Integer.BYTES);
+        add(tail, tail.readerIndex(), tail.readableBytes());
+        return trailer.clear().writeInt(fileBytes).writeInt((int) crc.getValue() ^ fileBytes);
+    }
+
+    /** Cuts the trailer off a body that it fits, or returns false and leaves the body as it is. */
+    boolean strip(FrameType type, ByteBuf body) {
+        int end = body.writerIndex() - TRAILER_BYTES;
+        int bodyBytes = end - body.readerIndex();
+        int fileBytes = bodyBytes < 0 ? -1 : body.getInt(end);
+        if (fileBytes < 0 || fileBytes > bodyBytes) {
+            return false;
+        }
+        crc.reset();
+        crc.update(type.ordinal());
+        add(body, body.readerIndex(), bodyBytes - fileBytes);
+        if (((int) crc.getValue() ^ fileBytes) != body.getInt(end + Integer.BYTES)) {
+            return false;
+        }
+        body.writerIndex(end);
+        return true;
+    }
+
+    private void add(ByteBuf bytes, int index, int length) {
+        if (length > 0 && bytes.nioBufferCount() == 1) {
+            crc.update(bytes.internalNioBuffer(index, length));
+        } else if (length > 0) {
+            for (ByteBuffer part : bytes.nioBuffers(index, length)) {
+                crc.update(part);
+            }
+        }
+    }
+}
