@@ -14,6 +14,9 @@ except in a fetch. DescribeConfigs and OffsetFetch answer a repeat once. Every l
 `kafka_responses`, as only metadata did. The count relies on Kafka's parsers asking what remains after each length, which the
 tests would notice changing.
 
+Lookups of groups and offsets also reserve a fixed amount before they read, since a request of 20 bytes can bring a MiB, and hundreds of
+connections could each have held one. That case was reasoned. Its test shows only that lookups which take turns are all answered.
+
 **Test** `KafkaWideRequestsTest`, and the fuzz target `kafka`.
 
 **Cost** Requests with more than about 256 entries take turns, and their first entries are parsed twice. A client that names

@@ -90,6 +90,15 @@ final class Apis {
         return Stream.of();
     }
 
+    /** What is reserved for a small request that reads stored groups, or 0 for any other. */
+    static int lookupBytes(ApiKeys api) {
+        return switch (api) {
+            case OFFSET_FETCH -> 256 << 10;
+            case DESCRIBE_GROUPS, LIST_GROUPS -> 2 << 20;
+            default -> 0;
+        };
+    }
+
     /** Whether a response is so large that it should wait for memory. Partitions are counted, since they are yet to be made. */
     static boolean isLarge(ApiMessage response, short version) {
         return response instanceof MetadataResponseData metadata

@@ -315,6 +315,16 @@ final class Client extends ChannelInboundHandlerAdapter {
         } else if (request.data() instanceof InitProducerIdRequestData init) {
             return producer.newId(init).thenApply(exchange::encode);
         }
+        int lookupBytes = Apis.lookupBytes(request.apiKey());
+        return lookupBytes == 0
+                ? askControl(exchange, principal, request)
+                : lane.lookups().holding(lookupBytes, () -> askControl(exchange, principal, request));
+    }
+
+    private CompletableFuture<ByteBuf> askControl(Exchange exchange, Principal principal, AbstractRequest request) {
+        if (closed) {
+            return completedFuture(Unpooled.EMPTY_BUFFER);
+        }
         CompletableFuture<ApiMessage> answer = lane.control().handle(caller(exchange, principal), request);
         inControl = answer;
         return onLane(answer)

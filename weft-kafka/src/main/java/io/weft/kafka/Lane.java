@@ -20,12 +20,14 @@ import java.util.List;
  * One loop that serves connections, with a Weft client on that same loop, so a batch never changes threads.
  *
  * @param requests the bytes of requests, from when their size is read until they are answered
+ * @param lookups what is read of groups, until it is encoded
  */
 record Lane(
         NettyLoop loop,
         Control control,
         Budget requests,
         RequestParser parser,
+        Budget lookups,
         Producer.Context producing,
         Fetcher.Context fetching) {
     static Lane of(NettyLoop loop, KafkaListener.Options options, Control control, BlockCache cache) {
@@ -39,6 +41,7 @@ record Lane(
                 control,
                 new Budget(loop, requests, 2 * options.threads()),
                 new RequestParser(new Budget(loop, requests, 2 * options.threads())),
+                new Budget(loop, options.memory().share(MemoryUse.KAFKA_RESPONSES), options.threads()),
                 new Producer.Context(
                         loop,
                         weft,

@@ -6,6 +6,7 @@ import io.weft.protocol.net.Loop;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * One loop's part of a {@link MemoryShare}, which it can count for each record. There is room while any is left, so it is exceeded by at most one
@@ -58,6 +59,16 @@ public final class Budget {
             room.complete(null);
         }
         return room;
+    }
+
+    /** Does some work once there is room, and holds the bytes until it ends. That must be on the loop. */
+    public <T> CompletableFuture<T> holding(long bytes, Supplier<CompletableFuture<T>> work) {
+        return room().thenCompose(room -> {
+            take(bytes);
+            return CompletableFuture.completedFuture(null)
+                    .thenCompose(now -> work.get())
+                    .whenComplete((done, thrown) -> giveBack(bytes));
+        });
     }
 
     public void take(long bytes) {

@@ -7,10 +7,12 @@ import io.weft.protocol.batch.Header;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -127,6 +129,33 @@ class KafkaWideRequestsTest {
                 .flatMap(OffsetFetchResponseData.OffsetFetchResponseTopic::partitions)
                 .singleElement()
                 .satisfies(partition -> assertThat(partition.metadata()).hasSize(4_000));
+    }
+
+    @Test
+    void lookupsOfOffsetsTakeTurns() throws Exception {
+        OffsetAndMetadata noted = new OffsetAndMetadata(0, "n".repeat(4_000));
+        try (Admin admin = cluster.admin()) {
+            Map<TopicPartition, OffsetAndMetadata> offsets =
+                    cluster.create("noted", 20).stream().collect(Collectors.toMap(each -> each, each -> noted));
+            admin.alterConsumerGroupOffsets("g", offsets).all().get();
+        }
+        OffsetFetchRequestData all =
+                new OffsetFetchRequestData().setGroupId("g").setTopics(null);
+        List<Line> lines = new ArrayList<>();
+        for (int i = 0; i < 200; i++) {
+            lines.add(new Line(cluster.port(1)));
+        }
+        for (Line each : lines) {
+            each.send(all, 5);
+            each.send(all, 5);
+        }
+
+        for (Line each : lines) {
+            try (each) {
+                assertThat(each.receive(OffsetFetchResponseData.class).topics()).hasSize(1);
+                assertThat(each.receive(OffsetFetchResponseData.class).topics()).hasSize(1);
+            }
+        }
     }
 
     @Test
