@@ -38,6 +38,7 @@ public final class Pull implements ChunkSource {
     private long nextPosition;
     private int creditBytes;
     private long linkFrames;
+    private int arrivingBytes;
     private int linkSilentTicks;
     private int silentTicks;
     private boolean closed;
@@ -159,6 +160,13 @@ public final class Pull implements ChunkSource {
     }
 
     private void tick() {
+        int arrivedBefore = arrivingBytes;
+        arrivingBytes = link.session.connection().arrivingBytes();
+        if (link.frames == linkFrames && arrivingBytes > arrivedBefore) {
+            // The next server would begin the same frame again.
+            linkSilentTicks = 0;
+            return;
+        }
         silentTicks = hasCredit() ? silentTicks + 1 : 0;
         linkSilentTicks = hasCredit() && link.frames == linkFrames ? linkSilentTicks + 1 : 0;
         linkFrames = link.frames;

@@ -38,6 +38,9 @@ public interface Connection {
     /** The {@link #RELEASE} of the other end. On an outgoing connection it is 0 until the node has answered. */
     int peerRelease();
 
+    /** How many bytes have come of a frame that is not whole yet. While that grows the peer is not silent, though the link may be thin. */
+    int arrivingBytes();
+
     /** Closes the connection. The receiver gets no further call, not even {@code onClose}. */
     void close();
 }

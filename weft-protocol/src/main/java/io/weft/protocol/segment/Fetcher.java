@@ -300,6 +300,8 @@ public final class Fetcher {
         private long latencyNs;
         private long heardNs = loop.nowNs();
         private long shunnedUntilNs = heardNs;
+        private long arrivedNs = heardNs;
+        private int arrivingBytes;
         private boolean wasLate;
         private boolean probing;
 
@@ -422,7 +424,11 @@ public final class Fetcher {
             long overdueNs = silent ? 0 : 4 * patienceNs;
             boolean late =
                     !attempts.isEmpty() && nowNs - attempts.values().iterator().next().sentNs > overdueNs;
-            if (late && session != null && nowNs - heardNs > 4 * MOST_PATIENCE_NS) {
+            if (session != null && session.connection().arrivingBytes() != arrivingBytes) {
+                arrivingBytes = session.connection().arrivingBytes();
+                arrivedNs = nowNs;
+            }
+            if (late && session != null && Math.min(nowNs - heardNs, nowNs - arrivedNs) > 4 * MOST_PATIENCE_NS) {
                 session.close();
             }
             if (late && wasLate) {

@@ -19,7 +19,9 @@ import io.weft.protocol.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a simulated connection. It holds the packets that are on their way to it. */
@@ -37,6 +39,9 @@ final class SimConnection implements Connection {
     private @Nullable Receiver receiver;
     /** The WELCOME, which arrives with the first packet. */
     private @Nullable History welcome;
+
+    /** The bodies of those packets whose bytes arrive evenly. */
+    private final Set<byte[]> trickling = new HashSet<>();
 
     private long incomingBytes;
     /** When the last packet is sent again, if it was lost. A packet that follows it reveals the loss much sooner. */
@@ -136,7 +141,11 @@ final class SimConnection implements Connection {
             machine.traffic().countFrame(service, HEADER_BYTES + body.length, to.traffic());
         }
         for (int copy = 0; copy < verdict.copies(); copy++) {
-            post(verdict.delay().toNanos(), type, copy == 0 ? body : body.clone(), null);
+            byte[] sent = copy == 0 ? body : body.clone();
+            post(verdict.delay().toNanos(), type, sent, null);
+            if (verdict.trickles()) {
+                peer().trickling.add(sent);
+            }
         }
     }
 
@@ -213,7 +222,9 @@ final class SimConnection implements Connection {
         while (reading && !incoming.isEmpty() && incoming.peek().dueNs <= world.nowNs()) {
             Packet packet = incoming.remove();
             incomingBytes -= packet.body.length;
-            if (packet.end != null) {
+            if (trickling.remove(packet.body) && peer().closed) {
+                fail(RESET);
+            } else if (packet.end != null) {
                 fail(packet.end);
             } else {
                 hand(packet);
@@ -260,6 +271,16 @@ final class SimConnection implements Connection {
     @Override
     public Principal principal() {
         return peer().machine.principal();
+    }
+
+    @Override
+    public int arrivingBytes() {
+        Packet next = incoming.peek();
+        if (next == null || !trickling.contains(next.body)) {
+            return 0;
+        }
+        return (int)
+                (next.body.length * Math.min(1, (double) (world.nowNs() - next.sentNs) / (next.dueNs - next.sentNs)));
     }
 
     @Override

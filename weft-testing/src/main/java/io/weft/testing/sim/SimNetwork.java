@@ -137,13 +137,18 @@ public final class SimNetwork {
     public record Frame(SimMachine from, SimMachine to, Service service, FrameType type, ByteBuf body) {}
 
     /** What happens to a frame. A delay holds up the later frames of its connection too. */
-    public record Verdict(int copies, Duration delay) {
-        public static final Verdict DELIVER = new Verdict(1, Duration.ZERO);
-        public static final Verdict DROP = new Verdict(0, Duration.ZERO);
-        public static final Verdict DUPLICATE = new Verdict(2, Duration.ZERO);
+    public record Verdict(int copies, Duration delay, boolean trickles) {
+        public static final Verdict DELIVER = new Verdict(1, Duration.ZERO, false);
+        public static final Verdict DROP = new Verdict(0, Duration.ZERO, false);
+        public static final Verdict DUPLICATE = new Verdict(2, Duration.ZERO, false);
 
         public static Verdict delay(Duration delay) {
-            return new Verdict(1, delay);
+            return new Verdict(1, delay, false);
+        }
+
+        /** Its bytes arrive evenly over that time. It is lost if its sender closes the connection meanwhile. */
+        public static Verdict trickle(Duration time) {
+            return new Verdict(1, time, true);
         }
     }
 

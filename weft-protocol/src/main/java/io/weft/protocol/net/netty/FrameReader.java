@@ -85,6 +85,11 @@ final class FrameReader {
         trailerBytes = Checksums.TRAILER_BYTES;
     }
 
+    /** How much has come of the unfinished frame. */
+    int arrivedBytes() {
+        return partial == null ? 0 : partial.writerIndex();
+    }
+
     /** The size of the buffer of the unfinished frame. */
     int heldBytes() {
         return partial == null ? 0 : partial.capacity();

@@ -136,6 +136,11 @@ final class LocalConnection implements Connection {
     }
 
     @Override
+    public int arrivingBytes() {
+        return 0;
+    }
+
+    @Override
     public int peerRelease() {
         return RELEASE;
     }

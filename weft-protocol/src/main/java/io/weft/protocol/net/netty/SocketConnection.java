@@ -213,6 +213,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     }
 
     @Override
+    public int arrivingBytes() {
+        return reader.arrivedBytes();
+    }
+
+    @Override
     public int peerRelease() {
         return peerRelease;
     }
