@@ -10,6 +10,6 @@ link, and closes the connection after 6 s.
 **Open.** The sender cannot see the progress, since the bytes wait in its kernel. The likely fix is that a broker answers by itself while a frame is arriving, as it does
 to a ping. That would help old clients too. It has not been built.
 
-**Test.** `ThinLinkTest.aPublisherGetsOneThrough`, which is expected to fail.
+**Test.** `ThinLinkTest.aPublisherSendsOneOnlyOnce`, which is expected to fail. It shows the copies and not the loss, since they do not share the simulated link.
 
 **Tried and failed.** A patience that grows with the batch's size was dropped on paper: it would slow every failover with large batches.

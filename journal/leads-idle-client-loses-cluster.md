@@ -6,11 +6,12 @@
 
 **Cause.** A client asked for the list of servers only when it had a doubt.
 
-**Fix.** It also asks when its list is older than one second for each server, and three at least. A small cluster can be replaced quickly, and is cheap to describe.
+**Fix.** It also asks when its list is older than 4 s for each server, and 12 s at least. A small cluster can be replaced quickly, and is cheap to describe.
 
 **Test.** `MovedNodesTest.aClientThatIsIdleWhileEveryNodeIsReplacedFindsTheNewOnes`.
 
-**Cost.** It needs the new client. Each of a client's loops that has been used sends one small request in that time, and with fewer than five servers keeps a connection open.
-By arithmetic, 40,000 clients ask each of 48 servers 17 times a second.
+**Cost.** It needs the new client. Each of a client's loops that has been used connects for one small request in that time.
+By arithmetic, 40,000 clients ask each of 48 servers 4 times a second. A cluster whose nodes are all replaced within that time is still lost.
 
 **Tried and failed.** Keeping a connection open and asking when it closes was dropped on paper. That node may be the last of the old ones to go.
+Asking every 3 s kept a connection open for good, which `BrokerChoiceTest.anIdleClientClosesItsConnections` forbids.

@@ -25,7 +25,7 @@ public final class ClientContext {
      * An idle client asks again after this long for each server, so that they cannot all be replaced unseen. What that costs a
      * server does not grow with the cluster.
      */
-    private static final long WATCH_NS_A_SERVER = 1_000_000_000L;
+    private static final long WATCH_NS_A_SERVER = 4_000_000_000L;
 
     private static final int LEAST_WATCHED = 3;
 
@@ -152,7 +152,6 @@ public final class ClientContext {
 
     private void refreshed() {
         refreshing = false;
-        watchServers();
         nextRefreshNs = loop.nowNs() + REFRESH_PAUSE_NS + loop.random().nextLong(REFRESH_PAUSE_NS);
     }
 
@@ -161,11 +160,18 @@ public final class ClientContext {
             watch.cancel();
         }
         long pauseNs = Math.max(LEAST_WATCHED, topology.servers().size()) * WATCH_NS_A_SERVER;
-        watch = closed ? null : loop.schedule(pauseNs, this::refresh);
+        watch = closed ? null : loop.schedule(pauseNs, this::lookAtServers);
+    }
+
+    /** It leaves no connection open that was not. */
+    private void lookAtServers() {
+        Runnable then = calls.isConnected() ? () -> {} : calls::disconnectIfIdle;
+        describe(REFRESH_TIMEOUT_NS, described -> then.run(), failure -> watchServers());
     }
 
     private Topology learn(Topology described) {
         if (described.version() < topology.version()) {
+            watchServers();
             calls.tryAnotherNode();
             return topology;
         }

@@ -106,6 +106,16 @@ final class FrontCalls {
         List.copyOf(running).forEach(call -> call.fail(cause));
     }
 
+    boolean isConnected() {
+        return session != null;
+    }
+
+    void disconnectIfIdle() {
+        if (running.isEmpty()) {
+            disconnect();
+        }
+    }
+
     private void disconnect() {
         if (session != null) {
             session.close();

@@ -222,9 +222,8 @@ final class SimConnection implements Connection {
         while (reading && !incoming.isEmpty() && incoming.peek().dueNs <= world.nowNs()) {
             Packet packet = incoming.remove();
             incomingBytes -= packet.body.length;
-            if (trickling.remove(packet.body) && peer().closed) {
-                fail(RESET);
-            } else if (packet.end != null) {
+            trickling.remove(packet.body);
+            if (packet.end != null) {
                 fail(packet.end);
             } else {
                 hand(packet);

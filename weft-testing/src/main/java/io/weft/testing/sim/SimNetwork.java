@@ -146,7 +146,7 @@ public final class SimNetwork {
             return new Verdict(1, delay, false);
         }
 
-        /** Its bytes arrive evenly over that time. It is lost if its sender closes the connection meanwhile. */
+        /** Its bytes arrive evenly over that time. */
         public static Verdict trickle(Duration time) {
             return new Verdict(1, time, true);
         }

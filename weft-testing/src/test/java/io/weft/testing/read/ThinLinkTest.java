@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.client.Message;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
+import io.weft.client.Weft;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
@@ -49,17 +50,19 @@ class ThinLinkTest {
         assertThat(read).extracting(message -> message.value().length).containsExactly(10, VALUE_BYTES, 10);
     }
 
-    /** It takes 10 s of the 30 that are allowed. */
+    /** It takes 10 s of the 30 that are allowed. On a real link every further copy would add as much. */
     @Test
     @ExpectedToFail("core-slow-link-publisher-loses-message")
-    void aPublisherGetsOneThrough() {
+    void aPublisherSendsOneOnlyOnce() {
         SimCluster cluster = cluster(0);
-        Publisher publisher = cluster.await(cluster.client("app").publisher().openAsync());
+        Weft weft = cluster.client("app");
+        Publisher publisher = cluster.await(weft.publisher().openAsync());
         cluster.await(publisher.publish("topic", new byte[10]));
         makeThin(cluster, 10);
 
         assertThat(cluster.await(publisher.publish("topic", new byte[VALUE_BYTES])))
                 .isEqualTo(1);
+        assertThat(weft.publishStats().resends()).isZero();
     }
 
     private static void makeThin(SimCluster cluster, int secondsForIt) {
