@@ -16,6 +16,7 @@ import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.summary.SummaryMessages;
 import io.weft.protocol.summary.SummaryMessages.AskLags;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Names;
 import io.weft.protocol.wire.Request;
 import java.util.Arrays;
 import java.util.Collections;
@@ -159,7 +160,7 @@ public final class Groups {
         List<Offset> named = new TreeMap<>(offsets)
                 .entrySet().stream()
                         .map(entry -> new Offset(
-                                entry.getKey(),
+                                Names.requireWhole("an offset's name", entry.getKey()),
                                 entry.getValue().offset(),
                                 entry.getValue().note()))
                         .toList();

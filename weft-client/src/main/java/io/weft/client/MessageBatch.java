@@ -4,7 +4,6 @@ import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Header;
 import io.weft.protocol.batch.Routing;
-import io.weft.protocol.batch.Topics;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,7 @@ public final class MessageBatch {
     private final Publisher publisher;
     private final int expectedBytes;
     private @Nullable BatchBuilder builder;
-    private long timestampMs;
+    private long begunMs;
     private int keylessRouting;
     private boolean divisible;
 
@@ -44,9 +43,7 @@ public final class MessageBatch {
 
     /** Adds a message whose value is a part of an array. */
     public MessageBatch add(String topic, byte @Nullable [] key, byte @Nullable [] value, int offset, int length) {
-        if (builder == null) {
-            timestampMs = publisher.wallMs();
-        }
+        long timestampMs = builder == null ? publisher.wallMs() : begunMs;
         return add(topic, Publisher.BY_KEY, timestampMs, key, List.of(), value, offset, length);
     }
 
@@ -69,15 +66,20 @@ public final class MessageBatch {
         Objects.checkFromIndexSize(offset, length, value == null ? 0 : value.length);
         int mostBytes = publisher.measure(topic, key, headers, length);
         if (builder == null) {
-            Topics.check(topic);
             builder = publisher.outbox().newBuilder(Math.max(mostBytes, expectedBytes));
             keylessRouting = publisher.outbox().nextKeylessRouting();
-            this.timestampMs = timestampMs;
+            begunMs = publisher.wallMs();
         } else if (builder.isFull() || builder.bytes() + mostBytes > Batches.MAX_BYTES) {
             throw new IllegalStateException("this batch can take no more: publish it, and start another");
         }
         int chosenRouting = routing >= 0 ? routing : key == null ? keylessRouting : Routing.ofKey(key);
-        builder.add(topic, chosenRouting, timestampMs, key, headers, value, offset, length);
+        try {
+            builder.add(topic, chosenRouting, timestampMs, key, headers, value, offset, length);
+        } finally {
+            if (builder.messages() == 0) {
+                clear();
+            }
+        }
         return this;
     }
 

@@ -8,6 +8,7 @@ import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.publish.Stamps;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Names;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class PublisherBuilder {
     /** Opening a name fences its earlier publisher, and tells how far that one got: see {@link Publisher#orderedBefore}. */
     public PublisherBuilder name(String name) {
         within("the length of a name", name.length(), 1, OpenPublisher.MAX_NAME_CHARS);
+        Names.requireWhole("a publisher's name", name);
         this.name = name;
         return this;
     }
@@ -99,7 +101,9 @@ public final class PublisherBuilder {
         return this;
     }
 
+    /** Throws {@link IllegalStateException} if that kind's library cannot be loaded. */
     public PublisherBuilder compression(Compression compression) {
+        compression.requireUsable();
         this.compression = compression;
         return this;
     }
@@ -128,7 +132,7 @@ public final class PublisherBuilder {
         return this;
     }
 
-    /** How long it tries to open, and to have each batch ordered before it gives up on it. 30 s by default. */
+    /** How long it tries to open, and to have each message ordered after its linger. 30 s by default. */
     public PublisherBuilder deliveryTimeout(Duration timeout) {
         this.deliveryTimeoutNs = nanos("deliveryTimeout", timeout, 1);
         return this;

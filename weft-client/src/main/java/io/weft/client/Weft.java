@@ -13,6 +13,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.ListTopics;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Names;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -159,6 +160,7 @@ public final class Weft implements AutoCloseable {
 
     /** Forgets a publisher's name and its count of messages, and ends the publisher that has it open. */
     public void deletePublisherName(String name) {
+        Names.requireWhole("a publisher's name", name);
         long identity = 0;
         do {
             identity = await(ask(new DeleteName(name, identity))).identity();

@@ -51,18 +51,22 @@ final class Batch {
     final ByteBuf bytes;
     final int messages;
     final int bufferedBytes;
+    /** When its delivery timeout began: no earlier than its last message came, and no later than it was first sent. */
     final long createdNs;
+
     final Receipt receipt;
+    private final int crcAfterHeader;
 
     State state = State.QUEUED;
     long sequence;
-    /** Of the bytes after the header until it is numbered, and then of all. */
+    /** Of all its bytes, once it is numbered. */
     int crc;
 
     long position;
     /** When it was last sent or asked about. */
     long actedNs;
 
+    long firstSentNs;
     long sentNs;
     int sends;
     int asksSinceSend;
@@ -74,6 +78,9 @@ final class Batch {
     /** Why it is to be split, once its shard has said that it has no copy. */
     @Nullable
     Refusal splitFor;
+
+    /** Whether it was cut from a batch that was refused for a topic. */
+    boolean isCutForTopic;
 
     boolean wasHeld;
     /** Why the publisher has given up on it, if it has. From then on that request is sent in its place. */
@@ -105,7 +112,7 @@ final class Batch {
         this.bytes = builder.finish(compression);
         this.messages = builder.messages();
         // Here the bytes are still in the cache, and the loop has no time to spare when one publisher fills it.
-        this.crc = builder.crcAfterHeader();
+        this.crcAfterHeader = builder.crcAfterHeader();
         this.bufferedBytes = bytes.capacity() + OBJECT_BYTES;
         this.createdNs = createdNs;
         this.receipt = receipt;
@@ -116,12 +123,12 @@ final class Batch {
         sequence = newSequence;
         Batches.stamp(bytes, 0, publisher, sequence);
         int headerCrc = checksums.crc(bytes, 0, Batches.HEADER_BYTES);
-        crc = Crcs.join(headerCrc, crc, bytes.readableBytes() - Batches.HEADER_BYTES);
+        crc = Crcs.join(headerCrc, crcAfterHeader, bytes.readableBytes() - Batches.HEADER_BYTES);
     }
 
     void onSend(Carrier carrier, long nowNs) {
         state = State.SENT;
-        sends++;
+        firstSentNs = sends++ == 0 ? nowNs : firstSentNs;
         sentNs = nowNs;
         actedNs = nowNs;
         asksSinceSend = 0;
@@ -137,7 +144,8 @@ final class Batch {
             } else {
                 receipt.onFailed(failure, lost, messages);
             }
-        } catch (RuntimeException e) {
+        } catch (Throwable e) {
+            // Whatever the application throws, the outcomes after this one are still owed.
             LoggerFactory.getLogger(Batch.class).error("A publisher's callback threw an exception", e);
         }
     }

@@ -60,6 +60,8 @@ final class Causes {
             case BrokerOutcomes.DISKS_FULL ->
                 new Failure(
                         Code.FULL, "the brokers' disks are full: run `weft admin trim`, set retention, or add brokers");
+            case BrokerOutcomes.MALFORMED ->
+                new Failure(Code.INVALID, "the batch was damaged in this program's memory: send its messages again");
             default ->
                 new Failure(Code.INVALID, "a broker refused the batch with code " + code + ": upgrade the client");
         };

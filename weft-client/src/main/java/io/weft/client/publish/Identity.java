@@ -15,6 +15,7 @@ final class Identity {
     private final boolean expires;
     private final long wallOffsetMs;
     private long usedNs;
+    private boolean abandoned;
 
     private Identity(Opened opened, boolean expires, Loop loop, long askedNs) {
         this.opened = opened;
@@ -33,6 +34,17 @@ final class Identity {
         open(context, options, 0, deadlineNs, onOpened, onFailure);
     }
 
+    /** Abandons this identity, which has no name, and gets another. The shard ends it and gives its place to the new one. */
+    void renew(
+            ClientContext context,
+            Options options,
+            long deadlineNs,
+            Consumer<Identity> onOpened,
+            Consumer<Failure> onFailure) {
+        abandon();
+        open(context, options, opened.publisher(), deadlineNs, onOpened, onFailure);
+    }
+
     private static void open(
             ClientContext context,
             Options options,
@@ -42,7 +54,10 @@ final class Identity {
             Consumer<Failure> onFailure) {
         Loop loop = context.loop();
         long askedNs = loop.nowNs();
-        long nonce = Stamps.nonce(loop.random().nextLong(), options.stamp());
+        // Without a name, the nonce only chooses the bucket.
+        long nonce = options.name().isEmpty() && replaces != 0
+                ? replaces
+                : Stamps.nonce(loop.random().nextLong(), options.stamp());
         context.ask(
                 new OpenPublisher(options.name(), nonce, replaces, options.stopAtLoss(), options.term()),
                 deadlineNs - askedNs,
@@ -66,13 +81,31 @@ final class Identity {
         usedNs = Math.max(usedNs, sentNs);
     }
 
-    /**
-     * Whether it has been idle for half of its expiry time. The monotonic clock stands still while a machine sleeps, so
-     * the time of day's lead over it counts as idleness too. A wrong yes only costs a new identity.
-     */
+    /** Nothing more is sent under it. */
+    void abandon() {
+        abandoned = true;
+    }
+
+    boolean isAbandoned() {
+        return abandoned;
+    }
+
+    /** Whether it has been idle for half of its expiry time. A wrong yes only costs a new identity. */
     boolean mayExpire(Loop loop, long nowNs) {
-        long sleptNs = Math.max(0, wallOffsetMs(loop, nowNs) - wallOffsetMs - 1_000) * 1_000_000;
-        return expires && nowNs - usedNs + sleptNs > opened.expiryNs() / 2;
+        return expires && passedNs(usedNs, loop, nowNs) > opened.expiryNs() / 2;
+    }
+
+    /**
+     * Whether it had expired unused, so that nothing sent from {@code sentNs} on was ordered. Its shard has said that it is
+     * gone, and has had nothing ordered for {@code idleNs}. Half of that is left for clocks that run apart.
+     */
+    boolean expiredBefore(long sentNs, long idleNs, Loop loop, long nowNs) {
+        return expires && passedNs(sentNs, loop, nowNs) < idleNs / 2;
+    }
+
+    /** The monotonic clock stands still while a machine sleeps, so the time of day's lead over it counts too. */
+    private long passedNs(long sinceNs, Loop loop, long nowNs) {
+        return nowNs - sinceNs + Math.max(0, wallOffsetMs(loop, nowNs) - wallOffsetMs - 1_000) * 1_000_000;
     }
 
     private static long wallOffsetMs(Loop loop, long nowNs) {

@@ -1,23 +1,49 @@
 package io.weft.client.publish;
 
 import io.weft.protocol.batch.BatchBuilder;
+import io.weft.protocol.batch.Header;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The batch that single messages go into, with a receipt for each. */
 final class OpenBatch implements Receipt {
     final BatchBuilder builder;
-    final int routing;
     final long sinceNs;
-    final List<Receipt> receipts = new ArrayList<>(1);
+    long lastAddedNs;
 
+    private final int keylessRouting;
+    private final ArrayList<Receipt> receipts = new ArrayList<>(1);
     private int told;
 
-    OpenBatch(BatchBuilder builder, int routing, long sinceNs) {
+    OpenBatch(BatchBuilder builder, int keylessRouting, long sinceNs) {
         this.builder = builder;
-        this.routing = routing;
+        this.keylessRouting = keylessRouting;
         this.sinceNs = sinceNs;
+    }
+
+    /** If it throws, the batch is as it was, or has been discarded if it was empty. */
+    void add(
+            String topic,
+            int routing,
+            long timestampMs,
+            byte @Nullable [] key,
+            List<Header> headers,
+            byte @Nullable [] value,
+            Receipt receipt,
+            long nowNs) {
+        receipts.ensureCapacity(receipts.size() + 1);
+        int chosenRouting = routing < 0 ? keylessRouting : routing;
+        try {
+            builder.add(topic, chosenRouting, timestampMs, key, headers, value, 0, value == null ? 0 : value.length);
+        } finally {
+            if (builder.messages() == 0) {
+                builder.discard();
+            }
+        }
+        receipts.add(receipt);
+        lastAddedNs = nowNs;
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.weft.client.publish;
 
 import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.Header;
-import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox {
     /** From this size on, a batch that outgrows its buffer is finished rather than copied to a larger one. */
     private static final int COSTLY_COPY_BYTES = 16 << 10;
+    /**
+     * A batch's timeout runs from its last message. It gathers messages for only this part of the timeout beyond its linger,
+     * so its first one hears little later than is due.
+     */
+    private static final int AGE_SHARE = 32;
 
     private final Loop loop;
     private final BufferBudget budget;
@@ -49,7 +53,7 @@ public final class Outbox {
     }
 
     /**
-     * Adds a message to the open batch, waiting for room if need be.
+     * Adds a message to the open batch, waiting for room if need be. If it throws, no other message is affected.
      *
      * @param routing negative for a message that may go anywhere
      * @param mostBytes the most that the message adds to a batch
@@ -65,19 +69,20 @@ public final class Outbox {
             Receipt receipt)
             throws InterruptedException {
         awaitRoom();
-        if (open != null && !fits(open.builder, mostBytes)) {
+        long nowNs = loop.nowNs();
+        if (open != null && nowNs - open.sinceNs > options.lingerNs() + options.deliveryTimeoutNs() / AGE_SHARE) {
+            finishOpen();
+        } else if (open != null && !fits(open.builder, mostBytes)) {
             int filledBytes = open.builder.bytes();
             finishOpen();
             expectedBytes = Math.min(options.batchBytes(), filledBytes * 2);
         }
+        OpenBatch batch = open != null ? open : new OpenBatch(newBuilder(mostBytes), nextKeylessRouting(), nowNs);
+        batch.add(topic, routing, timestampMs, key, headers, value, receipt, nowNs);
         if (open == null) {
-            Topics.check(topic);
-            open = new OpenBatch(newBuilder(mostBytes), nextKeylessRouting(), loop.nowNs());
+            open = batch;
             wakeLoop();
         }
-        int chosenRouting = routing < 0 ? open.routing : routing;
-        open.builder.add(topic, chosenRouting, timestampMs, key, headers, value, 0, value == null ? 0 : value.length);
-        open.receipts.add(receipt);
     }
 
     /** Takes over a batch that the caller built, and returns true, unless there is no room and it is not to wait. */
@@ -229,8 +234,9 @@ public final class Outbox {
     private void finishOpen() {
         OpenBatch batch = open;
         if (batch != null) {
+            long lingeredNs = Math.min(loop.nowNs(), batch.sinceNs + options.lingerNs());
+            accept(batch.builder, Math.max(batch.lastAddedNs, lingeredNs), batch);
             open = null;
-            accept(batch.builder, batch.sinceNs, batch);
         }
     }
 

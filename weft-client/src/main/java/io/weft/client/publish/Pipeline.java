@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>Batches are numbered in send order, and keep their identity, number and bytes however often they are sent. Only
- *       the {@link Splitter} changes their boundaries.
+ *       the {@link Splitter} changes their boundaries. They move to a new identity only if the old one can order none of them.
  *   <li>Outcomes are delivered in that order, and confirmed to the shard only afterwards.
- *   <li>A batch is reported lost only on its shard's word, or if it never left this process.
+ *   <li>A batch is reported lost only on its shard's word, or if it never left this process, or its identity had expired before it did.
  *   <li>After an unknown outcome, no batch is acknowledged.
  * </ul>
  *
@@ -46,7 +46,7 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
     private final CompletableFuture<Void> retired = new CompletableFuture<>();
 
     private volatile Identity identity;
-    /** While set, the window has one batch, with no number yet, and reports are about an earlier identity's. */
+    /** While set, the identity has been abandoned, and the window waits to be numbered afresh. */
     private boolean reopening;
 
     private @Nullable Failure endedBy;
@@ -149,7 +149,7 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
 
     void onReport(Link link, byte code, long sequence, long value, long nowNs) {
         int index = inFlight.indexOf(sequence);
-        if (reopening || index < 0 || inFlight.get(index).isSettled()) {
+        if (identity.isAbandoned() || index < 0 || inFlight.get(index).isSettled()) {
             return;
         }
         Batch batch = inFlight.get(index);
@@ -167,7 +167,7 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
                     link.question(Submissions.ASK, this, batch);
                 } else {
                     deliver(nowNs);
-                    end(Causes.ending(code, options.name()));
+                    onIdentityEnded(code, value, nowNs);
                 }
             }
             case Outcomes.HELD, Outcomes.STILL_HELD -> onHeld(batch, current && code == Outcomes.HELD, value);
@@ -191,6 +191,19 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
             inFlight.requeue(inFlight.indexOf(batch.sequence));
         }
         wake();
+    }
+
+    private void onIdentityEnded(byte code, long idleNs, long nowNs) {
+        if (code == Outcomes.UNKNOWN
+                && inFlight.size() > 0
+                && identity.expiredBefore(inFlight.get(0).firstSentNs, idleNs, loop, nowNs)) {
+            identity.abandon();
+            for (int i = 0; i < inFlight.size(); i++) {
+                inFlight.requeue(i);
+            }
+        } else {
+            end(Causes.ending(code, options.name()));
+        }
     }
 
     private void run() {
@@ -237,7 +250,16 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
         if (reopening || endedBy != null || firstQueued >= inFlight.reach()) {
             return null;
         }
-        return firstQueued < inFlight.size() ? inFlight.get(firstQueued) : take(nowNs);
+        Batch batch = firstQueued < inFlight.size() ? inFlight.get(firstQueued) : take(nowNs);
+        // A batch that has never left is the last. So if it is also the oldest, nothing is under way.
+        if (batch != null
+                && (identity.isAbandoned() || (inFlight.get(0).sends == 0 && identity.mayExpire(loop, nowNs)))) {
+            reopening = true;
+            long deadlineNs = inFlight.get(0).createdNs + options.deliveryTimeoutNs();
+            identity.renew(home.context(), options, deadlineNs, this::onReopened, this::onNotReopened);
+            return null;
+        }
+        return batch;
     }
 
     /** An unfilled batch goes at once while little is on its way, and otherwise a fraction of a round trip later. */
@@ -249,12 +271,6 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
         }
         takenNs = nowNs;
         inFlight.add(batch);
-        if (inFlight.size() == 1 && identity.mayExpire(loop, nowNs)) {
-            reopening = true;
-            long deadlineNs = batch.createdNs + options.deliveryTimeoutNs();
-            Identity.open(home.context(), options, deadlineNs, this::onReopened, this::onNotReopened);
-            return null;
-        }
         number(batch);
         return batch;
     }
@@ -268,11 +284,13 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
         reopening = false;
         nextSequence = 0;
         deadlines.onRenumbered();
-        number(inFlight.get(0));
+        for (int i = 0; i < inFlight.size(); i++) {
+            number(inFlight.get(i));
+        }
         run();
     }
 
-    /** The batch that needed the new identity never left, so it is lost. The next one tries again. */
+    /** The oldest batch needed the new identity, so it is lost. The next one tries again. */
     private void onNotReopened(Failure cause) {
         if (endedBy != null) {
             return;
@@ -390,7 +408,10 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
         resume.ringBy(outbox.openDueNs());
     }
 
-    /** An ended publisher confirms nothing more, so the outcomes that it missed are kept for its name's next one. */
+    /**
+     * An ended publisher with a name confirms nothing more, so the outcomes that it missed are kept for the name's next one.
+     * One without gives up its place.
+     */
     private void retire() {
         boolean wasEnded = endedBy != null;
         end(Causes.CLOSED);
@@ -399,7 +420,7 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
         if (options.ownConnections()) {
             links.close();
         }
-        if (wasEnded) {
+        if (wasEnded && !options.name().isEmpty()) {
             onRetired();
         } else {
             ClosePublisher request = new ClosePublisher(id(), confirmed());

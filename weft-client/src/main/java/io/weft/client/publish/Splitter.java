@@ -52,10 +52,12 @@ final class Splitter {
             BatchBuilder builder = new BatchBuilder(allocator, 0);
             do {
                 copy(next++, builder);
-            } while (next < whole.messages && hasRefusedTopic(next) == refused && fits(next, builder));
+            } while (next < whole.messages && !startsPart(next) && fits(next, builder));
             Batch part = new Batch(builder, compression, whole.createdNs, whole.receipt);
             // Its messages have left this process, so only the shard can say that they are lost.
             part.sends = 1;
+            part.firstSentNs = whole.firstSentNs;
+            part.isCutForTopic = whole.isCutForTopic || refusal.code() != BrokerOutcomes.TOO_LARGE;
             part.doubtfulOverlaps = MOST_OVERLAPS;
             if (refused) {
                 part.givenUpFor = Causes.refusal(refusal.code(), refusal.value(), whole);
@@ -65,6 +67,16 @@ final class Splitter {
         }
         parts.get(0).doubtfulRefusals = whole.sends - 1;
         return parts;
+    }
+
+    /**
+     * A refusal names one topic. After a second there may be a thousand more, so the batch is cut at every change of topic,
+     * and the brokers judge all of them in one round trip.
+     */
+    private boolean startsPart(int message) {
+        return whole.isCutForTopic && refusal.code() != BrokerOutcomes.TOO_LARGE
+                ? reader.topicNumber(message) != reader.topicNumber(message - 1)
+                : hasRefusedTopic(message) != hasRefusedTopic(message - 1);
     }
 
     private boolean hasRefusedTopic(int message) {

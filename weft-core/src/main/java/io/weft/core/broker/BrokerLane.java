@@ -37,7 +37,7 @@ import java.util.function.Function;
  * <p>It owns a {@link Ring} and a segment writer, and keeps these true:
  *
  * <ul>
- *   <li>Only a batch whose tables are sound, whose checksum holds and whose topics its sender may publish to is stored.
+ *   <li>Only a batch whose tables and bodies are sound, whose checksum holds and whose topics its sender may publish to is stored.
  *   <li>A descriptor leaves only after all copies of its batch are synced.
  *   <li>It decides no outcome itself. It passes on the shard's, or says that this copy went no further.
  * </ul>
@@ -146,6 +146,11 @@ final class BrokerLane {
         }
         int crc = Submissions.batchCrc(frame, at);
         require(checksums.crc(view, index, batchBytes) == crc, "a batch was damaged on its way to the broker");
+        if (hasBadBody()) {
+            metrics.refused++;
+            refuse(client, BrokerOutcomes.MALFORMED, 0);
+            return;
+        }
 
         Slot slot = ring.take(client, shard, principal, publisher, batchBytes);
         slot.describe(Descriptors.ORDER, sequence, batch.messages(), confirmed);
@@ -163,6 +168,14 @@ final class BrokerLane {
         metrics.messages += slot.messages;
         metrics.bytes += batchBytes;
         writer.append(frame, index, batchBytes, crc, slot.token);
+    }
+
+    private boolean hasBadBody() {
+        try {
+            return !batch.areReadable();
+        } catch (LinkageError e) {
+            return false; // A node that cannot load a codec still stores and serves its batches, and cannot tell.
+        }
     }
 
     /** Tells the client if the current batch cannot be taken however long it waits, and returns whether it did. */

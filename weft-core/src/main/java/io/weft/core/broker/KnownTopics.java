@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The topics that one lane has seen. A new one is registered with the root while its batch goes ahead, so no
  * acknowledgement waits for that. But if the quota could run out meanwhile, the batch waits for the root's answer, so that
  * no topic holds messages without being listed. Once the root has said that the quota is used up, new topics are refused.
+ * That answer is good only for a moment, since a node that is paused or cut off misses changes. Then the root is asked again.
  */
 final class KnownTopics {
     /** Beyond this many unregistered topics, another is left to be noticed at its next use. */
@@ -23,6 +24,7 @@ final class KnownTopics {
     private static final int MOST_AHEAD = 128;
 
     private static final long RETRY_NS = 500_000_000L;
+    private static final long FULL_FOR_NS = 1_000_000_000L;
 
     private final Cluster cluster;
     private final Set<String> registered = new HashSet<>();
@@ -36,6 +38,8 @@ final class KnownTopics {
     private int listedAtMost;
     private boolean registering;
     private boolean full;
+    /** When the question was asked that the root answered last. */
+    private long askedNs;
 
     KnownTopics(Cluster cluster) {
         this.cluster = cluster;
@@ -71,17 +75,18 @@ final class KnownTopics {
         if (registered.contains(topic)) {
             return true;
         }
-        if (!full && pending.size() < MAX_PENDING && pending.add(topic) && !registering) {
+        boolean refused = full && cluster.loop().nowNs() - askedNs < FULL_FOR_NS;
+        if (!refused && pending.size() < MAX_PENDING && pending.add(topic) && !registering) {
             registering = true;
             cluster.loop().afterTurn(this::register);
         }
-        return !full;
+        return !refused;
     }
 
     /** Whether a batch whose topics are all allowed must be sent again, when the root has registered them. */
     boolean awaitsRoot(BatchReader batch) {
         return !pending.isEmpty()
-                && (pending.size() > MOST_AHEAD || listedAtMost > quota / 2 - MOST_AHEAD)
+                && (full || pending.size() > MOST_AHEAD || listedAtMost > quota / 2 - MOST_AHEAD)
                 && IntStream.range(0, batch.topicCount())
                         .anyMatch(topic -> !registered.contains(batch.topicName(topic)));
     }
@@ -89,10 +94,12 @@ final class KnownTopics {
     private void register() {
         List<String> topics = List.copyOf(pending);
         long changesBefore = changes;
+        long nowNs = cluster.loop().nowNs();
         cluster.askRoot(
                 new TopicRegistry.RegisterTopics(topics, quota),
                 all -> {
                     if (changes == changesBefore) {
+                        askedNs = nowNs;
                         onRegistered(topics, all);
                     } else {
                         register();

@@ -1,6 +1,7 @@
 package io.weft.core.shard;
 
 import io.weft.core.cluster.ShardRequests;
+import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.publish.DeleteName;
@@ -44,6 +45,8 @@ final class Identities {
 
     private int publishers;
     private int names;
+    /** The shortest expiry by which this generation has ended a publisher. */
+    private long shortestExpiryNs = Long.MAX_VALUE;
 
     Identities(SequencerContext context, BucketRange buckets, ShardMemory memory, Slices slices, long startNs) {
         this.loop = context.loop();
@@ -64,9 +67,18 @@ final class Identities {
         return publishers;
     }
 
+    /**
+     * For at least this long, nothing has been ordered of any publisher without a name that is gone and did not end itself.
+     * It either went before this generation began, or was idle for an expiry that this generation has applied.
+     */
+    long leastIdleNs() {
+        return Math.min(loop.nowNs() - startNs, shortestExpiryNs);
+    }
+
     void open(long principal, OpenPublisher request, Reply<OpenPublisher.Result> reply) {
         Bucket bucket = buckets.get(request.bucket());
         boolean named = !request.name().isEmpty();
+        boolean takesPlace = !named && endReplaced(principal, request);
         Bucket.Name name = bucket.name(request.name());
         long current = name != null ? table.id(bucket.row(name)) : named ? revision(bucket) : 0;
         long nonce = name == null ? request.nonce() : Stamps.atLeast(request.nonce(), name.stamp());
@@ -79,6 +91,7 @@ final class Identities {
         } else if (bucket.mayHaveForgotten(request)) {
             refuse(reply, Failure.Code.NOT_FOUND, "the name '" + request.name() + "' may have expired since that hour");
         } else if (name == null
+                && !takesPlace
                 && (publishers >= memory.maxPublishers() || table.size(bucket.number) == Publishers.MAX_SLOTS)) {
             memory.onRefused(false);
             revisions.remove(bucket.number);
@@ -164,6 +177,7 @@ final class Identities {
         long idleBeforeNs = loop.nowNs() - startNs - settings().expiryNs();
         table.forEach(bucket.number, row -> {
             if (table.activeNs(row) < idleBeforeNs && !table.has(row, Publishers.NAMED)) {
+                shortestExpiryNs = Math.min(shortestExpiryNs, settings().expiryNs());
                 change(new Change.PublisherEnded(table.id(row), 0));
             } else if (table.activeNs(row) < loop.nowNs() - startNs - settings().nameExpiryNs()) {
                 Bucket.Name name = bucket.name(row);
@@ -192,6 +206,17 @@ final class Identities {
         double taken = Math.max((double) names / memory.maxNames(), (double) bucket.names() / MAX_NAMES_IN_BUCKET);
         long graceMs = (long) (GRACE_MS * Math.max(0, 1 - 2 * taken));
         return stamp == Stamps.NONE || (roomWanted && isPast(stamp, graceMs));
+    }
+
+    /** Ends the identity that a publisher without a name is renewing, and returns whether there was one. */
+    private boolean endReplaced(long principal, OpenPublisher request) {
+        long replaced = request.replaces();
+        int row = replaced > 0 && Buckets.ofPublisher(replaced) == request.bucket() ? table.find(replaced) : -1;
+        if (row < 0 || table.principal(row) != principal || table.has(row, Publishers.NAMED)) {
+            return false;
+        }
+        change(new Change.PublisherEnded(replaced, 0));
+        return true;
     }
 
     private boolean isPast(int stamp, long graceMs) {

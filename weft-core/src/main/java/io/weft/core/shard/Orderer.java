@@ -34,6 +34,7 @@ final class Orderer {
     private final Publishers table;
     private final Slices slices;
     private final OpenSegments segments;
+    private final Identities identities;
     private final Holds holds;
     private final ShardOutcomeFrames hints;
     private final Descriptor descriptor = new Descriptor();
@@ -55,6 +56,7 @@ final class Orderer {
             ShardMemory memory,
             Slices slices,
             OpenSegments segments,
+            Identities identities,
             long startNs) {
         this.loop = context.loop();
         this.settings = context.settings();
@@ -65,6 +67,7 @@ final class Orderer {
         this.table = buckets.publishers;
         this.slices = slices;
         this.segments = segments;
+        this.identities = identities;
         this.holds = new Holds(context.brokers());
         this.hints = new ShardOutcomeFrames(context.brokers());
         this.prefetcher = new Prefetcher(buckets);
@@ -146,7 +149,8 @@ final class Orderer {
     private void decide(int row) {
         if (row < 0 || table.has(row, Publishers.CLOSED) || descriptor.publisher < firstId) {
             boolean fenced = buckets.ofPublisher(descriptor.publisher).wasFenced(descriptor.publisher);
-            slices.answer(descriptor, fenced ? Outcomes.FENCED : Outcomes.UNKNOWN, 0);
+            slices.answer(
+                    descriptor, fenced ? Outcomes.FENCED : Outcomes.UNKNOWN, fenced ? 0 : identities.leastIdleNs());
             return;
         }
         if (descriptor.principal != table.principal(row) || !descriptor.isWellFormed()) {

@@ -43,8 +43,8 @@ final class Shard {
         this.segments = new OpenSegments(context.cluster().view());
         this.slices = new Slices(context, info, segments);
         this.tenure = new Tenure(context.cluster(), info.generation(), slices);
-        this.orderer = new Orderer(context, buckets, memory, slices, segments, startNs);
         this.identities = new Identities(context, buckets, memory, slices, startNs);
+        this.orderer = new Orderer(context, buckets, memory, slices, segments, identities, startNs);
         this.checkpointer = new Checkpointer(context, info, buckets, slices, identities, follower.stalestBucket());
         this.ticks = context.loop().every(TICK_NS, this::onTick);
         context.metrics().gauges().show(info.id(), info.generation(), orderer::holds, identities::publishers);

@@ -26,6 +26,7 @@ public final class BatchBuilder {
     private int messages;
     private int tableBytes;
     private int lastTopic;
+    private boolean finished;
 
     /** The buffer grows if it must, which copies it, so a good guess of the size saves time. */
     public BatchBuilder(ByteBufAllocator allocator, int expectedBytes) {
@@ -65,12 +66,15 @@ public final class BatchBuilder {
         return out.capacity();
     }
 
-    /** Whether the format has no room for one more message of any topic, whatever its size. */
+    /** Whether it is finished, or the format has no room for one more message of any topic, whatever its size. */
     public boolean isFull() {
-        return messages == Batches.MAX_MESSAGES || topics.size() == Batches.MAX_TOPICS;
+        return finished || messages == Batches.MAX_MESSAGES || topics.size() == Batches.MAX_TOPICS;
     }
 
-    /** Adds a message, whose value is a part of an array. The caller keeps the batch within the format's limits. */
+    /**
+     * Adds a message, whose value is a part of an array. The caller keeps the batch within the format's limits. If it throws,
+     * as for want of memory, the batch is as it was.
+     */
     public void add(
             String topic,
             int routing,
@@ -81,32 +85,42 @@ public final class BatchBuilder {
             int valueOffset,
             int valueLength) {
         int topicNumber = numberOf(topic);
-        int start = out.writerIndex();
-        out.writeLong(timestampMs);
-        writeBytes(key);
-        writeVarint(headers.size());
-        for (int i = 0; i < headers.size(); i++) {
-            Header header = headers.get(i);
-            writeBytes(header.name().getBytes(UTF_8));
-            writeBytes(header.value());
-        }
-        writeBytes(value, valueOffset, valueLength);
-
-        int crc = checksums.crc(out, start, out.writerIndex() - start);
+        boolean isNewTopic = topicNumber == topics.size();
+        int newTableBytes = tableBytes + Batches.ROW_BYTES + (isNewTopic ? 1 + topic.length() : 0);
         int row = messages * ROW_INTS;
         if (row == rows.length) {
             rows = Arrays.copyOf(rows, row * 4);
         }
+        int start = out.writerIndex();
+        int end = start;
+        try {
+            writeBody(timestampMs, key, headers, value, valueOffset, valueLength);
+            out.ensureWritable(newTableBytes); // So that finishing needs no memory.
+            int crc = checksums.crc(out, start, out.writerIndex() - start);
+            rows[row + 3] = Batches.checksum(crc, topic, routing, messages);
+            if (isNewTopic) {
+                topics.add(topic);
+            }
+            end = out.writerIndex();
+        } finally {
+            out.writerIndex(end);
+        }
         rows[row] = topicNumber;
         rows[row + 1] = routing;
-        rows[row + 2] = out.writerIndex() - Batches.HEADER_BYTES;
-        rows[row + 3] = Batches.checksum(crc, topic, routing, messages);
+        rows[row + 2] = end - Batches.HEADER_BYTES;
+        lastTopic = topicNumber;
+        tableBytes = newTableBytes;
         messages++;
-        tableBytes += Batches.ROW_BYTES;
     }
 
-    /** Hands over the batch, yet to be {@link Batches#stamp stamped}. Bodies that do not shrink stay uncompressed. */
+    /**
+     * Hands over the batch, yet to be {@link Batches#stamp stamped}. Bodies that do not shrink stay uncompressed. A caller
+     * that has failed to take it over may call this again.
+     */
     public ByteBuf finish(Compression compression) {
+        if (finished) {
+            return out;
+        }
         Compression used = compression != Compression.NONE && compress(compression) ? compression : Compression.NONE;
         Batches.setHeader(out, 0, used.ordinal(), topics.size(), messages, out.writerIndex() - Batches.HEADER_BYTES);
         for (int row = 0; row < messages * ROW_INTS; row += ROW_INTS) {
@@ -116,6 +130,7 @@ public final class BatchBuilder {
         for (int i = 0; i < topics.size(); i++) {
             ByteBufUtil.writeAscii(out.writeByte(topics.get(i).length()), topics.get(i));
         }
+        finished = true;
         return out;
     }
 
@@ -129,26 +144,47 @@ public final class BatchBuilder {
     }
 
     private boolean compress(Compression compression) {
-        byte[] plain = ByteBufUtil.getBytes(out, Batches.HEADER_BYTES, out.writerIndex() - Batches.HEADER_BYTES);
-        byte[] packed = new byte[plain.length];
-        int length = compression.compress(plain, packed);
-        if (length < 0) {
-            return false;
+        byte[] packed;
+        int length;
+        try {
+            byte[] plain = ByteBufUtil.getBytes(out, Batches.HEADER_BYTES, out.writerIndex() - Batches.HEADER_BYTES);
+            packed = new byte[plain.length];
+            length = compression.compress(plain, packed);
+        } catch (OutOfMemoryError e) {
+            return false; // The messages have been accepted, and are as good uncompressed.
         }
-        out.writerIndex(Batches.HEADER_BYTES).writeBytes(packed, 0, length);
-        return true;
+        if (length >= 0) {
+            out.writerIndex(Batches.HEADER_BYTES).writeBytes(packed, 0, length);
+        }
+        return length >= 0;
     }
 
+    /** A topic that the batch lacks would get the next number. */
     private int numberOf(String topic) {
-        if (topics.isEmpty() || !topics.get(lastTopic).equals(topic)) {
-            int known = topics.indexOf(topic);
-            if (known < 0) {
-                topics.add(Topics.check(topic));
-                tableBytes += 1 + topic.length();
-            }
-            lastTopic = known < 0 ? topics.size() - 1 : known;
+        int known = !topics.isEmpty() && topics.get(lastTopic).equals(topic) ? lastTopic : topics.indexOf(topic);
+        if (known < 0) {
+            Topics.check(topic);
         }
-        return lastTopic;
+        return known < 0 ? topics.size() : known;
+    }
+
+    private void writeBody(
+            long timestampMs,
+            byte @Nullable [] key,
+            List<Header> headers,
+            byte @Nullable [] value,
+            int valueOffset,
+            int valueLength) {
+        int headerCount = headers.size();
+        out.writeLong(timestampMs);
+        writeBytes(key);
+        writeVarint(headerCount);
+        for (int i = 0; i < headerCount; i++) {
+            Header header = headers.get(i);
+            writeBytes(header.name().getBytes(UTF_8));
+            writeBytes(header.value());
+        }
+        writeBytes(value, valueOffset, valueLength);
     }
 
     private void writeBytes(byte @Nullable [] bytes) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A reusable view of a batch in someone else's buffer, for one thread. Messages are numbered from 0.
  *
- * <p>{@link #wrap} checks the header and the tables, as every broker did before storing the batch. Nobody checks bodies
- * before they are ordered, so nothing here fails on a bad one: see {@link Body#isReadable}.
+ * <p>{@link #wrap} checks the header and the tables, as every broker did before storing the batch. Brokers of releases
+ * 0.1 and 0.2 took any bodies, so nothing here fails on a bad one: see {@link Body#isReadable}.
  */
 public final class BatchReader {
     private static final Compression[] COMPRESSIONS = Compression.values();
@@ -149,6 +149,17 @@ public final class BatchReader {
     /** Whether a message has the checksum that its sender gave it. A whole record's own checksum makes this needless. */
     public boolean isIntact(int message) {
         return checksum(message) == bytes.getInt(row(message) + 10);
+    }
+
+    /** Whether every body can be read. It keeps nothing that it has expanded. */
+    public boolean areReadable() {
+        int message = 0;
+        while (message < messages && body(message).isReadable()) {
+            message++;
+        }
+        expanded = null;
+        body.parse(Unpooled.EMPTY_BUFFER, 0, 0);
+        return message == messages;
     }
 
     public boolean areIntact() {

@@ -23,6 +23,20 @@ public enum Compression {
     private static final Queue<ZstdCompressCtx> COMPRESSORS = new ArrayBlockingQueue<>(IDLE_CONTEXTS);
     private static final Queue<ZstdDecompressCtx> EXPANDERS = new ArrayBlockingQueue<>(IDLE_CONTEXTS);
 
+    /** Loads its library, or throws {@link IllegalStateException}. */
+    public void requireUsable() {
+        try {
+            if (this != NONE) {
+                compress(new byte[1], new byte[64]);
+            }
+        } catch (LinkageError e) {
+            throw new IllegalStateException(
+                    "cannot load the library for " + this + " (" + e + "): let java.io.tmpdir name a folder from which"
+                            + " programs may run, or choose another compression",
+                    e);
+        }
+    }
+
     /** Returns the compressed length, or -1 if the result does not fit. */
     int compress(byte[] plain, byte[] into) {
         try {

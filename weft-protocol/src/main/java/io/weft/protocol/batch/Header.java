@@ -1,5 +1,6 @@
 package io.weft.protocol.batch;
 
+import io.weft.protocol.wire.Names;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public record Header(String name, byte @Nullable [] value) {
     public Header {
         Objects.requireNonNull(name, "a header needs a name");
+        Names.requireWhole("a header's name", name);
     }
 
     @Override

@@ -34,6 +34,8 @@ public final class BrokerOutcomes {
     public static final byte DISKS_FULL = 19;
     /** The batch would create a topic beyond the quota. The value is the topic's number in the batch. */
     public static final byte TOO_MANY_TOPICS = 20;
+    /** The batch arrived as it was sent, and has a body that cannot be read. */
+    public static final byte MALFORMED = 21;
 
     private static final int FIRST_RELEASE_HEADER_BYTES = 12;
 

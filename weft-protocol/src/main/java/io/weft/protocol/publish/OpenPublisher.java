@@ -16,7 +16,8 @@ import java.util.List;
  * @param nonce random, and the same in every repeat of one open. A repeat of a named open gets the same identity.
  *     That of a temporary name may carry one of the {@link Stamps}
  * @param replaces what the last {@link Conflict} gave, or 0 at first. If that is out of date then nothing happens, and the reply
- *     is another. So a delayed copy fences nobody, and brings no deleted name back
+ *     is another. So a delayed copy fences nobody, and brings no deleted name back. Without a name, it is an
+ *     identity of the same bucket and principal that is to end and leave its place to the new one, or 0
  * @param stopAtLoss whether the first lost batch makes every later one lost too
  * @param term 0, or a number above it for a temporary name, which is deleted after {@link Opened#expiryNs} of idleness. An open with a
  *     lower term than the name's fails as fenced, and one with a higher term starts the name's count afresh

@@ -21,7 +21,10 @@ public final class Outcomes {
     /** Final. The publisher gave up on this batch, or stops at a loss and gave up on an earlier one. */
     public static final byte LOST = 1;
 
-    /** Final, and ends the publisher: its identity has expired or was closed. The batch's fate is unknown. */
+    /**
+     * Final: the identity has expired or was closed. If one without a name has expired, nothing of it has been ordered for as
+     * many nanoseconds as the value says. The fate of a batch that was first sent before that is unknown.
+     */
     public static final byte UNKNOWN = 2;
 
     /** Final, and ends the publisher: its name has been opened again. The batch's fate is unknown to this identity. */

@@ -1,0 +1,180 @@
+package io.weft.testing.publish;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.client.BatchCallback;
+import io.weft.client.LostException;
+import io.weft.client.Message;
+import io.weft.client.MessageBatch;
+import io.weft.client.PublishException;
+import io.weft.client.Publisher;
+import io.weft.client.Reader;
+import io.weft.client.Weft;
+import io.weft.protocol.batch.Batches;
+import io.weft.protocol.batch.Compression;
+import io.weft.protocol.batch.Header;
+import io.weft.protocol.net.FrameType;
+import io.weft.protocol.publish.Submissions;
+import io.weft.protocol.record.Records;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimNetwork.Verdict;
+import java.time.Duration;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What goes wrong in the application, with one message or one callback, touches no other message. */
+class FailedPublishTest {
+    private static final byte[] KEY = {7};
+    private static final byte[] VALUE = {1, 2, 3};
+
+    private final SimCluster cluster = new SimCluster(1, 1).start();
+    private final Weft weft = cluster.client("app");
+    private final Publisher publisher = cluster.await(weft.publisher().openAsync());
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aPublishThatThrowsLeavesNothingInTheOpenBatch(int failing) {
+        for (int i = 0; i < 3; i++) {
+            if (i == failing) {
+                assertThatThrownBy(() -> publisher.publish("other", KEY, VALUE, failingHeaders()))
+                        .isInstanceOf(OutOfMemoryError.class);
+            } else {
+                publisher.publish("t", KEY, VALUE);
+            }
+        }
+        cluster.await(publisher.closeAsync());
+
+        assertThat(readLog()).hasSize(2).allSatisfy(FailedPublishTest::assertWhole);
+    }
+
+    @Test
+    void anAddThatThrowsLeavesNothingInAMessageBatch() {
+        MessageBatch batch = publisher.newBatch();
+        for (int i = 0; i < 2; i++) {
+            assertThatThrownBy(() -> batch.add("other", 0, 0, KEY, failingHeaders(), VALUE, 0, VALUE.length))
+                    .isInstanceOf(OutOfMemoryError.class);
+            batch.add("t", KEY, VALUE);
+        }
+        publisher.publish(batch, new Callback(() -> {}));
+        cluster.await(publisher.closeAsync());
+
+        assertThat(readLog()).hasSize(2).allSatisfy(FailedPublishTest::assertWhole);
+    }
+
+    @Test
+    void closeReturnsAfterACallbackHasThrownAnError() {
+        publisher.publish(publisher.newBatch().add("t", KEY, VALUE), new Callback(() -> {
+            throw new AssertionError("the application's own");
+        }));
+        CompletableFuture<Long> next = publisher.publish("t", VALUE);
+
+        cluster.await(publisher.closeAsync());
+
+        assertThat(next).isCompletedWithValue(1L);
+    }
+
+    /** As from a client of release 0.2 that ran out of memory: the batch has a good checksum and a bad body. */
+    @ParameterizedTest
+    @EnumSource(Compression.class)
+    void aBodyThatCannotBeReadIsNeverAcknowledged(Compression compression) {
+        Publisher damaging =
+                cluster.await(weft.publisher().compression(compression).openAsync());
+        cluster.world().network().intercept(frame -> {
+            if (frame.type() == FrameType.BATCHES && Sender.payloadsIn(frame).equals(List.of(0L))) {
+                ByteBuf body = frame.body();
+                int at = Submissions.BATCH_PREFIX_BYTES;
+                int length = Submissions.length(body, 0) - at;
+                body.setLong(at + Batches.HEADER_BYTES + 2, -1);
+                body.setInt(at - Integer.BYTES, new Records().crc(body, at, length));
+            }
+            return Verdict.DELIVER;
+        });
+
+        CompletableFuture<Long> damaged = damaging.publish("t", KEY, new byte[500]);
+        cluster.await(damaging.flushAsync());
+        cluster.await(damaging.publish("t", KEY, VALUE));
+
+        assertThatThrownBy(damaged::join).hasCauseInstanceOf(LostException.class);
+        assertThat(readLog()).singleElement().satisfies(FailedPublishTest::assertWhole);
+    }
+
+    @Test
+    void aGivenTimestampIsNotTheDefaultOfItsBatch() {
+        MessageBatch batch = publisher.newBatch().add("t", 0, 5, KEY, List.of(), VALUE, 0, VALUE.length);
+        publisher.publish(batch.add("t", KEY, VALUE), new Callback(() -> {}));
+        publisher.publish("t", KEY, VALUE);
+        cluster.await(publisher.closeAsync());
+
+        List<Message> log = readLog();
+        assertThat(log.get(0).timestamp()).isEqualTo(5);
+        assertThat(log.get(1).timestamp()).isEqualTo(log.get(2).timestamp());
+    }
+
+    @Test
+    void namesWithHalfACharacterAreRefused() {
+        String whole = "load-\uD83D\uDE00";
+        for (String name : List.of(whole.substring(0, 6), whole.substring(6))) {
+            assertThatThrownBy(() -> weft.publisher().name(name)).isInstanceOf(IllegalArgumentException.class);
+            assertThatThrownBy(() -> new Header(name, null)).isInstanceOf(IllegalArgumentException.class);
+        }
+        assertThat(cluster.await(weft.publisher().name(whole).openAsync()).orderedBefore())
+                .isZero();
+    }
+
+    /** Can be measured, and fails when it is copied. */
+    private static List<Header> failingHeaders() {
+        return new AbstractList<>() {
+            private int reads;
+
+            @Override
+            public Header get(int index) {
+                if (++reads > 1) {
+                    throw new OutOfMemoryError("staged");
+                }
+                return new Header("h", KEY);
+            }
+
+            @Override
+            public int size() {
+                return 1;
+            }
+        };
+    }
+
+    private static void assertWhole(Message message) {
+        assertThat(message.topic()).isEqualTo("t");
+        assertThat(message.key()).isEqualTo(KEY);
+        assertThat(message.value()).isEqualTo(VALUE);
+    }
+
+    private List<Message> readLog() {
+        Reader reader = cluster.await(weft.reader().untilEnd().openAsync());
+        List<Message> log = new ArrayList<>();
+        cluster.world().runUntil("the log is read", ofSeconds(60), () -> {
+            log.addAll(reader.poll(Duration.ZERO));
+            return reader.isFinished();
+        });
+        return log;
+    }
+
+    private record Callback(Runnable onOutcome) implements BatchCallback {
+        @Override
+        public void onOrdered(long firstPosition, int messages) {
+            onOutcome.run();
+        }
+
+        @Override
+        public void onFailed(PublishException failure, int messages) {
+            onOutcome.run();
+        }
+    }
+}
