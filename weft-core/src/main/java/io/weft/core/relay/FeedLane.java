@@ -121,17 +121,21 @@ final class FeedLane {
     }
 
     private void beat(Session session, Peer peer) {
-        boolean spoken = false;
         peer.beats++;
         for (Served pull : peer.pulls.values()) {
-            boolean due = pull.sentPosition < pull.position || (!spoken && pull.creditBytes > 0);
-            if (due && peer.beats % pull.stretch == 0 && session.connection().isWritable()) {
+            boolean hasNews = pull.sentPosition < pull.position && peer.beats % pull.stretch == 0;
+            boolean isSilent = pull.creditBytes > 0 && peer.beats - peer.spokenBeat >= quietBeats(pull.stretch);
+            if ((hasNews || isSilent) && session.connection().isWritable()) {
                 pull.sendRange();
-                spoken = true;
             }
         }
         peer.beating = false;
         keepBeating(session, peer);
+    }
+
+    /** A reader waits two and a half beats for each stripe of a pull. This leaves it a margin of one and a half at least. */
+    private static int quietBeats(int stretch) {
+        return 2 * stretch - 1;
     }
 
     private static void with(Session session, int id, Consumer<Served> action) {
@@ -149,6 +153,10 @@ final class FeedLane {
         final Map<Integer, Served> pulls = new HashMap<>();
         final TreeSet<Served> blocked = new TreeSet<>(Comparator.comparingLong(pull -> pull.lastTurn));
         long beats;
+
+        /** Any chunk shows that the server lives, so a heartbeat is due only that long after the last one. */
+        long spokenBeat;
+
         boolean beating;
     }
 
@@ -260,6 +268,8 @@ final class FeedLane {
 
         /** Begins the frame that covers all up to the pull's position, and charges for it. */
         private ByteBuf header(int items, int itemBytes) {
+            Peer peer = peer(session);
+            peer.spokenBeat = peer.beats;
             ByteBuf frame = session.connection().frame(FrameType.CHUNK, Chunks.HEADER_BYTES);
             Chunks.writeHeader(frame, new Chunks.Header(open.pull(), sentPosition, position, items));
             sentBytes.increment(itemBytes + Chunks.HEADER_BYTES);

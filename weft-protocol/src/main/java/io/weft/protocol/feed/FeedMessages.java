@@ -10,7 +10,7 @@ import java.util.List;
 public final class FeedMessages {
     /**
      * How often a server speaks on a session whose pulls have credit. Each such pull hears a tenth as often. For a pull of
-     * several stripes both are longer, by {@link Stripes#stretchOf}.
+     * several stripes both are longer, by {@link Stripes#stretchOf} or more.
      */
     public static final long HEARTBEAT_NS = 100_000_000;
 
