@@ -6,9 +6,11 @@ import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
 import io.weft.cli.local.LocalNode;
 import io.weft.core.host.NodeSettings;
+import io.weft.core.host.Setting;
 import io.weft.node.Configuration;
 import io.weft.protocol.net.netty.Addresses;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -63,6 +65,10 @@ final class ClusterCommand {
         @Override
         public Integer call() throws IOException {
             UsageException.require(
+                    !settings.containsKey(NodeSettings.NODE_ID.key())
+                            && !settings.containsKey(NodeSettings.MACHINE.key()),
+                    "each node has its own node.id and machine, so --set cannot give them");
+            UsageException.require(
                     nodes == null || nodes >= 1 && nodes <= Layout.MAX_NODES,
                     "--nodes must be from 1 to " + Layout.MAX_NODES);
             UsageException.require(port == null || port >= 1 && port <= 65_000, "--port must be from 1 to 65000");
@@ -85,9 +91,10 @@ final class ClusterCommand {
                 }
                 throw e;
             }
-            System.out.println(
-                    cluster.nodes().size() + (cluster.nodes().size() == 1 ? " node is" : " nodes are") + " up in "
-                            + folder.path + ". Connect to " + cluster.node(1).address());
+            List<LocalNode> running =
+                    cluster.nodes().stream().filter(LocalNode::isRunning).toList();
+            System.out.println(running.size() + (running.size() == 1 ? " node is" : " nodes are") + " up in "
+                    + folder.path + ". Connect to " + running.get(0).address());
             return 0;
         }
 
@@ -116,6 +123,7 @@ final class ClusterCommand {
                     "the cluster in " + folder.path + " was created without --secure. Use another --dir");
             int count = Math.max(cluster.nodes().size(), Objects.requireNonNullElse(nodes, 0));
             Map<Integer, String> rolesByNode = rolesByNode(count);
+            cluster.nodes().forEach(this::requireFoldersAreThere);
             for (int id = 1; id <= count; id++) {
                 Map<String, String> changes = Layout.shifted(settings, id);
                 if (rolesByNode.containsKey(id)) {
@@ -129,6 +137,18 @@ final class ClusterCommand {
                 }
             }
             return cluster;
+        }
+
+        /** A node that was pointed at another folder would start without its data. */
+        private void requireFoldersAreThere(LocalNode node) {
+            Map<String, String> changes = Layout.shifted(settings, node.id());
+            for (Setting<String> setting : Layout.FOLDERS) {
+                String old = node.configuration().settings().get(setting);
+                String wanted = changes.getOrDefault(setting.key(), old);
+                UsageException.require(
+                        wanted.equals(old) || Files.isDirectory(folder.path.resolve(wanted)),
+                        "to change " + setting.key() + ", first move node " + node.id() + "'s folder to " + wanted);
+            }
         }
 
         private Map<Integer, String> rolesByNode(int count) {

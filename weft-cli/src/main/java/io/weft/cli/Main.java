@@ -3,6 +3,7 @@ package io.weft.cli;
 import io.weft.cli.bench.BenchCommand;
 import io.weft.cli.check.CheckCommand;
 import io.weft.cli.common.Output;
+import io.weft.cli.common.StandardOutput;
 import io.weft.cli.common.UsageException;
 import io.weft.cli.pipe.PublishCommand;
 import io.weft.cli.pipe.ReadCommand;
@@ -10,6 +11,7 @@ import io.weft.cli.setup.CertificateCommand;
 import io.weft.cli.setup.InitCommand;
 import io.weft.cli.setup.RestoreCommand;
 import io.weft.cli.setup.TokensCommand;
+import java.io.IOException;
 import java.security.Security;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -66,7 +68,16 @@ public final class Main {
         // sooner.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
-        System.exit(commandLine(arguments).execute(arguments));
+        StandardOutput.install();
+        int status = commandLine(arguments).execute(arguments);
+        try {
+            if (status == CommandLine.ExitCode.OK) {
+                StandardOutput.check();
+            }
+        } catch (IOException e) {
+            status = reportFailure(e);
+        }
+        System.exit(status);
     }
 
     /** The parser for these arguments. */

@@ -138,6 +138,11 @@ public final class Node {
         return agent.format();
     }
 
+    /** Runs a task once on a loop, when the node has joined. */
+    public void onJoined(Loop loop, Runnable task) {
+        agent.onJoined(() -> loop.execute(task));
+    }
+
     /** Runs a task once on a loop, when the node has joined and the cluster may use the newest format. */
     public void onNewestFormat(Loop loop, Runnable task) {
         CompletableFuture<Void> reached = new CompletableFuture<>();

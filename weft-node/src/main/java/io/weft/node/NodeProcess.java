@@ -69,7 +69,9 @@ public final class NodeProcess {
         KafkaRole.startIfSet(host, configuration, gate, node);
         Site site = new Site(host, host.metrics(), node);
         host.serveHttp(new HttpHandler(site, gate, exposure(configuration)));
-        node.onNewestFormat(host.newLoop("folder-marks"), () -> shutOutEarlierReleases(host));
+        Loop chores = host.newLoop("chores");
+        node.onNewestFormat(chores, () -> shutOutEarlierReleases(host));
+        SeedCheck.start(host, chores, node);
         node.start();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, site), "stop"));
         LOG.info(

@@ -16,9 +16,8 @@ public final class SecureGate implements Gate {
     /** The organizational unit that marks a certificate as a node's. */
     public static final String NODE_UNIT = "weft-node";
 
-    private static final Failure REVOKED =
-            denied("this certificate's key was revoked, as when its node is removed or gets"
-                    + " another key. Get a new one with `weft certificate`");
+    static final Failure REVOKED = denied("this certificate's key was revoked, as when its node is removed or gets"
+            + " another key. Get a new one with `weft certificate`");
 
     private final Authenticator authenticator;
     private final RevokedKeys revokedKeys;

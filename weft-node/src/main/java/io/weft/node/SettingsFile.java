@@ -1,9 +1,5 @@
 package io.weft.node;
 
-import static java.nio.charset.StandardCharsets.UTF_16;
-import static java.nio.charset.StandardCharsets.UTF_16LE;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -16,7 +12,6 @@ import java.util.Map;
 
 /** A file of {@code key = value} lines. A {@code #} at the start of a line or after a space begins a comment. */
 public final class SettingsFile {
-    private static final String BYTE_ORDER_MARK = "\uFEFF";
     private static final char NO_BREAK_SPACE = '\u00A0';
 
     private SettingsFile() {}
@@ -24,7 +19,7 @@ public final class SettingsFile {
     /** Reads the keys in their order. Any line ending and spacing will do, as will UTF-16 with a byte order mark. */
     public static Map<String, String> read(Path file) throws IOException {
         Map<String, String> values = new LinkedHashMap<>();
-        List<String> lines = text(file).replace(BYTE_ORDER_MARK, "").lines().toList();
+        List<String> lines = text(file).lines().toList();
         for (int i = 0; i < lines.size(); i++) {
             String line = strip(lines.get(i).replaceFirst("(^|\\h)#.*", ""));
             if (line.isEmpty()) {
@@ -58,14 +53,11 @@ public final class SettingsFile {
     }
 
     private static String text(Path file) throws IOException {
-        byte[] bytes;
         try {
-            bytes = Files.readAllBytes(file);
+            return TextFile.read(file);
         } catch (NoSuchFileException e) {
             throw new IOException("there is no settings file " + file + ". `weft init` writes them", e);
         }
-        int first = bytes.length < 2 ? 0 : (bytes[0] & 0xff) << 8 | bytes[1] & 0xff;
-        return new String(bytes, first == 0xfeff ? UTF_16 : first == 0xfffe ? UTF_16LE : UTF_8);
     }
 
     private static String strip(String text) {

@@ -3,7 +3,6 @@ package io.weft.examples.dispatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.weft.client.Message;
-import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
@@ -27,14 +26,14 @@ public final class Dispatch implements AutoCloseable {
 
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     private final Weft weft;
-    private final Publisher publisher;
+    private final Sender sender;
     private final Reader reader;
     private Board board;
 
     public Dispatch(String servers) {
         weft = Weft.connect(servers);
         try {
-            publisher = weft.publisher().maxMessageBytes(Snapshot.MAX_BYTES).open();
+            sender = new Sender(weft.publisher().maxMessageBytes(Snapshot.MAX_BYTES));
             Snapshot snapshot = Snapshot.latest(weft);
             board = snapshot.board();
             reader = weft.reader()
@@ -62,7 +61,7 @@ public final class Dispatch implements AutoCloseable {
 
     /** Completes with the event's position, once it is safely in the log. */
     public CompletableFuture<Long> submit(String topic, String id) {
-        return publisher.publish(topic, id.getBytes(UTF_8));
+        return sender.publish(topic, id.getBytes(UTF_8));
     }
 
     /** Takes in every event that any replica had acknowledged before this call. */
@@ -75,7 +74,7 @@ public final class Dispatch implements AutoCloseable {
     public synchronized long snapshot() {
         catchUp();
         Snapshot snapshot = new Snapshot(reader.position(), board);
-        publisher.publish(Snapshot.TOPIC, snapshot.toBytes()).join();
+        sender.publish(Snapshot.TOPIC, snapshot.toBytes()).join();
         return snapshot.position();
     }
 

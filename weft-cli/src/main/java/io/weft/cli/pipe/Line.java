@@ -15,6 +15,11 @@ record Line(byte @Nullable [] key, byte[] bytes, int valueOffset, int valueLengt
         return new Line(Arrays.copyOfRange(bytes, offset, keyEnd), bytes, valueOffset, offset + length - valueOffset);
     }
 
+    /** The same with an array of its own. */
+    Line copy() {
+        return new Line(key, Arrays.copyOfRange(bytes, valueOffset, valueOffset + valueLength), 0, valueLength);
+    }
+
     int messageBytes() {
         return (key == null ? 0 : key.length) + valueLength;
     }

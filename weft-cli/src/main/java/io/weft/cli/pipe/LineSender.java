@@ -38,7 +38,10 @@ final class LineSender implements Lines.Sink {
 
     @Override
     public void onLine(byte[] bytes, int offset, int length) {
-        Line line = Line.parse(bytes, offset, length, format.separator);
+        onLine(Line.parse(bytes, offset, length, format.separator));
+    }
+
+    private void onLine(Line line) {
         if (resumption != null) {
             resumption.onLine(line);
             if (!resumption.wantsMore()) {
@@ -49,7 +52,7 @@ final class LineSender implements Lines.Sink {
         } else if (hasStopped()) {
             refuse("the publisher had stopped");
         } else {
-            batch.add(format.topic, line.key(), bytes, line.valueOffset(), line.valueLength());
+            batch.add(format.topic, line.key(), line.bytes(), line.valueOffset(), line.valueLength());
             if (progress != null) {
                 progress.onLine(line);
             }
@@ -99,7 +102,16 @@ final class LineSender implements Lines.Sink {
     void endResumption() {
         if (resumption != null) {
             Objects.requireNonNull(progress).resume(resumption.check());
+            List<Line> unpublished = resumption.readAhead();
             resumption = null;
+            unpublished.forEach(this::onLine);
+        }
+    }
+
+    /** All outcomes are in, and some line was not acknowledged. */
+    void onFailed() {
+        if (progress != null && !receipts.hasUnknown()) {
+            progress.endAt(receipts.ordered());
         }
     }
 

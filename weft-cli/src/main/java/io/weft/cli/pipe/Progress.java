@@ -1,16 +1,20 @@
 package io.weft.cli.pipe;
 
 import io.weft.client.Publisher;
+import io.weft.client.WeftException;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * Keeps in a name's note what has been published under it, so that a later run can tell whether it has the same input.
  * A run may be killed at any moment, with its count at the end of any batch that it has sent. So the note has a
- * fingerprint for each batch on its way, and is stored before they are sent.
+ * fingerprint for each batch on its way, and is stored before they are sent. The count can also end within a batch that
+ * the client has split. A run that lives to see that stores the fingerprint for just that count.
  *
  * <p>A note is a version (1), the count at which its fingerprints begin (8), and each one's end (8) and sum (8).
  */
@@ -26,6 +30,9 @@ final class Progress {
     private final Publisher publisher;
     private final long topicHash;
     private final ArrayDeque<Fingerprint> batchEnds = new ArrayDeque<>();
+    /** The sum after each line that follows the first of those ends. */
+    private final LongArrayList sums = new LongArrayList();
+
     private Fingerprint current;
 
     /** {@code before} ends at the name's count. */
@@ -50,6 +57,13 @@ final class Progress {
                 .reduce((earlier, later) -> later);
     }
 
+    /** The first fingerprint in the name's note that ends beyond its count. */
+    static Optional<Fingerprint> reachingBeyond(Publisher publisher) {
+        return inNote(publisher).stream()
+                .filter(fingerprint -> fingerprint.to() > publisher.orderedBefore())
+                .findFirst();
+    }
+
     /** Whether the count is below all of the note, so that a recovery has set it back. The log may have later lines too. */
     static boolean wasSetBack(Publisher publisher) {
         return stored(publisher).isEmpty() && !inNote(publisher).isEmpty();
@@ -68,6 +82,7 @@ final class Progress {
 
     void onLine(Line line) {
         current = current.plus(line.hash(topicHash));
+        sums.add(current.sum());
     }
 
     void onBatchEnd() {
@@ -86,11 +101,28 @@ final class Progress {
         }
         long ordered = receipts.ordered();
         while (batchEnds.stream().skip(1).limit(1).anyMatch(second -> second.to() <= ordered)) {
-            batchEnds.remove();
+            long from = batchEnds.remove().to();
+            sums.removeElements(0, (int) (batchEnds.element().to() - from));
         }
-        ByteBuffer note = ByteBuffer.allocate(HEADER_BYTES + FINGERPRINT_BYTES * batchEnds.size());
+        keep(batchEnds);
+    }
+
+    /** The name's count is known, and stays. */
+    void endAt(long count) {
+        int lines = (int) (count - batchEnds.element().to());
+        if (lines > 0) {
+            try {
+                keep(List.of(new Fingerprint(current.from(), count, sums.getLong(lines - 1))));
+            } catch (WeftException e) {
+                // The note that is there still does for input that has not changed.
+            }
+        }
+    }
+
+    private void keep(Collection<Fingerprint> ends) {
+        ByteBuffer note = ByteBuffer.allocate(HEADER_BYTES + FINGERPRINT_BYTES * ends.size());
         note.put(VERSION).putLong(current.from());
-        batchEnds.forEach(end -> note.putLong(end.to()).putLong(end.sum()));
+        ends.forEach(end -> note.putLong(end.to()).putLong(end.sum()));
         publisher.keepNote(note.array());
     }
 }

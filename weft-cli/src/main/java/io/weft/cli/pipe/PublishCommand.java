@@ -3,6 +3,7 @@ package io.weft.cli.pipe;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.weft.cli.common.ServerOptions;
+import io.weft.cli.common.StandardOutput;
 import io.weft.cli.common.UsageException;
 import io.weft.client.Publisher;
 import io.weft.client.PublisherBuilder;
@@ -12,7 +13,6 @@ import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Topics;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -82,12 +82,14 @@ public final class PublishCommand implements Callable<Integer> {
                 Publisher publisher =
                         UsageException.checked(() -> builder(weft)).open()) {
             long count = publisher.orderedBefore();
-            PrintWriter out = acks ? new PrintWriter(new FileOutputStream(FileDescriptor.out), false, UTF_8) : null;
+            PrintWriter out = acks ? new PrintWriter(System.out, false, UTF_8) : null;
             Receipts receipts = new Receipts(out, name != null, resume ? count : 0, count);
             LineSender.Format format = new LineSender.Format(topic, separator.getBytes(UTF_8), maxBytes);
-            boolean readAll = pump(sender(weft, publisher, receipts, format), format);
+            LineSender sender = sender(weft, publisher, receipts, format);
+            boolean readAll = pump(sender, format);
             String failure = receipts.finish();
             if (failure != null) {
+                sender.onFailed();
                 throw new IOException(failure + (readAll ? "" : ". The rest of the input was not read"));
             }
         }
@@ -121,7 +123,7 @@ public final class PublishCommand implements Callable<Integer> {
             } else if (!setBack && knownTo < count) {
                 known.addAll(new LogSearch(weft, publisher, topic, Duration.ofSeconds(timeoutSeconds)).backTo(knownTo));
             }
-            sender.resume(new Resumption(count, known, topic, trustInput));
+            sender.resume(new Resumption(count, known, Progress.reachingBeyond(publisher), topic, trustInput));
         }
         return sender;
     }
@@ -131,6 +133,7 @@ public final class PublishCommand implements Callable<Integer> {
         Input input = new Input(new FileInputStream(FileDescriptor.in));
         Lines lines = new Lines(LONGEST_LINE_BYTES + format.separator().length, sender);
         while (!input.hasEnded()) {
+            StandardOutput.check();
             Input.Chunk chunk = input.next(INPUT_PATIENCE);
             lines.feed(chunk.bytes(), chunk.length());
             boolean givesUp = !input.hasEnded() && sender.hasStopped() && (!acks || chunk.length() == 0);

@@ -29,6 +29,8 @@ final class Receipts {
     /** The name's count, or how many lines were acknowledged. */
     private volatile long ordered;
 
+    private volatile boolean hasUnknown;
+
     private long lines;
     private long failedLines;
     private String firstFailure = "";
@@ -96,6 +98,11 @@ final class Receipts {
         return ordered;
     }
 
+    /** Whether more lines may have been ordered than it has heard of. */
+    boolean hasUnknown() {
+        return hasUnknown;
+    }
+
     /** Returns false if it has stopped instead. */
     synchronized boolean awaitOrdered(long count) {
         try {
@@ -148,7 +155,8 @@ final class Receipts {
 
     private synchronized void count(Outcome outcome) {
         ordered += outcome.position < 0 ? 0 : outcome.lines;
-        stopped |= outcome.position == UNKNOWN || (stopsAtLoss && outcome.position == LOST);
+        hasUnknown |= outcome.position == UNKNOWN;
+        stopped |= hasUnknown || (stopsAtLoss && outcome.position == LOST);
         notifyAll();
     }
 

@@ -95,12 +95,9 @@ final class Identity {
         return expires && passedNs(usedNs, loop, nowNs) > opened.expiryNs() / 2;
     }
 
-    /**
-     * Whether it had expired unused, so that nothing sent from {@code sentNs} on was ordered. Its shard has said that it is
-     * gone, and has had nothing ordered for {@code idleNs}. Half of that is left for clocks that run apart.
-     */
-    boolean expiredBefore(long sentNs, long idleNs, Loop loop, long nowNs) {
-        return expires && passedNs(sentNs, loop, nowNs) < idleNs / 2;
+    /** Whether a moment lies within a span that the shard has timed. Half of that is left for clocks that run apart. */
+    boolean isWithin(long atNs, long spanNs, Loop loop, long nowNs) {
+        return passedNs(atNs, loop, nowNs) < spanNs / 2;
     }
 
     /** The monotonic clock stands still while a machine sleeps, so the time of day's lead over it counts too. */

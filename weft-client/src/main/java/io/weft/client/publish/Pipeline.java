@@ -167,7 +167,7 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
                     link.question(Submissions.ASK, this, batch);
                 } else {
                     deliver(nowNs);
-                    onIdentityEnded(code, value, nowNs);
+                    onIdentityEnded(batch, code, value, nowNs);
                 }
             }
             case Outcomes.HELD, Outcomes.STILL_HELD -> onHeld(batch, current && code == Outcomes.HELD, value);
@@ -193,10 +193,13 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
         wake();
     }
 
-    private void onIdentityEnded(byte code, long idleNs, long nowNs) {
-        if (code == Outcomes.UNKNOWN
-                && inFlight.size() > 0
-                && identity.expiredBefore(inFlight.get(0).firstSentNs, idleNs, loop, nowNs)) {
+    /** Whether it can carry on after expiry depends on the oldest batch, which gets an answer of its own. */
+    private void onIdentityEnded(Batch batch, byte code, long unorderedNs, long nowNs) {
+        boolean expired = code == Outcomes.UNKNOWN && options.name().isEmpty();
+        if (expired && inFlight.peek(0) != batch) {
+            return;
+        }
+        if (expired && identity.isWithin(batch.firstSentNs, unorderedNs, loop, nowNs)) {
             identity.abandon();
             for (int i = 0; i < inFlight.size(); i++) {
                 inFlight.requeue(i);

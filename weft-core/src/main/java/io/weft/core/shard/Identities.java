@@ -10,6 +10,7 @@ import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.Stamps;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,8 @@ final class Identities {
 
     /** The most by which a stamp must be older than the expiry of names before it is forgotten. */
     private static final long GRACE_MS = 30 * 24 * Stamps.HOUR_MS;
+
+    private static final int MAX_EXPIRED = 4096;
 
     private static final String MORE_ROOM = ", the number of shards or the sequencers' memory, whichever is the limit";
 
@@ -42,6 +45,9 @@ final class Identities {
      * and a new one after every deletion of a name, also a missing one, and every refusal for lack of room.
      */
     private final Map<Integer, Long> revisions = new HashMap<>();
+
+    /** The next sequence of each publisher that this generation has lately expired, oldest first. */
+    private final Long2LongLinkedOpenHashMap expiredAt = new Long2LongLinkedOpenHashMap(0);
 
     private int publishers;
     private int names;
@@ -68,10 +74,14 @@ final class Identities {
     }
 
     /**
-     * For at least this long, nothing has been ordered of any publisher without a name that is gone and did not end itself.
-     * It either went before this generation began, or was idle for an expiry that this generation has applied.
+     * For at least this long, nothing from a sequence on has been ordered of a publisher without a name that is gone and did
+     * not end itself. If it is not remembered how far that got, it either went before this generation began, or was idle for
+     * an expiry that this generation has applied.
      */
-    long leastIdleNs() {
+    long unorderedForNs(long publisher, long sequence) {
+        if (sequence >= expiredAt.getOrDefault(publisher, Long.MAX_VALUE)) {
+            return Long.MAX_VALUE;
+        }
         return Math.min(loop.nowNs() - startNs, shortestExpiryNs);
     }
 
@@ -177,8 +187,7 @@ final class Identities {
         long idleBeforeNs = loop.nowNs() - startNs - settings().expiryNs();
         table.forEach(bucket.number, row -> {
             if (table.activeNs(row) < idleBeforeNs && !table.has(row, Publishers.NAMED)) {
-                shortestExpiryNs = Math.min(shortestExpiryNs, settings().expiryNs());
-                change(new Change.PublisherEnded(table.id(row), 0));
+                expire(row);
             } else if (table.activeNs(row) < loop.nowNs() - startNs - settings().nameExpiryNs()) {
                 Bucket.Name name = bucket.name(row);
                 if (name != null && name.term() > 0 && mayForget(bucket, name.stamp())) {
@@ -206,6 +215,15 @@ final class Identities {
         double taken = Math.max((double) names / memory.maxNames(), (double) bucket.names() / MAX_NAMES_IN_BUCKET);
         long graceMs = (long) (GRACE_MS * Math.max(0, 1 - 2 * taken));
         return stamp == Stamps.NONE || (roomWanted && isPast(stamp, graceMs));
+    }
+
+    private void expire(int row) {
+        shortestExpiryNs = Math.min(shortestExpiryNs, settings().expiryNs());
+        if (expiredAt.size() == MAX_EXPIRED) {
+            expiredAt.removeFirstLong();
+        }
+        expiredAt.put(table.id(row), table.next(row));
+        change(new Change.PublisherEnded(table.id(row), 0));
     }
 
     /** Ends the identity that a publisher without a name is renewing, and returns whether there was one. */

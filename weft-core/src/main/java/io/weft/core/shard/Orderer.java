@@ -149,8 +149,8 @@ final class Orderer {
     private void decide(int row) {
         if (row < 0 || table.has(row, Publishers.CLOSED) || descriptor.publisher < firstId) {
             boolean fenced = buckets.ofPublisher(descriptor.publisher).wasFenced(descriptor.publisher);
-            slices.answer(
-                    descriptor, fenced ? Outcomes.FENCED : Outcomes.UNKNOWN, fenced ? 0 : identities.leastIdleNs());
+            long unorderedNs = fenced ? 0 : identities.unorderedForNs(descriptor.publisher, descriptor.sequence);
+            slices.answer(descriptor, fenced ? Outcomes.FENCED : Outcomes.UNKNOWN, unorderedNs);
             return;
         }
         if (descriptor.principal != table.principal(row) || !descriptor.isWellFormed()) {

@@ -2,12 +2,12 @@ package io.weft.cli.common;
 
 import io.weft.client.Weft;
 import io.weft.client.WeftBuilder;
+import io.weft.node.TextFile;
 import io.weft.protocol.net.netty.Addresses;
 import io.weft.protocol.net.netty.Credentials;
 import io.weft.protocol.net.netty.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -67,7 +67,7 @@ public final class ServerOptions {
         UsageException.require((certificate == null) == (key == null), "--tls-cert and --tls-key go together");
         try {
             String token =
-                    tokenFile == null ? System.getenv().getOrDefault("WEFT_TOKEN", "") : Files.readString(tokenFile);
+                    tokenFile == null ? System.getenv().getOrDefault("WEFT_TOKEN", "") : TextFile.read(tokenFile);
             UsageException.require(
                     ca != null || token.isEmpty() && certificate == null,
                     "credentials are sent only over TLS. Give --tls-ca too");

@@ -27,6 +27,9 @@ import java.util.stream.IntStream;
 
 /** What a new {@link LocalCluster} looks like. Nodes take consecutive ports, and the first 2f+1 are the root's voters. */
 public final class Layout {
+    /** The settings that name a folder of a node. */
+    public static final List<Setting<String>> FOLDERS = List.of(ProcessSettings.DATA_DIR, ProcessSettings.ROOT_DIR);
+
     public static final int MAX_NODES = 500;
 
     /** Below every system's range for outgoing connections, which could take a stopped node's port. */
@@ -126,11 +129,17 @@ public final class Layout {
         return all;
     }
 
-    /** Turns settings as the first node would have them into another node's. */
+    /** Turns settings as the first node would have them into a node's own: ports count up, and folders get one for each node. */
     public static Map<String, String> shifted(Map<String, String> first, int id) {
         Map<String, String> values = new LinkedHashMap<>(first);
         for (Setting<?> port : List.of(NodeSettings.LISTEN, NodeSettings.ADVERTISE, ClusterSettings.KAFKA_PORT)) {
             values.computeIfPresent(port.key(), (key, text) -> shift(text, id - 1));
+        }
+        for (Setting<String> folder : FOLDERS) {
+            values.computeIfPresent(
+                    folder.key(),
+                    (key, path) ->
+                            path.equals("data-1") ? "data-" + id : path.replaceFirst("/node-1$", "") + "/node-" + id);
         }
         return values;
     }
@@ -139,9 +148,7 @@ public final class Layout {
         Map<String, String> values = shifted(first, id);
         values.put(NodeSettings.NODE_ID.key(), String.valueOf(id));
         values.put(NodeSettings.MACHINE.key(), "local-" + id);
-        values.put(ProcessSettings.DATA_DIR.key(), "data-" + id);
-        values.computeIfPresent(
-                ProcessSettings.ROOT_DIR.key(), (key, path) -> path.replaceFirst("/node-1$", "") + "/node-" + id);
+        values.putIfAbsent(ProcessSettings.DATA_DIR.key(), "data-" + id);
         return values;
     }
 

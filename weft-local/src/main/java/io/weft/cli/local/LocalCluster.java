@@ -9,6 +9,7 @@ import io.weft.core.host.Settings;
 import io.weft.node.Configuration;
 import io.weft.node.NodeProcess;
 import io.weft.node.ProcessSettings;
+import io.weft.node.SeedCheck;
 import io.weft.node.SettingsFile;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.netty.Credentials;
@@ -240,6 +241,10 @@ public final class LocalCluster implements AutoCloseable {
             for (LocalNode node : expected) {
                 for (String obstacle = obstacle(caller, node); obstacle != null; obstacle = obstacle(caller, node)) {
                     requireRunning(expected);
+                    if (wasRemoved(node)) {
+                        System.err.println("weft: node " + node.id() + " stays down, since its key was revoked");
+                        break;
+                    }
                     if (System.nanoTime() - deadlineNs > 0) {
                         throw new IOException("the cluster is not ready after " + timeout.toSeconds() + " s: "
                                 + obstacle + ". The nodes' logs are in " + folder);
@@ -256,10 +261,14 @@ public final class LocalCluster implements AutoCloseable {
 
     private static void requireRunning(List<LocalNode> expected) throws IOException {
         for (LocalNode node : expected) {
-            if (!node.isRunning()) {
+            if (!node.isRunning() && !wasRemoved(node)) {
                 throw new IOException("node " + node.id() + " stopped: " + node.lastWords() + " (" + node.log() + ")");
             }
         }
+    }
+
+    private static boolean wasRemoved(LocalNode node) throws IOException {
+        return !node.isRunning() && SeedCheck.saysRevoked(node.lastWords());
     }
 
     /** Why a node would not serve a publisher yet, or null. */

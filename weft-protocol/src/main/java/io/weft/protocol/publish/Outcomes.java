@@ -22,8 +22,8 @@ public final class Outcomes {
     public static final byte LOST = 1;
 
     /**
-     * Final: the identity has expired or was closed. If one without a name has expired, nothing of it has been ordered for as
-     * many nanoseconds as the value says. The fate of a batch that was first sent before that is unknown.
+     * Final: the identity has expired or was closed. If one without a name has expired, neither this batch nor a later one has
+     * been ordered for as many nanoseconds as the value says. The fate of one that was first sent before that is unknown.
      */
     public static final byte UNKNOWN = 2;
 

@@ -32,6 +32,23 @@ class ExpiryTest {
     }
 
     @Test
+    void soDoBatchesThatWereSentIntoACutAndNeverArrived() {
+        SimCluster cluster = new SimCluster(1, 1).set("publisher.expiry", "5s").start();
+        Sender sender = usedSender(cluster);
+        cluster.world().network().partition(List.of(cluster.clientMachine("app")), cluster.machines());
+        cluster.clientMachine("app").host().resetConnections();
+        cluster.world().run(ofSeconds(1));
+
+        for (int i = 0; i < 5; i++) {
+            sender.send();
+        }
+        cluster.world().run(ofSeconds(20));
+        cluster.world().network().heal();
+
+        Sender.assertAllOrdered(cluster, List.of(sender));
+    }
+
+    @Test
     void aLoweredExpiryIsNotNoticed() {
         SimCluster cluster = new SimCluster(2, 1).start();
         Sender sender = usedSender(cluster);
