@@ -19,8 +19,12 @@ final class FileDescriptors {
     /** Counting takes time for each descriptor. */
     private static final long PERIOD_EACH_NS = 250_000;
 
-    private final UnixOperatingSystemMXBean system =
+    /** These come out of the reserve if need be, so that an operator can reach a node that has used up the rest itself. */
+    private static final int LEAST_CLIENTS = 32;
+
+    private static final UnixOperatingSystemMXBean SYSTEM =
             ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
+
     private final Loop loop;
     private final ConnectionLimit limit;
 
@@ -34,15 +38,20 @@ final class FileDescriptors {
         loop.execute(new FileDescriptors(loop, limit)::count);
     }
 
+    static long most() {
+        return SYSTEM.getMaxFileDescriptorCount();
+    }
+
     private void count() {
-        long most = system.getMaxFileDescriptorCount();
+        long most = most();
         long open;
         try {
-            open = system.getOpenFileDescriptorCount();
+            open = SYSTEM.getOpenFileDescriptorCount();
         } catch (InternalError e) {
             open = most; // Counting takes a descriptor too.
         }
-        limit.setDescriptors(most - (open - limit.sockets()) - RESERVE - most / RESERVED_PART);
+        long spare = most - (open - limit.sockets()) - RESERVE - most / RESERVED_PART;
+        limit.setDescriptors(Math.max(LEAST_CLIENTS, spare));
         loop.schedule(Math.max(PERIOD_NS, open * PERIOD_EACH_NS), this::count);
     }
 }

@@ -111,6 +111,11 @@ public final class ProcessHost implements Host, AutoCloseable {
     }
 
     @Override
+    public long fileDescriptors() {
+        return FileDescriptors.most();
+    }
+
+    @Override
     public Loop newLoop(String name) {
         return transport.newLoop(name);
     }

@@ -74,6 +74,7 @@ public final class NodeAgent implements Agent {
     }
 
     public void start() {
+        onJoined(() -> FewestDescriptors.keepReporting(cluster(controlLoop), host.fileDescriptors()));
         routes.onNotice(Ping.class, (session, ping) -> {
                     if (ping.incarnation() == joiner.granted()) {
                         session.tell(new Pong(finder.leader().leaderTerm()));

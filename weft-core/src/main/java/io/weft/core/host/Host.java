@@ -18,6 +18,9 @@ public interface Host {
     /** Work that can wait draws from this, so that it yields to appends. */
     BackgroundBudget background();
 
+    /** How many files and sockets the process may have open. */
+    long fileDescriptors();
+
     MeterRegistry metrics();
 
     /** Starts a thread. A loop that serves no connections may block on the disk. */

@@ -60,8 +60,8 @@ public final class Root implements Requests, LocalRoot {
     private final Routes routes = new Routes();
     private final RootMachine machine = new RootMachine();
     private final Members members = new Members(machine);
-    private final Shards shards = new Shards(machine);
-    private final Histories histories = new Histories(machine, members, shards);
+    private final Shards shards;
+    private final Histories histories;
     private final AdminLedger ledger = new AdminLedger(machine);
     private final ViewFeed feed;
     private List<Voter> voters = List.of();
@@ -78,6 +78,8 @@ public final class Root implements Requests, LocalRoot {
         this.agent = agent;
         this.loop = loop;
         this.node = host.settings().get(NodeSettings.NODE_ID);
+        this.shards = new Shards(machine, host.fileDescriptors());
+        this.histories = new Histories(machine, members, shards);
         this.feed = new ViewFeed(loop, machine, agent);
         add(members);
         add(shards);

@@ -96,7 +96,7 @@ final class ShardPlanner {
             return;
         }
         noteFailover(view);
-        int wanted = shards.wanted() == 0 ? firstShards : shards.wanted();
+        int wanted = shards.wanted() == 0 ? Math.min(firstShards, shards.capacity()) : shards.wanted();
         ShardPlan plan = new ShardPlan(view, wanted, shards::pinOf, shards.loads()::of);
         Member host = policy.host(view, consensus.leader(), wanted);
         boolean first = view.shards().isEmpty();
@@ -226,6 +226,13 @@ final class ShardPlanner {
                     gather ? new Shards.Gather(step) : step,
                     done -> {
                         LOG.info("{} shards: {}", gather ? "Gathered" : "Placed", step.slots());
+                        if (step.generations().isEmpty() && step.slots().size() < firstShards) {
+                            LOG.warn(
+                                    "The nodes have file descriptors for only {} of {} shards. Raise `ulimit -n` or add"
+                                            + " nodes, and use `weft admin reshard`",
+                                    step.slots().size(),
+                                    firstShards);
+                        }
                         generations = generations(state.view());
                         busy = false;
                         plan();

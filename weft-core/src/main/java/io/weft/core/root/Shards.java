@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.ConfirmShard;
+import io.weft.core.cluster.FewestDescriptors;
 import io.weft.core.cluster.GatheredShards;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
@@ -52,12 +53,16 @@ final class Shards implements RootPart {
     private record Saved(long lastGeneration, int wanted, List<MoveShard> pins) {}
 
     private final RootState state;
+    /** This node's limit, which only the leader's checks may read. */
+    private final long ownDescriptors;
+
     private final Map<Integer, MoveShard> pins = new TreeMap<>();
     private final ShardLoads loads = new ShardLoads();
     private long lastGeneration;
     private int wanted;
 
-    Shards(RootState state) {
+    Shards(RootState state, long ownDescriptors) {
+        this.ownDescriptors = ownDescriptors;
         this.state = state;
     }
 
@@ -74,6 +79,33 @@ final class Shards implements RootPart {
         requests.command(Reshard.class, this::reshard);
         requests.command(MoveShard.class, this::pin);
         requests.query(ConfirmShard.class, this::confirm);
+        requests.command(FewestDescriptors.Report.class, this::onDescriptors);
+    }
+
+    private Done onDescriptors(FewestDescriptors.Report report) {
+        if (report.own().corrects(FewestDescriptors.in(state.view()))) {
+            state.change(ViewChange.FactSet.of(report.own()));
+        }
+        return new Done();
+    }
+
+    /** On the leader: how many shards the nodes can hold. */
+    int capacity() {
+        return ShardCapacity.of(state.view(), state.faults(), ownDescriptors);
+    }
+
+    /** Fewer shards are always allowed. A number that is out of range is left to the command. */
+    @Override
+    public @Nullable Failure admit(Request<?> command) {
+        if (command instanceof Reshard reshard
+                && reshard.shards() <= ClusterSettings.MAX_SHARDS
+                && reshard.shards() > Math.max(capacity(), state.view().shards().size())) {
+            return new Failure(
+                    Failure.Code.INVALID,
+                    "the nodes have file descriptors for " + capacity()
+                            + " shards: raise `ulimit -n` on all of them, or add nodes");
+        }
+        return null;
     }
 
     private Done confirm(ConfirmShard asked) {

@@ -20,7 +20,7 @@ final class LoneRoot implements Requests {
     final long[] loads = new long[Buckets.COUNT];
     final RootMachine machine = new RootMachine();
     final Members members = new Members(machine);
-    final Shards shards = new Shards(machine);
+    final Shards shards = new Shards(machine, Long.MAX_VALUE);
     private List<Object> outcomes = List.of();
 
     LoneRoot() {

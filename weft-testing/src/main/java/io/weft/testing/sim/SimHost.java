@@ -65,6 +65,11 @@ public final class SimHost implements Host {
     }
 
     @Override
+    public long fileDescriptors() {
+        return machine.fileDescriptors();
+    }
+
+    @Override
     public MeterRegistry metrics() {
         return metrics;
     }

@@ -24,6 +24,7 @@ public final class SimMachine {
     private int release = Connection.RELEASE;
     private boolean powered = true;
     private boolean mayHalt;
+    private long fileDescriptors = Long.MAX_VALUE;
     private long clockStepMs;
     private long runningNs = 1;
     private long periodNs = 1;
@@ -118,6 +119,15 @@ public final class SimMachine {
     /** Bounds one use of memory, from the next start on. The others have no bound. */
     public void limitMemory(MemoryUse use, long bytes) {
         memoryLimits.put(use, bytes);
+    }
+
+    /** Sets the limit that a process reads at its start. Nothing enforces it. */
+    public void limitFileDescriptors(long limit) {
+        fileDescriptors = limit;
+    }
+
+    long fileDescriptors() {
+        return fileDescriptors;
     }
 
     Map<MemoryUse, Long> memoryLimits() {
