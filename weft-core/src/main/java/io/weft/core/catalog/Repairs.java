@@ -8,6 +8,7 @@ import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
+import io.weft.core.segment.RepairLoad;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.StoreMessages;
@@ -25,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -36,8 +38,8 @@ import org.slf4j.LoggerFactory;
  * The leader's work of getting every closed segment back to enough copies on brokers that are staying.
  *
  * <p>It only gives orders: the broker that makes a copy reports it to the catalog itself. A broker has one order at a
- * time and paces itself. So has a group of holders, whose new copies go to a few brokers anywhere on the ring. Segments with
- * the fewest copies go first. Planning looks at groups, never at segments.
+ * time and paces itself. So has a group of holders, whose new copies go to a few brokers anywhere on the ring. Once repair has
+ * gone on for a while, each may have as many as a {@link RepairLoad} takes. Segments with the fewest copies go first. Planning looks at groups, never at segments.
  */
 final class Repairs {
     private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
@@ -50,6 +52,9 @@ final class Repairs {
     /** Repair yields to appends, so on a busy broker it may copy only this many bytes a second. */
     private static final long YIELDING_RATE = 4 << 20;
 
+    /** A short repair disturbs publishers least with one order at a time. A long one must end. */
+    private static final long PATIENCE_NS = 10_000_000_000L;
+
     private final Leadership leadership;
     private final RootState root;
     private final ClosedSegments closed;
@@ -60,8 +65,7 @@ final class Repairs {
     private final long bytesPerSecond;
     private final Map<Integer, Absence> absences = new HashMap<>();
 
-    /** The brokers that have an order, and the group that each copies from. */
-    private final Map<Member, Holders> busy = new HashMap<>();
+    private final List<Order> orders = new ArrayList<>();
 
     /** Brokers whose last order failed, and which are passed over for a while. */
     private final Set<Member> resting = new HashSet<>();
@@ -69,7 +73,12 @@ final class Repairs {
     private Map<Integer, Member> members = Map.of();
     private long followedNs;
     private long delayNs;
+    /** When there was last no order to give or wait for. */
+    private long idleNs;
+
     private boolean lossReported;
+
+    private record Order(Member target, Holders group, Closed segment) {}
 
     /** A group that lacks a copy, and those of its holders that will do. */
     private record Need(Holders group, List<Member> staying) {}
@@ -93,6 +102,7 @@ final class Repairs {
         this.copies = copies;
         this.retention = retention;
         this.followedNs = leadership.loop().nowNs();
+        this.idleNs = followedNs;
         this.sessions = new Sessions(leadership.loop(), new Routes());
         this.settings =
                 new SettingsInForce.Follower(settings, inForce -> delayNs = inForce.get(StoreSettings.REPAIR_DELAY));
@@ -176,22 +186,42 @@ final class Repairs {
         }
         needs.sort(Comparator.<Need>comparingInt(need -> need.staying.size())
                 .thenComparingLong(need -> copies.placement().spread(need.staying)));
-        Set<Holders> copying = new HashSet<>();
-        busy.forEach((target, group) -> {
-            if (target.equals(members.get(target.id()))) {
-                copying.add(group);
+        // Before format 3 a broker may refuse a second order.
+        boolean several = spreads && leadership.loop().nowNs() - idleNs > PATIENCE_NS;
+        give(needs, several);
+        idleNs = orders.isEmpty() ? leadership.loop().nowNs() : idleNs;
+    }
+
+    /** Gives each group one more order, where it and a broker have room. */
+    private void give(List<Need> needs, boolean several) {
+        Map<Member, RepairLoad> ofTargets = new HashMap<>();
+        Map<Holders, RepairLoad> ofGroups = new HashMap<>();
+        Set<Long> segments = new HashSet<>();
+        Consumer<Order> count = order -> {
+            ofTargets.computeIfAbsent(order.target, key -> new RepairLoad()).add(order.segment.length());
+            if (order.target.equals(members.get(order.target.id()))) {
+                ofGroups.computeIfAbsent(order.group, key -> new RepairLoad()).add(order.segment.length());
+                segments.add(order.segment.id());
             }
-        });
+        };
+        orders.forEach(count);
         for (Need need : needs) {
-            if (copying.contains(need.group)) {
+            if (!several && ofGroups.containsKey(need.group)) {
                 continue;
             }
             // At random, so that a segment that cannot be copied now does not hold up the others.
             int index = leadership.loop().random().nextInt(need.group.size());
             Closed segment = closed.get(need.group.segment(index));
+            Predicate<@Nullable RepairLoad> hasRoom =
+                    load -> load == null || (several && load.hasRoomFor(segment.length()));
+            if (segments.contains(segment.id()) || !hasRoom.test(ofGroups.get(need.group))) {
+                continue;
+            }
             Member target = target(need, segment);
-            if (target != null && busy.putIfAbsent(target, need.group) == null) {
-                order(target, segment);
+            if (target != null && hasRoom.test(ofTargets.get(target))) {
+                Order order = new Order(target, need.group, segment);
+                count.accept(order);
+                send(order);
             }
         }
     }
@@ -251,18 +281,21 @@ final class Repairs {
         return sessions.to(new Endpoint(broker.address(), Service.STORE, StoreMessages.SYSTEM_LANE));
     }
 
-    private void order(Member target, Closed segment) {
+    private void send(Order order) {
+        Member target = order.target;
+        Closed segment = order.segment;
+        orders.add(order);
         long timeoutNs = ORDER_SLACK_NS + 4_000_000_000L * segment.length() / Math.min(bytesPerSecond, YIELDING_RATE);
         storeOf(target)
                 .call(
                         new StoreMessages.Repair(segment.id(), segment.kind(), segment.length(), segment.mark()),
                         timeoutNs,
                         done -> {
-                            busy.remove(target);
+                            orders.remove(order);
                             plan();
                         },
                         failure -> {
-                            busy.remove(target);
+                            orders.remove(order);
                             if (failure.code() != Failure.Code.TRIMMED && resting.add(target)) {
                                 LOG.info(
                                         "Node {} did not copy segment {}: {}",

@@ -97,9 +97,7 @@ public final class BackgroundBudget {
         publishedBytes += published;
         appendedNs = nowNs;
         delayed |= overTarget;
-        return accounts.values().stream()
-                .allMatch(account -> account.work == Work.SCRUB
-                        || account.usedBytesPerS < 1.5 * account(Work.REPAIR).floorBytesPerS());
+        return accounts.values().stream().allMatch(Account::isBlameless);
     }
 
     private void advance(long nowNs) {
@@ -147,6 +145,12 @@ public final class BackgroundBudget {
         double floorBytesPerS() {
             double forReaders = work == Work.CATCHING_UP ? 1.5 * publishedBytesPerS : 0;
             return LEAST_BYTES_PER_S + Math.max(forReaders, work.floorShare * appendedBytesPerS);
+        }
+
+        /** Work that has long been held at its own floor cannot yield any more, so what delay is left is the usual one. */
+        boolean isBlameless() {
+            Account measure = busyNs > PATIENCE_NS ? this : account(Work.REPAIR);
+            return work == Work.SCRUB || usedBytesPerS < 1.5 * measure.floorBytesPerS();
         }
 
         double urgentBytesPerS() {

@@ -16,6 +16,7 @@ import io.weft.core.replica.FreeFiles;
 import io.weft.core.replica.FreeFiles.Use;
 import io.weft.core.replica.LocalCopies;
 import io.weft.core.replica.SegmentFiles;
+import io.weft.core.segment.RepairLoad;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.StoreMessages;
 import io.weft.core.segment.StoreSettings;
@@ -30,8 +31,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries out repair orders on a broker, one at a time and in steps that the node's {@link BackgroundBudget} sizes and
- * paces.
+ * Carries out repair orders on a broker, in steps that the node's {@link BackgroundBudget} sizes and paces. Small segments
+ * may be copied side by side, as far as {@link RepairLoad} allows.
  *
  * <p>A copy that is already here is checked and used if it is good. Otherwise the records are fetched, each run from any
  * replica on which it passes its check, into a new file. The catalog is told only when the file and its name are synced.
@@ -53,7 +54,9 @@ public final class Repairer {
     private final BackgroundBudget budget;
     private final long bytesPerSecond;
     private final Counter repairedBytes;
-    private boolean busy;
+    private final RepairLoad load = new RepairLoad();
+    /** When {@code repair.rate} allows the next step, of whichever order. */
+    private long dueNs;
 
     public Repairer(
             Host host,
@@ -73,15 +76,16 @@ public final class Repairer {
         this.fetcher = new Fetcher(loop, cluster::askRoot).forRepair();
         this.budget = host.background();
         this.bytesPerSecond = host.settings().get(StoreSettings.REPAIR_RATE);
+        this.dueNs = loop.nowNs();
         this.repairedBytes = host.metrics().counter("weft.store.repaired.bytes");
     }
 
     public void onOrder(StoreMessages.Repair order, Reply<Done> reply) {
-        if (busy || !manager.claim(order.segment())) {
+        if (!load.hasRoomFor(order.length()) || !manager.claim(order.segment())) {
             reply.fail(Failure.Code.UNAVAILABLE, "the node is busy with another copy");
             return;
         }
-        busy = true;
+        load.add(order.length());
         new Task(new Closed(order.segment(), order.kind(), order.length(), order.mark()), reply).start();
     }
 
@@ -90,7 +94,6 @@ public final class Repairer {
         private final Closed segment;
         private final Reply<Done> reply;
         private final Use use;
-        private final long startedNs = loop.nowNs();
         /** The new file, until the local copies has it. */
         private @Nullable Copy making;
 
@@ -117,7 +120,8 @@ public final class Repairer {
                             onDisk(managerDisk, () -> checker.adopt(segment), kept -> report());
                         } else {
                             long heldBytes = manager.listed().batchBytes();
-                            onDisk(bulkDisk, () -> create(heldBytes), copy -> {
+                            long comingBytes = load.bytes();
+                            onDisk(bulkDisk, () -> create(heldBytes, comingBytes), copy -> {
                                 making = copy;
                                 fetch(copy, 0);
                             });
@@ -126,9 +130,9 @@ public final class Repairer {
         }
 
         /** A copy that replaces a damaged one here takes no more room in the end, so it may use the reserve meanwhile. */
-        private Copy create(long heldBytes) throws IOException {
+        private Copy create(long heldBytes, long comingBytes) throws IOException {
             if (!localCopies.has(segment.id())
-                    && !localCopies.hasSpare(segment.length() + heldBytes / PublishersRoom.SHARE)) {
+                    && !localCopies.hasSpare(comingBytes + heldBytes / PublishersRoom.SHARE)) {
                 throw new FreeFiles.FullException();
             }
             return localCopies.create(segment.id(), use, true);
@@ -145,6 +149,7 @@ public final class Repairer {
                 loop.schedule(waitNs, () -> fetch(copy, offset));
                 return;
             }
+            long askedNs = loop.nowNs();
             Fetcher.Fetch fetch = fetcher.fetchSome(
                     segment.id(),
                     offset,
@@ -152,7 +157,7 @@ public final class Repairer {
                     segment.length(),
                     records -> {
                         stopWaiting();
-                        write(copy, offset, records.retain());
+                        write(copy, offset, records.retain(), askedNs);
                     },
                     failure -> {
                         stopWaiting();
@@ -178,9 +183,10 @@ public final class Repairer {
         }
 
         /** Each step is synced, so that no large flush gets in the way of appends. */
-        private void write(Copy copy, int offset, ByteBuf records) {
+        private void write(Copy copy, int offset, ByteBuf records, long askedNs) {
             int end = offset + records.readableBytes();
             budget.spend(Work.REPAIR, records.readableBytes(), loop.nowNs());
+            dueNs = Math.max(dueNs, askedNs) + records.readableBytes() * 1_000_000_000L / bytesPerSecond;
             long sinceNs = loop.nowNs();
             repairedBytes.increment(records.readableBytes());
             onDisk(
@@ -197,7 +203,6 @@ public final class Repairer {
                     },
                     done -> {
                         syncNs = loop.nowNs() - sinceNs;
-                        long dueNs = startedNs + end * 1_000_000_000L / bytesPerSecond;
                         loop.schedule(Math.max(0, dueNs - loop.nowNs()), () -> fetch(copy, end));
                     });
         }
@@ -246,7 +251,7 @@ public final class Repairer {
         }
 
         private void end() {
-            busy = false;
+            load.remove(segment.length());
             manager.onRepairEnded(segment.id(), whole);
         }
 

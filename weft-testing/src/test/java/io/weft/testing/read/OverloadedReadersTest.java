@@ -1,0 +1,118 @@
+package io.weft.testing.read;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.Message;
+import io.weft.core.host.BackgroundBudget.Work;
+import io.weft.testing.cluster.SimCluster;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Readers on a cluster that is late for reasons that they do not cause. */
+class OverloadedReadersTest {
+    /** The links have no limit, so nothing but the brokers' budgets holds the readers back. */
+    @Test
+    void readersThatAreBehindCatchUpThoughTheDisksAreNoisy() {
+        Scene scene = new Scene(1, 0).valueBytes(8_000).batchMessages(1);
+        scene.cluster.set("segment.bytes", "1MiB");
+        scene.start();
+        scene.startLoad(ofMillis(2));
+        scene.run(4_000);
+        stallNowAndThen(scene.cluster);
+        List<App> apps = IntStream.range(0, 8)
+                .mapToObj(i -> scene.app("late-" + i, reader -> reader.from(0).useRelays(false)))
+                .toList();
+
+        long lag = scene.end();
+        for (int tenth = 0; tenth < 400 && lag > 250; tenth++) {
+            scene.run(100);
+            apps.forEach(app -> app.messages.clear());
+            lag = scene.end()
+                    - apps.stream()
+                            .mapToLong(app -> app.reader.position())
+                            .min()
+                            .orElseThrow();
+        }
+        assertThat(lag).as("messages behind after 40 s, of 500 a second").isLessThanOrEqualTo(250);
+    }
+
+    private static void stallNowAndThen(SimCluster cluster) {
+        cluster.machines().forEach(machine -> machine.disk().stall(ofMillis(40)));
+        cluster.world().after(ofMillis(250), () -> stallNowAndThen(cluster));
+    }
+
+    @Test
+    void aRepairDoesNotWaitBehindReaders() {
+        Scene scene = new Scene(1, 0).valueBytes(50_000).batchMessages(4);
+        SimCluster cluster = scene.cluster.set("segment.bytes", "512KiB");
+        scene.start().publish(100);
+        scene.run(3_000);
+        cluster.machines().stream()
+                .map(machine -> Objects.requireNonNull(machine.host()))
+                .forEach(host -> {
+                    var loop = host.newLoop("readers");
+                    loop.execute(() -> host.background().spend(Work.CATCHING_UP, Long.MAX_VALUE, loop.nowNs()));
+                });
+        cluster.machine(3).kill();
+        scene.run(1_000);
+
+        cluster.awaitStatus("repair has ended", report -> report.ready() && report.underReplicatedSegments() == 0);
+        assertThat(cluster.metric("weft.store.repaired.bytes")).isGreaterThan(200_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aGroupThatSharesKeysMissesNothingAndKeepsEachKeysOrderWhileAllAreStarved(long seed) {
+        Scene scene = new Scene(seed, 0).start();
+        List<App> members = new ArrayList<>();
+        scene.startLoad(ofMillis(5));
+        scene.cluster.ids().forEach(id -> scene.cluster.machine(id).starve(ofMillis(10), ofMillis(60 + 13 * id)));
+        for (int i = 0; i < 6; i++) {
+            App member = scene.app(
+                            "member-" + i,
+                            reader -> reader.group("shared").sharedByKey().fromStart())
+                    .committing();
+            member.machine.starve(ofMillis(10), ofMillis(100 + 70 * i));
+            members.add(member);
+            scene.run(1_000);
+        }
+        members.get(0).machine.kill();
+        scene.run(1_000);
+        scene.stopLoad();
+        scene.runUntil("the group has read everything", () -> {
+            Set<Long> read = new HashSet<>();
+            if (members.stream().mapToInt(member -> member.messages.size()).sum() >= scene.log.size()
+                    && members.stream().skip(1).allMatch(member -> member.reader.position() == scene.end())) {
+                members.forEach(member -> read.addAll(member.positions()));
+            }
+            return read.size() == scene.log.size();
+        });
+
+        members.forEach(scene::assertUnchanged);
+        record Delivery(long ns, Message message) {}
+        Set<Long> seen = new HashSet<>();
+        Map<ByteBuffer, Long> lastOfKey = new HashMap<>();
+        members.stream()
+                .flatMap(member -> IntStream.range(0, member.messages.size())
+                        .mapToObj(i -> new Delivery(member.timesNs.get(i), member.messages.get(i))))
+                .sorted(Comparator.comparingLong(Delivery::ns))
+                .map(Delivery::message)
+                .filter(message -> seen.add(message.position()))
+                .forEach(message -> {
+                    Long before = lastOfKey.put(ByteBuffer.wrap(message.key()), message.position());
+                    assertThat(before == null ? -1 : before).isLessThan(message.position());
+                });
+    }
+}
