@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ReplicaPlacement;
+import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.segment.StoreMessages;
@@ -28,6 +29,7 @@ import org.slf4j.event.Level;
 /** The replicas that one writer knows: its connections to them, and which it would choose, by {@link ReplicaPlacement} and health. */
 final class Peers {
     private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+    private static final long LOSS_COUNTS_NS = 5_000_000_000L;
     private static final long ASK_TIMEOUT_NS = 2_000_000_000L;
 
     private final Cluster cluster;
@@ -42,6 +44,7 @@ final class Peers {
     private int from;
 
     private int avoided;
+    private long lossCountsUntilNs = Long.MIN_VALUE;
     private long racks;
     private boolean changed = true;
 
@@ -66,7 +69,13 @@ final class Peers {
     /** Catches up with the view, and returns whether {@link #choose} may now answer differently. */
     boolean refresh() {
         if (members != cluster.view().members()) {
+            Map<Integer, Member> before = members;
             members = cluster.view().members();
+            if (before.values().stream()
+                    .anyMatch(was ->
+                            was.up() && was.has(Role.BROKER) && !cluster.view().isUp(was.id(), was.incarnation()))) {
+                lossCountsUntilNs = cluster.loop().nowNs() + LOSS_COUNTS_NS;
+            }
             placement = new ReplicaPlacement(members.values(), copies);
             peers.values().stream().filter(peer -> !isUp(peer.replica)).forEach(Peer::disconnect);
             peers.keySet().removeIf(replica -> !isUp(replica));
@@ -149,9 +158,9 @@ final class Peers {
         return peers.keySet().stream().filter(replica -> is(replica, state)).toList();
     }
 
-    /** How many were avoided at the last {@link #refresh}. */
+    /** How many were avoided at the last {@link #refresh}. A broker that has just died counts too, since its load makes others seem slow. */
     int avoided() {
-        return avoided;
+        return avoided + (cluster.loop().nowNs() < lossCountsUntilNs ? 1 : 0);
     }
 
     /** Whether a segment that was registered earlier is on as many machines as the cluster now calls for. */
