@@ -146,6 +146,21 @@ public final class Groups {
         return turns.take(checkName(group), () -> change(revision -> new DeleteGroup(group, revision)));
     }
 
+    /** Forgets a group whose last commit had that fence. Fails as {@code FENCED} if it has another, or changes meanwhile. */
+    public CompletableFuture<Void> deleteAsync(String group, long fence) {
+        return turns.take(
+                checkName(group),
+                () -> ask(new DeleteGroup(group, GroupMessages.OLDEST_REVISION))
+                        .thenCompose(asked ->
+                                asked.made() ? CompletableFuture.completedFuture(asked) : deleteAt(group, fence, asked))
+                        .thenAccept(attempt -> {
+                            if (!attempt.made()) {
+                                throw new WeftException(
+                                        Failure.Code.FENCED, "group " + group + " has changed since that fence");
+                            }
+                        }));
+    }
+
     /**
      * Stores offsets under names of the caller's choice, all or none, for a program that divides the work itself. They
      * are apart from the positions of the group's readers. A negative offset removes its name.
@@ -193,6 +208,14 @@ public final class Groups {
             throw new IllegalArgumentException(GroupMessages.NAME_RULE);
         }
         return group;
+    }
+
+    /** The revision was learned before the fence is read, and is never renewed. */
+    private CompletableFuture<Attempt> deleteAt(String group, long fence, Attempt asked) {
+        return describeAsync(group)
+                .thenCompose(info -> info.fence() == fence
+                        ? ask(new DeleteGroup(group, asked.revision()))
+                        : CompletableFuture.completedFuture(asked));
     }
 
     private CompletableFuture<Void> change(LongFunction<Request<Attempt>> atRevision) {

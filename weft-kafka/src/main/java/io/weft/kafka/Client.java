@@ -118,7 +118,10 @@ final class Client extends ChannelInboundHandlerAdapter {
         this.producer = new Producer(
                 lane.producing(),
                 writers,
-                new Origin(lane.control().contact.logEnd(), () -> lane.loop().execute(this::retire)));
+                new Origin(
+                        lane.control().contact.logEnd(),
+                        lane.control().contact::settledEnd,
+                        () -> lane.loop().execute(this::retire)));
         this.fetcher = new Fetcher(lane.fetching());
     }
 

@@ -6,6 +6,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.weft.client.Log;
 import io.weft.protocol.net.Loop;
+import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,11 +23,16 @@ final class Contact {
     /** Well above an election. Ticks are counted and not time, so that a pause of this process is not taken for a cut. */
     private static final int PATIENCE_TICKS = 25;
 
+    /** Long enough for a process that wakes from a pause to read what its sockets hold. */
+    private static final int SETTLING_TICKS = 5;
+
     private final Loop loop;
     private final Log log;
     private final ChannelGroup clients = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
     private final CompletableFuture<Void> first = new CompletableFuture<>();
+    private final ArrayDeque<Long> endsAtTicks = new ArrayDeque<>();
     private volatile long logEnd;
+    private volatile long settledEnd;
     private volatile boolean lost;
     private boolean asking;
     private int silentTicks;
@@ -40,6 +46,11 @@ final class Contact {
     /** From any thread. The log has reached at least this. */
     long logEnd() {
         return logEnd;
+    }
+
+    /** From any thread. What {@link #logEnd} was a second ago, not counting any pause of this process. */
+    long settledEnd() {
+        return settledEnd;
     }
 
     /** Completes at the first answer. */
@@ -57,6 +68,10 @@ final class Contact {
 
     private void tick() {
         loop.schedule(PERIOD_NS, this::tick);
+        endsAtTicks.add(logEnd);
+        if (endsAtTicks.size() > SETTLING_TICKS) {
+            settledEnd = endsAtTicks.remove();
+        }
         if (first.isDone() && !lost && ++silentTicks > PATIENCE_TICKS) {
             LOG.warn("The Kafka listener cannot reach its cluster, and sends its clients away: see `weft status`");
             lost = true;

@@ -89,6 +89,10 @@ public final class Broker {
     }
 
     private void delete(Cluster cluster, DeleteName request, Reply<DeleteName.Remaining> reply) {
+        if (request.name().startsWith(OpenPublisher.RESERVED)) {
+            reply.fail(Failure.Code.DENIED, "names that start with __weft_ are Weft's own, and expire by themselves");
+            return;
+        }
         Principal sender = sender(reply);
         forward(
                 cluster,

@@ -1,6 +1,8 @@
 package io.weft.kafka.common;
 
 import io.weft.protocol.net.Principal;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Who sent a request, and in which version of its API.
@@ -12,4 +14,10 @@ public record Caller(
         Principal principal, short version, String clientId, String host, long connectedNs, Runnable hangUp) {
     /** The listener itself. */
     public static final Caller SELF = new Caller(Principal.TRUSTED, (short) 0, "", "", 0, () -> {});
+
+    /** Refuses a request that its sender may have given up. A client that means it sends it again, on a new connection. */
+    public ApiException refuseAsLate() {
+        hangUp.run();
+        return Errors.NOT_COORDINATOR.exception();
+    }
 }

@@ -87,6 +87,11 @@ public final class FencedOffsets {
         return write.done.copy();
     }
 
+    /** Deletes the group, or fails as {@code FENCED} if anyone has written to it since this register's last write began. */
+    public CompletableFuture<Void> delete() {
+        return groups.deleteAsync(name, fence);
+    }
+
     private void send(Write write) {
         CompletableFuture<Void> stored = (fence & LAST_WRITE) == LAST_WRITE
                 ? failedFuture(new WeftException(Failure.Code.FENCED, "the term is used up"))

@@ -20,6 +20,8 @@ import org.apache.kafka.common.Node;
  */
 public final class Listeners {
     private static final long REFRESH_NS = 200_000_000;
+    /** How much sooner a client may hear of a change than a listener that was up throughout. */
+    private static final long SKEW_NS = 2_000_000_000;
 
     /** A turn of the ring divided by the golden ratio. Its multiples are spread evenly, however many there are. */
     private static final int GOLDEN_STEP = 0x9E3779B9;
@@ -30,6 +32,9 @@ public final class Listeners {
     private final BooleanSupplier upgraded;
     private volatile List<Node> nodes = List.of();
     private volatile boolean onRing;
+    private long version;
+    private long changedVersion;
+    private long changedNs;
 
     public Listeners(Loop loop, Weft weft, int selfId, BooleanSupplier upgraded) {
         this.upgraded = upgraded;
@@ -79,6 +84,19 @@ public final class Listeners {
         return coordinator(group).id() == selfId;
     }
 
+    /** On the loop. The version of the cluster's view that this listener knows. */
+    public long version() {
+        return version;
+    }
+
+    /**
+     * On the loop. A time, by {@link System#nanoTime}, by which another listener had stopped acting on a version: when the
+     * listeners last changed, if that came after it, and otherwise now.
+     */
+    public long outdatedByNs(long otherVersion) {
+        return changedVersion > otherVersion ? changedNs : System.nanoTime();
+    }
+
     private void refresh() {
         weft.describeAsync().whenComplete((topology, thrown) -> {
             loop.schedule(REFRESH_NS, this::refresh);
@@ -87,11 +105,20 @@ public final class Listeners {
                         .filter(server -> !server.kafkaAddress().isEmpty())
                         .map(Listeners::node)
                         .toList();
+                version = topology.version();
+                if (!now.equals(nodes)) {
+                    changedVersion = version;
+                    changedNs = System.nanoTime() - (hasSelf(now) && hasSelf(nodes) ? SKEW_NS : 0);
+                }
                 boolean wasOnRing = onRing;
                 onRing = upgraded.getAsBoolean();
                 nodes = now.equals(nodes) && onRing == wasOnRing ? nodes : now;
             }
         });
+    }
+
+    private boolean hasSelf(List<Node> among) {
+        return among.stream().anyMatch(node -> node.id() == selfId);
     }
 
     private static Node node(Describe.Server server) {

@@ -1,82 +1,81 @@
 package io.weft.kafka.group;
 
 import io.weft.client.GroupInfo.Offset;
+import io.weft.kafka.common.Listeners;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.LongUnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
- * Keeps a commit that was left on an abandoned connection from undoing a later one. An offset moves back only through the
- * connection that last set it or a newer one, and forward only through the one that last moved it back or a newer one. If
- * someone else has set it, the connection must be newer than the takeover. It has an entry for each partition at most.
+ * Keeps a request that was left on an abandoned connection from undoing a later commit. An offset is set only through the
+ * connection that last set it or a newer one. The group is deleted only through the connection that last committed, or one
+ * made since. If another process wrote last, the change of listeners that brought the group here stands for its commits, or
+ * else the takeover. It has an entry for each partition at most.
  * Times are {@link System#nanoTime}.
  */
 final class CommitOrder {
     /**
      * Stored with each write. Its offset tells whether this process left the group's offsets as they are. Its note is when
-     * the newest connection was made, after {@link #REWOUND} if an offset was moved back in this generation. It is empty if nobody has
-     * committed since the last member left.
+     * the newest connection that has committed in this generation was made, if any has. After slashes follow when the last commit
+     * came, and the version of the cluster's view that the writer knew.
      */
     private static final String NAME = "#order";
 
-    private static final String REWOUND = "<";
-
+    private static final Pattern NOTE = Pattern.compile("(-?\\d{1,18})?(?:/(-?\\d{1,18})/(\\d{1,18}))?");
     private static final int ENTRY_BYTES = 192;
 
     private final Map<String, Latest> latest = new HashMap<>();
     private long checksum;
     private OptionalLong newestNs;
-    private boolean rewound;
+    private long committedNs;
+    private OptionalLong committerNs = OptionalLong.empty();
 
     private static final class Latest {
         long offset;
         OptionalLong setNs = OptionalLong.empty();
-        OptionalLong rewoundNs = OptionalLong.empty();
-
-        boolean refuses(long wanted, long connectedNs) {
-            OptionalLong leastNs = wanted < offset ? setNs : rewoundNs;
-            return wanted != offset && connectedNs - leastNs.orElse(connectedNs) < 0;
-        }
     }
 
-    /** {@code process} is a number that this run of this listener drew at random. */
-    CommitOrder(long process, Map<String, Offset> stored) {
+    /** {@code process} is a number that this run of this listener drew at random. See {@link Listeners#outdatedByNs}. */
+    CommitOrder(long process, LongUnaryOperator outdatedByNs, Map<String, Offset> stored) {
         checksum = process;
         Map<String, Offset> committed = new HashMap<>(stored);
         committed.keySet().removeIf(name -> name.startsWith("#"));
         committed.forEach((name, offset) -> set(name, offset.offset()));
         Offset left = stored.getOrDefault(NAME, new Offset(-1, ""));
-        rewound = left.note().startsWith(REWOUND);
-        String time = left.note().replace(REWOUND, "");
-        boolean own = left.offset() == seal() && time.matches("-?\\d{1,18}");
-        newestNs = left.offset() >= 0 && time.isEmpty()
+        Matcher note = NOTE.matcher(left.note());
+        boolean known = left.offset() >= 0 && note.matches();
+        boolean own = known && left.offset() == seal();
+        long foreignNs = outdatedByNs.applyAsLong(
+                known && note.group(3) != null ? Long.parseLong(note.group(3)) : Long.MAX_VALUE);
+        newestNs = known && note.group(1) == null
                 ? OptionalLong.empty()
-                : OptionalLong.of(own ? Long.parseLong(time) : System.nanoTime());
-        for (Latest each : latest.values()) {
-            each.setNs = newestNs;
-            each.rewoundNs = rewound ? newestNs : OptionalLong.empty();
-        }
+                : OptionalLong.of(own ? Long.parseLong(note.group(1)) : foreignNs);
+        committedNs = own && note.group(2) != null ? Long.parseLong(note.group(2)) : foreignNs;
+        latest.values().forEach(each -> each.setNs = newestNs);
     }
 
     /** Notes the offsets and returns true, unless one of them may be stale. */
     boolean admit(Map<String, Offset> offsets, long connectedNs) {
-        for (Map.Entry<String, Offset> entry : offsets.entrySet()) {
-            Latest known = latest.get(entry.getKey());
-            if (known != null && known.refuses(entry.getValue().offset(), connectedNs)) {
+        for (String name : offsets.keySet()) {
+            Latest known = latest.get(name);
+            if (known != null && connectedNs - known.setNs.orElse(connectedNs) < 0) {
                 return false;
             }
         }
-        offsets.forEach((name, offset) -> {
-            Latest known = latest.get(name);
-            if (known != null && offset.offset() < known.offset) {
-                known.rewoundNs = OptionalLong.of(connectedNs);
-                rewound = true;
-            }
-            Latest entry = set(name, offset.offset());
-            entry.setNs = later(entry.setNs, connectedNs);
-        });
-        newestNs = later(newestNs, connectedNs);
+        OptionalLong connection = OptionalLong.of(connectedNs);
+        offsets.forEach((name, offset) -> set(name, offset.offset()).setNs = connection);
+        newestNs = newestNs.orElse(connectedNs) - connectedNs > 0 ? newestNs : connection;
+        committedNs = System.nanoTime();
+        committerNs = connection;
         return true;
+    }
+
+    /** Whether all that a connection brings now was sent after the last commit. */
+    boolean followsLastCommit(long connectedNs) {
+        return connectedNs - committedNs > 0 || committerNs.equals(OptionalLong.of(connectedNs));
     }
 
     /** About what it takes on the heap. */
@@ -84,23 +83,17 @@ final class CommitOrder {
         return (long) ENTRY_BYTES * latest.size();
     }
 
-    /** New members have read the offsets, so they may move them forward on any connection. */
-    void onNewMembers() {
-        rewound = false;
-        latest.values().forEach(each -> each.rewoundNs = OptionalLong.empty());
-    }
-
-    /** The generation fences the members' late commits, and a tool that resets their offsets may not try twice. */
-    void onNoMembers() {
-        onNewMembers();
+    /** The generation fences the late commits of earlier members, and a tool that resets their offsets may not try twice. */
+    void onNewGeneration() {
         newestNs = OptionalLong.empty();
         latest.values().forEach(each -> each.setNs = newestNs);
     }
 
     /** Adds to a write what a later takeover needs. */
-    Map<String, Offset> addTo(Map<String, Offset> write) {
+    Map<String, Offset> addTo(Map<String, Offset> write, long viewVersion) {
         Map<String, Offset> all = new HashMap<>(write);
-        all.put(NAME, new Offset(seal(), newestNs.isEmpty() ? "" : (rewound ? REWOUND : "") + newestNs.getAsLong()));
+        String newest = newestNs.isEmpty() ? "" : Long.toString(newestNs.getAsLong());
+        all.put(NAME, new Offset(seal(), newest + "/" + committedNs + "/" + viewVersion));
         return all;
     }
 
@@ -113,9 +106,5 @@ final class CommitOrder {
 
     private long seal() {
         return checksum & Long.MAX_VALUE;
-    }
-
-    private static OptionalLong later(OptionalLong knownNs, long otherNs) {
-        return knownNs.orElse(otherNs) - otherNs > 0 ? knownNs : OptionalLong.of(otherNs);
     }
 }

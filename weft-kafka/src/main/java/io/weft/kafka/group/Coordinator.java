@@ -88,7 +88,7 @@ public final class Coordinator {
                         .toList());
         return with(caller, request.groupId(), true, group -> {
             reserve(terms.bytes(), request.memberId().isEmpty());
-            return group.join(request, terms, memberIds);
+            return group.join(caller, request, terms, memberIds);
         });
     }
 
@@ -113,14 +113,15 @@ public final class Coordinator {
         return with(caller, request.groupId(), false, group -> {
             LeaveGroupResponseData response = new LeaveGroupResponseData();
             if (caller.version() < 3) {
-                response.setErrorCode(group.leave(request.memberId(), null).code());
+                response.setErrorCode(
+                        group.leave(caller, request.memberId(), null).code());
             }
             for (MemberIdentity member : request.members()) {
                 response.members()
                         .add(new MemberResponse()
                                 .setMemberId(member.memberId())
                                 .setGroupInstanceId(member.groupInstanceId())
-                                .setErrorCode(group.leave(member.memberId(), member.groupInstanceId())
+                                .setErrorCode(group.leave(caller, member.memberId(), member.groupInstanceId())
                                         .code()));
             }
             // Whoever has seen the last member go may delete the group at once.
@@ -237,7 +238,7 @@ public final class Coordinator {
         if (!listeners.coordinates(name)) {
             throw Errors.NOT_COORDINATOR.exception();
         }
-        groups.put(name, new Group(loop, process, taken));
+        groups.put(name, new Group(loop, process, listeners, taken));
     }
 
     private void tick() {

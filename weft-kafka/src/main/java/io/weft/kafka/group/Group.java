@@ -8,6 +8,7 @@ import io.weft.client.KafkaGroups;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.FencedOffsets;
 import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.Listeners;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
@@ -66,10 +67,12 @@ final class Group {
     }
 
     private final Loop loop;
+    private final Listeners listeners;
     private final FencedOffsets register;
     private final Idleness idleness;
     private final CommitOrder order;
     private final Map<String, Member> members = new LinkedHashMap<>();
+    private final int resumedGeneration;
     private State state;
     private String protocolType;
     private String protocol;
@@ -80,14 +83,16 @@ final class Group {
     private boolean assigned;
     private boolean deposed;
 
-    Group(Loop loop, long process, FencedOffsets.Taken taken) {
+    Group(Loop loop, long process, Listeners listeners, FencedOffsets.Taken taken) {
         this.loop = loop;
+        this.listeners = listeners;
         this.register = taken.register();
-        this.order = new CommitOrder(process, taken.offsets());
+        this.order = new CommitOrder(process, listeners::outdatedByNs, taken.offsets());
         this.idleness = new Idleness(taken.offsets());
         Offset stored = taken.offsets().getOrDefault(Roster.NAME, new Offset(0, ""));
         Roster roster = Roster.of(stored);
         generation = (int) stored.offset();
+        resumedGeneration = generation;
         protocolType = roster.protocolType();
         protocol = roster.protocol();
         usedNs = loop.nowNs();
@@ -95,6 +100,7 @@ final class Group {
             Member member = new Member(seat.id(), seat.terms(), usedNs);
             member.assignment = seat.assignment();
             member.introduced = true;
+            member.resumed = true;
             members.put(member.id, member);
         }
         state = members.isEmpty() ? State.EMPTY : State.STABLE;
@@ -103,16 +109,19 @@ final class Group {
         }
     }
 
-    CompletableFuture<JoinGroupResponseData> join(JoinGroupRequestData request, Member.Terms terms, MemberIds ids) {
+    CompletableFuture<JoinGroupResponseData> join(
+            Caller caller, JoinGroupRequestData request, Member.Terms terms, MemberIds ids) {
         Member member = request.memberId().isEmpty() ? null : member(request.memberId(), request.groupInstanceId());
         Member replaced = member == null ? instance(request.groupInstanceId()) : member;
         admit(request.protocolType(), terms, replaced);
         if (member == null) {
             if (replaced != null) {
+                checkFollows(caller, replaced);
                 members.remove(replaced.id);
                 replaced.refuse(Errors.FENCED_INSTANCE_ID);
             }
-            member = new Member(ids.next(), terms, loop.nowNs());
+            member = new Member(ids.next(generation), terms, loop.nowNs());
+            member.sinceNs = caller.connectedNs();
             members.put(member.id, member);
         }
         member.refuse(Errors.REBALANCE_IN_PROGRESS);
@@ -146,9 +155,12 @@ final class Group {
                 .setErrorCode((state == State.JOINING ? Errors.REBALANCE_IN_PROGRESS : Errors.NONE).code());
     }
 
-    Errors leave(String memberId, @Nullable String instanceId) {
+    Errors leave(Caller caller, String memberId, @Nullable String instanceId) {
+        Member named = memberId.isEmpty() ? instance(instanceId) : null;
+        if (named != null) {
+            checkFollows(caller, named);
+        }
         try {
-            Member named = memberId.isEmpty() ? instance(instanceId) : null;
             remove(List.of(named == null ? member(memberId, instanceId) : named));
             return Errors.NONE;
         } catch (ApiException e) {
@@ -164,10 +176,28 @@ final class Group {
         if (state == State.SYNCING) {
             throw Errors.REBALANCE_IN_PROGRESS.exception();
         } else if (!order.admit(offsets, caller.connectedNs())) {
-            caller.hangUp().run(); // A client that means it sends it again, on a new connection.
-            throw Errors.NOT_COORDINATOR.exception();
+            throw caller.refuseAsLate();
         }
         return write(offsets);
+    }
+
+    /** Refuses a deletion of a group with members, or one that may have been sent before the last commit. */
+    private void checkDeletable(Caller caller) {
+        if (!isEmpty()) {
+            throw Errors.NON_EMPTY_GROUP.exception();
+        } else if (!order.followsLastCommit(caller.connectedNs())) {
+            throw caller.refuseAsLate();
+        }
+    }
+
+    /** Ends the group under this coordinator's fence, so that no successor's commit goes with it. */
+    CompletableFuture<Void> delete(Caller caller) {
+        checkDeletable(caller);
+        return flush().thenCompose(flushed -> {
+                    checkDeletable(caller);
+                    return register.delete();
+                })
+                .thenRun(this::depose);
     }
 
     /** Completes once all earlier writes have ended, and this coordinator has been found to hold the group still. */
@@ -181,7 +211,7 @@ final class Group {
             return completedFuture(null);
         }
         depose();
-        return register.write(order.addTo(idleness.onSweep(passedNs, expiryNs)));
+        return register.write(order.addTo(idleness.onSweep(passedNs, expiryNs), listeners.version()));
     }
 
     DescribedGroup describe() {
@@ -290,13 +320,12 @@ final class Group {
             return;
         }
         generation++;
+        order.onNewGeneration();
         if (members.isEmpty()) {
             state = State.EMPTY;
-            order.onNoMembers();
             write(Roster.EMPTY.toOffsets(generation));
             return;
         }
-        order.onNewMembers();
         state = State.SYNCING;
         assigned = false;
         phaseStartNs = loop.nowNs();
@@ -390,11 +419,12 @@ final class Group {
 
     private CompletableFuture<Void> write(Map<String, Offset> offsets) {
         usedNs = loop.nowNs();
-        return register.write(order.addTo(idleness.onUse(offsets))).whenComplete((done, thrown) -> {
-            if (thrown != null && Futures.is(thrown, Failure.Code.FENCED)) {
-                depose();
-            }
-        });
+        return register.write(order.addTo(idleness.onUse(offsets), listeners.version()))
+                .whenComplete((done, thrown) -> {
+                    if (thrown != null && Futures.is(thrown, Failure.Code.FENCED)) {
+                        depose();
+                    }
+                });
     }
 
     private Member leader() {
@@ -413,9 +443,18 @@ final class Group {
     private Member member(String id, @Nullable String instanceId) {
         Member member = members.get(id);
         if (member == null) {
-            throw (instance(instanceId) == null ? Errors.UNKNOWN_MEMBER_ID : Errors.FENCED_INSTANCE_ID).exception();
+            Member holder = instance(instanceId);
+            boolean rejoins = holder == null || (holder.resumed && MemberIds.isNewerThan(id, resumedGeneration));
+            throw (rejoins ? Errors.UNKNOWN_MEMBER_ID : Errors.FENCED_INSTANCE_ID).exception();
         }
         return member;
+    }
+
+    /** A request that names only an instance must not end a later run of it. */
+    private static void checkFollows(Caller caller, Member member) {
+        if (caller.connectedNs() - member.sinceNs < 0) {
+            throw caller.refuseAsLate();
+        }
     }
 
     private @Nullable Member instance(@Nullable String instanceId) {

@@ -71,7 +71,7 @@ public final class GroupAdmin {
         return each(
                         request.groupsNames(),
                         name -> coordinator
-                                .with(caller, name, false, group -> delete(name, group))
+                                .with(caller, name, false, group -> delete(caller, group))
                                 .handle((done, thrown) -> thrown == null ? Errors.NONE : Coordinator.error(thrown))
                                 .thenApply(error -> new DeletableGroupResult()
                                         .setGroupId(name)
@@ -94,18 +94,8 @@ public final class GroupAdmin {
         });
     }
 
-    private CompletableFuture<Void> delete(String name, Group group) {
-        if (!group.isEmpty()) {
-            throw Errors.NON_EMPTY_GROUP.exception();
-        }
-        return group.flush()
-                .thenCompose(flushed -> {
-                    if (!group.isEmpty()) {
-                        throw Errors.NON_EMPTY_GROUP.exception();
-                    }
-                    return store.deleteAsync(name);
-                })
-                .thenRun(group::depose)
+    private static CompletableFuture<Void> delete(Caller caller, Group group) {
+        return group.delete(caller)
                 .exceptionallyCompose(thrown -> failedFuture(
                         Futures.is(thrown, Failure.Code.INVALID) ? Errors.NON_EMPTY_GROUP.exception() : thrown));
     }

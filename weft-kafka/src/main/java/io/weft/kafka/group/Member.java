@@ -16,6 +16,10 @@ final class Member {
     long heardNs;
     /** Whether its client has been told its id, and so could come back. */
     boolean introduced;
+    /** Whether it came from a stored roster, which may be older than its instance's last start. */
+    boolean resumed;
+    /** When the connection of its first join was made, or else when it was resumed, by {@link System#nanoTime}. */
+    long sinceNs = System.nanoTime();
 
     @Nullable
     CompletableFuture<JoinGroupResponseData> joining;

@@ -2,6 +2,8 @@ package io.weft.kafka.group;
 
 import io.weft.protocol.net.HistoryGate;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -10,6 +12,7 @@ import org.apache.kafka.common.protocol.Errors;
  */
 final class MemberIds {
     private static final char SEPARATOR = '@';
+    private static final Pattern GENERATION = Pattern.compile("\\.(\\d{1,10})" + SEPARATOR);
 
     private final HistoryGate gate;
 
@@ -17,8 +20,15 @@ final class MemberIds {
         this.gate = gate;
     }
 
-    String next() {
-        return UUID.randomUUID().toString() + SEPARATOR + gate.history();
+    /** An id for a member that comes while its group is in that generation. */
+    String next(int generation) {
+        return UUID.randomUUID() + "." + generation + SEPARATOR + gate.history();
+    }
+
+    /** Whether an id was given out too late for a generation's roster. Those of earlier releases do not say. */
+    static boolean isNewerThan(String id, int generation) {
+        Matcher issued = GENERATION.matcher(id);
+        return issued.find() && Long.parseLong(issued.group(1)) >= generation;
     }
 
     /** Throws {@code error} for a member of another history. An id of release 0.1 names none. */

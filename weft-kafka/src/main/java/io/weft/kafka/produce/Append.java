@@ -26,6 +26,9 @@ final class Append {
     /** How many opens its stream had begun when it arrived. */
     long opensBefore;
 
+    /** See {@link Origin#follows}. */
+    long follows;
+
     /** Checks the header and the checksum, or throws one of Kafka's exceptions. */
     Append(
             Origin origin,

@@ -1,8 +1,11 @@
 package io.weft.kafka.produce;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.weft.protocol.batch.Header;
 import io.weft.protocol.batch.PackedHeaders;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.utils.Utils;
@@ -52,7 +55,10 @@ record KafkaRecord(
     }
 
     private static int skipHeader(ByteBuffer in) {
-        required(sized(in));
+        ByteBuffer name = required(sized(in));
+        if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(name), StandardCharsets.UTF_8)) {
+            throw new IllegalArgumentException("a header's name is not UTF-8");
+        }
         sized(in);
         return in.position();
     }

@@ -1,17 +1,31 @@
 package io.weft.kafka.produce;
 
+import java.util.function.LongSupplier;
+
 /** The connection that a batch came on, as any loop may see it. */
 public final class Origin {
     /** Whatever lies before this position was in the log before the connection was accepted. */
-    final long logEnd;
+    private final long logEnd;
+
+    private final LongSupplier settledEnd;
 
     /** Has the connection answer the requests that it has begun, and then close. */
     final Runnable retire;
 
     volatile boolean closed;
 
-    public Origin(long logEnd, Runnable retire) {
+    /** {@code settledEnd} is where the log ended a moment ago, or before a pause that ended then. */
+    public Origin(long logEnd, LongSupplier settledEnd, Runnable retire) {
         this.logEnd = logEnd;
         this.retire = retire;
+        this.settledEnd = settledEnd;
+    }
+
+    /**
+     * The position before which all is taken to be older than a batch that arrives now. One with acks=0 is never sent again,
+     * neither elsewhere nor after a refusal, so the age of its connection does not count against it.
+     */
+    long follows(short acks) {
+        return acks == 0 ? Math.max(logEnd, settledEnd.getAsLong()) : logEnd;
     }
 }

@@ -22,6 +22,7 @@ import org.apache.kafka.common.protocol.Errors;
  *   <li>All listeners write the partition under one name. Opening it fences what any other has in flight or sends later.
  *   <li>A batch is published only if its connection is younger than the last write by another listener, or than one whose
  *       outcome was unknown here. A client that is refused for that sends it again on a new connection, if it still means to.
+ *       With acks=0 the batch itself must be younger.
  * </ul>
  *
  * <p>Only the partition's leader opens the name, so listeners do not take turns at it. Safety does not rest on that.
@@ -70,7 +71,7 @@ final class PartitionWriter extends AppendQueue {
                 open(append);
             }
             return false;
-        } else if (append.origin.logEnd < foreignEnd) {
+        } else if (append.follows < foreignEnd) {
             append.origin.retire.run();
             queue.remove()
                     .fail(Errors.NOT_LEADER_OR_FOLLOWER, "the partition has moved since this connection was made");

@@ -62,7 +62,8 @@ public final class Producer {
 
     /**
      * A name with no messages has either expired or still awaits its first batch. Java's client tells the two apart
-     * itself when it hears of a gap. librdkafka treats a gap as fatal, but never has batches at two brokers.
+     * itself when it hears of a gap. librdkafka is ended by a gap right after an acknowledged batch, and by an unknown
+     * producer id for a batch that it has retried. So it hears of the latter only if the name may have expired.
      */
     public void setLibrdkafka(boolean librdkafka) {
         ifForgotten = librdkafka ? Errors.UNKNOWN_PRODUCER_ID : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
@@ -105,6 +106,7 @@ public final class Producer {
                     check(principal, request, topic.name(), data.index());
                     Append append = new Append(
                             origin, topic.name(), context.topics().partitions(topic.name()), data, answer, onAnswered);
+                    append.follows = origin.follows(request.acks());
                     context.topics().checkSize(topic.name(), append.batch.sizeInBytes());
                     Consumer<Append> queue =
                             append.batch.hasProducerId() ? sequence(principal, append)::add : writers::add;

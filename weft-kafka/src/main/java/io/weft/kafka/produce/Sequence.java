@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A batch is published only under an open with its stamp or a later one, and meets an empty name only after an open
  *       with its own. So the shard can refuse any batch that it may have ordered and forgotten, which ends its producer.
  *   <li>A batch is called out of order only on the strength of an open that began after it arrived.
+ *   <li>That is first noted with the name. Any other connection then fills the gap only with a batch that its client has
+ *       sent again when asked to, since one that it has given up would bring the renumbered ones after it.
  * </ul>
  */
 final class Sequence extends AppendQueue {
@@ -40,6 +42,11 @@ final class Sequence extends AppendQueue {
      */
     private List<OpenPublisher.Outcome> inherited = List.of();
 
+    /** The name's note, as its open found it or this connection left it. */
+    private GapNote noted = GapNote.NONE;
+    /** The last note that this connection wrote, or for which it has had its batches sent again. */
+    private GapNote heeded = GapNote.NONE;
+
     private int term;
     private int stamp;
     private long opens;
@@ -47,7 +54,7 @@ final class Sequence extends AppendQueue {
     /** How many more gaps are put down to a failure here. A client told of a gap may renumber what it has in flight. */
     private int excusedGaps;
 
-    /** {@code ifForgotten} is the answer to a batch that is not the first, under a name that has none. */
+    /** {@code ifForgotten} is the answer to a batch that is not the first, under an empty name that may have expired. */
     Sequence(Producer.Context context, String name, Errors ifForgotten) {
         super(context);
         this.name = name;
@@ -71,6 +78,11 @@ final class Sequence extends AppendQueue {
         boolean covered = append.stamp() == stamp || (append.stamp() < stamp && next > 0);
         Publisher current = append.term() == term && covered ? publisher : null;
         if (current != null && distance(append, next) == 0) {
+            if (!noted.equals(heeded) && noted.isAt(term, next)) {
+                heeded = noted;
+                failQueue(Errors.REQUEST_TIMED_OUT, "another connection has reported this batch as missing");
+                return true;
+            }
             long before = next;
             boolean done = publishOldest(current);
             excusedGaps = next == before ? excusedGaps : 0;
@@ -95,8 +107,11 @@ final class Sequence extends AppendQueue {
         if (after.isPresent()) {
             search(append, current, after.get());
             return false;
+        } else if (excusedGaps == 0 && !noted.equals(GapNote.of(term, next, current.id()))) {
+            noteGap(current);
+            return false;
         }
-        queue.remove().fail(gap(), "expected the sequence number " + (next & Integer.MAX_VALUE));
+        queue.remove().fail(gap(current), "expected the sequence number " + (next & Integer.MAX_VALUE));
         return true;
     }
 
@@ -123,12 +138,30 @@ final class Sequence extends AppendQueue {
                 });
     }
 
-    private Errors gap() {
+    private void noteGap(Publisher current) {
+        waiting = true;
+        GapNote note = GapNote.of(term, next, current.id());
+        current.keepNoteAsync(note.bytes())
+                .whenCompleteAsync(
+                        (kept, thrown) -> {
+                            waiting = false;
+                            if (thrown != null) {
+                                giveUp(passing(thrown), Futures.cause(thrown).getMessage());
+                            } else {
+                                noted = note;
+                                heeded = note;
+                                pump();
+                            }
+                        },
+                        context.loop()::execute);
+    }
+
+    private Errors gap(Publisher current) {
         if (excusedGaps > 0) {
             excusedGaps--;
             return Errors.REQUEST_TIMED_OUT;
         }
-        return next == 0 ? ifForgotten : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+        return next == 0 && current.mayHaveExpired() ? ifForgotten : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
     }
 
     private static boolean liesBefore(Append append, long count) {
@@ -174,7 +207,19 @@ final class Sequence extends AppendQueue {
                 .filter(outcome -> outcome.position() >= 0)
                 .toList();
         inherited.forEach(this::remember);
-        pump();
+        waiting = true;
+        opened.noteAsync()
+                .whenCompleteAsync(
+                        (note, thrown) -> {
+                            waiting = false;
+                            if (thrown != null) {
+                                giveUp(passing(thrown), Futures.cause(thrown).getMessage());
+                            } else {
+                                noted = note.map(GapNote::of).orElse(GapNote.NONE);
+                                pump();
+                            }
+                        },
+                        context.loop()::execute);
     }
 
     private void remember(OpenPublisher.Outcome outcome) {

@@ -74,8 +74,8 @@ public final class TopicAdmin {
                                     + "' is being deleted: wait for `weft topics delete`, or run it again.");
                 } else {
                     result.setErrorCode(Errors.POLICY_VIOLATION.code())
-                            .setErrorMessage(
-                                    "the cluster is at its limit of Kafka topics or partitions: see `weft topics delete`");
+                            .setErrorMessage("the cluster is at its limit of Kafka topics, of their partitions or of"
+                                    + " the bytes of their names: see `weft topics delete`");
                 }
             });
             return response;

@@ -239,7 +239,9 @@ public final class TopicTable {
                         : FencedOffsets.take(weft.groups(), GROUP, nodeId)
                                 .thenCompose(taken -> store(admissible(wanted, revives, taken.offsets()), taken)))
                 .exceptionallyCompose(thrown -> {
-                    if (!Futures.is(thrown, Failure.Code.FENCED) || attempt == ATTEMPTS) {
+                    if (Futures.is(thrown, Failure.Code.FULL)) {
+                        return completedFuture(Set.of());
+                    } else if (!Futures.is(thrown, Failure.Code.FENCED) || attempt == ATTEMPTS) {
                         return failedFuture(thrown);
                     }
                     CompletableFuture<Integer> later = new CompletableFuture<>();
