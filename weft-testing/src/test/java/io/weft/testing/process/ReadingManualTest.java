@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The loops of docs/reading.md, with their blocking calls, on a real node. Each test has a topic and a group of its own. */
 @Timeout(180)
@@ -126,6 +128,14 @@ class ReadingManualTest {
 
             assertThat(charged).containsAll(published);
         }
+    }
+
+    @Test
+    @ExpectedToFail("close-still-commits-unhandled")
+    void norDoesOneWhoseStreamTakesAllMessagesBeforeItsWorkBegins() {
+        aServiceWhoseWorkFailsSkipsNothing((reader, charge) -> reader.poll(SECOND).stream()
+                .sorted(Comparator.comparingLong(Message::position))
+                .forEach(charge));
     }
 
     @Test
