@@ -10,6 +10,6 @@
 
 **What is left.** Nothing merges shards by itself. A cluster that has too many already, or whose limit is lowered or whose nodes are removed afterwards, can still run out, and a node that then cannot start a thread stops. Before format 3, and for a new cluster's first shards, only the leader's limit counts. Connections shared by the shards of a loop would remove the limit, and were not tried: they change the write path.
 
-**Test.** `ShardCapacityTest`. On real processes the finder's case is now refused, and its control of 16 shards works. The places for 32 clients have no test in the suite.
+**Test.** `ShardCapacityTest`. On real processes the finder's case is now refused, and its control of 16 shards works. With 34 shards and a node killed, the others used 328 and 320 descriptors. With 220 shards and the limit then lowered to 1,024, the nodes used up to 992, and the operator got in and went back to four. Only that run tests the places for 32 clients.
 
 **Cost.** With 1,024 descriptors, three nodes at f = 1 take 34 shards, though 128 worked while idle with no node lost. One new fact and root command, from format 3.

@@ -17,6 +17,6 @@
 
 **Cause.** A subscriber leaves a server that alone seems slow. When all stop often and out of step, one of them now and then does seem so. This is inferred.
 
-**Open.** The test that was left out is back, written anew since its source was not kept. Nobody moves when the servers stop together, briefly or seldom. When they stop often and out of step, some runs have needless moves, which cost time and no message. No fix was tried, and the tests and rules in the table were not restored.
+**Open.** The test that was left out is back, written anew since its source was not kept. Nobody moves when the servers stop together or briefly. When they stop often and out of step, up to half of the runs have needless moves, which cost time and no message. No fix was tried, and the tests and rules in the table were not restored.
 
 **Test.** `BusyServersTest.noSubscriberMovesWhenTheServersStopOftenAndOutOfStep`, expected to fail, beside the cases that pass.
