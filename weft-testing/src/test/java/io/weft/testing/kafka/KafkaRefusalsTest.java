@@ -144,6 +144,23 @@ class KafkaRefusalsTest extends OnThreeListeners {
         }
     }
 
+    /** kafkajs takes a sequence number back when its request fails, and then gives it to other records. */
+    @Test
+    @ExpectedToFail("clients-kafkajs-send-loses-records")
+    void otherRecordsUnderAUsedSequenceNumberAreNotAcknowledgedAsARetry() throws Exception {
+        cluster.create("reused", 1);
+        try (Line line = line(1)) {
+            long id = newProducer(line);
+            for (String value : List.of("first", "second")) {
+                MemoryRecords records = MemoryRecords.withIdempotentRecords(
+                        Compression.NONE, id, (short) 0, 0, new SimpleRecord(value.getBytes(UTF_8)));
+                boolean acknowledged = line.append("reused", records) instanceof Long;
+
+                assertThat(cluster.values("reused").contains(value)).isEqualTo(acknowledged);
+            }
+        }
+    }
+
     private static MemoryRecords plain(String value) {
         return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(value.getBytes(UTF_8)));
     }

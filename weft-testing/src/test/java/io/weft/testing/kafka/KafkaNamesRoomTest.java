@@ -1,0 +1,33 @@
+package io.weft.testing.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.Publisher;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The room that Kafka's producers leave for the names of Weft's own publishers. */
+@Timeout(180)
+@Isolated
+class KafkaNamesRoomTest {
+    @Test
+    @ExpectedToFail("clients-kafka-producers-use-up-names")
+    void producersThatHaveGoneLeaveRoomForANamedPublisher(@TempDir Path folder) throws Exception {
+        try (KafkaCluster cluster = new KafkaCluster(folder, 1, false, "shard.names=9")) {
+            cluster.create("job", 1);
+            for (int run = 0; run < 200; run++) {
+                try (Line line = new Line(cluster.port(1))) {
+                    line.append("job", OnThreeListeners.batch(OnThreeListeners.newProducer(line), 0, 0));
+                }
+            }
+
+            try (Publisher publisher = cluster.weft.publisher().name("import").open()) {
+                assertThat(publisher.orderedBefore()).isZero();
+            }
+        }
+    }
+}
