@@ -77,7 +77,7 @@ public final class Offsets {
                     accepted.add(answer);
                     offsets.put(
                             topic.name() + "/" + partition.partitionIndex(),
-                            new Offset(partition.committedOffset(), note));
+                            new Committed(partition.committedOffset(), note).toStored());
                 }
             }
         }
@@ -130,11 +130,12 @@ public final class Offsets {
                     continue;
                 }
                 Offset offset = valid ? offsets.get(topic.name() + "/" + partition) : null;
+                Committed committed = offset == null ? Committed.NOTHING : Committed.of(offset);
                 ofTopic.partitions()
                         .add(new OffsetFetchResponsePartition()
                                 .setPartitionIndex(partition)
-                                .setCommittedOffset(offset == null ? -1 : offset.offset())
-                                .setMetadata(offset == null ? "" : offset.note())
+                                .setCommittedOffset(committed.offset())
+                                .setMetadata(committed.metadata())
                                 .setErrorCode((visible ? ofPartition : Errors.TOPIC_AUTHORIZATION_FAILED).code()));
             }
         }
