@@ -29,6 +29,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each partition has bounds of its own, whatever happens to the other topics of the log. */
 class KafkaBoundsTest extends OnThreeListeners {
@@ -133,6 +134,24 @@ class KafkaBoundsTest extends OnThreeListeners {
             }
             assertThat(drain(strict, partition)).containsExactly("new");
             assertThat(drain(lenient, partition)).containsExactly("new");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("kleads-deleted-topic-skips-untold")
+    void aDeletedTopicsOldConsumerIsToldWhatItLost() throws Exception {
+        TopicPartition partition = cluster.create("reborn", 2).get(1);
+        long unread = publish(partition, "never read");
+        trim(publishOthers());
+        assertThat(fetch(partition, unread).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+        Cli.at(cluster.nodes.node(1).address()).run("topics delete reborn").expect(0);
+        cluster.create("reborn", 2);
+        publish(partition, "new");
+
+        try (KafkaConsumer<String, String> strict = cluster.consumer("auto.offset.reset=none")) {
+            strict.assign(List.of(partition));
+            strict.seek(partition, unread);
+            assertThatThrownBy(() -> drain(strict, partition)).isInstanceOf(OffsetOutOfRangeException.class);
         }
     }
 
