@@ -53,8 +53,11 @@ final class Backlog {
         this.key = key;
     }
 
-    /** Messages at or after {@code below} do not count. */
-    void estimate(Contents contents, long below) {
+    /**
+     * @param below messages at or after it do not count
+     * @param givenUpEnd below it, summaries may count messages that a recovery has given up, so only reading settles a count
+     */
+    void estimate(Contents contents, long below, long givenUpEnd) {
         long[] positions = key.marks.positions;
         long[] meant = Arrays.stream(positions)
                 .filter(at -> at != NO_POSITION)
@@ -71,8 +74,8 @@ final class Backlog {
         if (!exact) {
             boolean everySlot = meant.length == positions.length;
             doubtFrom = contents.next(Math.max(contents.start(), meant[0]), Long.MIN_VALUE);
-            doubtTo = Math.min(
-                    contents.latest(), everySlot ? contents.endOfDoubt(meant[meant.length - 1]) : Long.MAX_VALUE);
+            long sureFrom = Math.max(meant[meant.length - 1], givenUpEnd);
+            doubtTo = Math.min(contents.latest(), everySlot ? contents.endOfDoubt(sureFrom) : Long.MAX_VALUE);
             afterDoubt = contents.countFrom(doubtTo);
             exact = doubtFrom >= doubtTo;
             total = contents.known().countFrom(0);

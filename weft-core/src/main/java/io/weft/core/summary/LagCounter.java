@@ -3,6 +3,7 @@ package io.weft.core.summary;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.KafkaGroups;
 import io.weft.core.access.ReadableTopics;
+import io.weft.core.catalog.GivenUp;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ShardRouter;
 import io.weft.core.group.Coordinator.DescribeReading;
@@ -170,11 +171,14 @@ final class LagCounter {
         }
 
         private void finish() {
+            GivenUp givenUp = GivenUp.of(cluster.view());
             backlogs.forEach((key, backlog) -> backlog.estimate(
-                    Objects.requireNonNull(summaries.get(key.topic())).contents(key.partition()), below));
+                    Objects.requireNonNull(summaries.get(key.topic())).contents(key.partition()),
+                    below,
+                    givenUp.endPosition()));
             groups.removeIf(
                     group -> !group.hasLagFor(reply.session().connection().principal()));
-            refiner.refine(groups, () -> {
+            refiner.refine(groups, givenUp, () -> {
                 reply.send(new Lags(groups.stream().map(GroupBacklog::lag).toList()));
                 startNext();
             });

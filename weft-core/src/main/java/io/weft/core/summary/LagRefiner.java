@@ -2,9 +2,11 @@ package io.weft.core.summary;
 
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 
+import io.weft.core.catalog.GivenUp;
 import io.weft.protocol.net.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -38,6 +40,9 @@ final class LagRefiner {
     private long earnedUntilNs;
     private int rememberedBytes;
 
+    /** What is remembered holds only until a recovery gives up more than this. */
+    private GivenUp rememberedWith = GivenUp.NOTHING;
+
     LagRefiner(Loop loop, SummaryReader reader) {
         this.loop = loop;
         this.reader = reader;
@@ -45,7 +50,13 @@ final class LagRefiner {
     }
 
     /** One call at a time. */
-    void refine(List<GroupBacklog> groups, Runnable onDone) {
+    void refine(List<GroupBacklog> groups, GivenUp givenUp, Runnable onDone) {
+        if (!Arrays.equals(givenUp.segments(), rememberedWith.segments())
+                || !Arrays.equals(givenUp.keptBytes(), rememberedWith.keptBytes())) {
+            remembered.clear();
+            rememberedBytes = 0;
+            rememberedWith = givenUp;
+        }
         creditNs = Math.min(MOST_CREDIT_NS, creditNs + (loop.nowNs() - earnedUntilNs) / EARNING);
         earnedUntilNs = loop.nowNs();
         // Running groups leave two thirds of the credit to those that stop.

@@ -78,7 +78,7 @@ public final class SummaryTable implements RootPart {
     /** The most runs that any track has. It follows the number of tracks, in powers of two. */
     private int trackRuns = MOST_TRACK_RUNS;
 
-    /** Whether this node has been asked for a summary. Only the leader's work reads it. */
+    /** Whether this node has been asked for a summary or for totals. Only the leader's work reads it. */
     private boolean asked;
 
     record SavedSummaries(
@@ -426,6 +426,7 @@ public final class SummaryTable implements RootPart {
     }
 
     private StoredTotals totals() {
+        asked = true;
         List<NamedCount> totals = topics.entrySet().stream()
                 .filter(topic -> !topic.getKey().equals(WHOLE_LOG))
                 .map(topic ->

@@ -1,0 +1,121 @@
+package io.weft.testing.summary;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.GroupInfo;
+import io.weft.client.Lag;
+import io.weft.client.PlannedRecovery;
+import io.weft.client.Publisher;
+import io.weft.client.Weft;
+import io.weft.testing.cluster.SimCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Lags and topics' totals after brokers have lost their notes or their disks. */
+class CountsAfterFaultsTest {
+    private static final List<Integer> BROKERS = List.of(4, 5, 6);
+
+    private final SimCluster cluster = new SimCluster(1, 1);
+    private Weft weft;
+
+    @BeforeEach
+    void start() {
+        List.of(1, 2, 3).forEach(id -> cluster.set(id, "roles", "root,sequencer"));
+        BROKERS.forEach(id -> cluster.addNode("broker"));
+        weft = cluster.start().client("client");
+    }
+
+    @Test
+    void aTopicsTotalTakesInWhatKilledBrokersHadNotReported() {
+        publishAndKillBrokers();
+        cluster.await(weft.log().topicTotalsAsync());
+        cluster.world().run(ofSeconds(10));
+
+        assertThat(cluster.await(weft.log().topicTotalsAsync())).containsEntry("orders", 1000L);
+    }
+
+    @Test
+    @ExpectedToFail("readers-topic-totals-miss-holes")
+    void aTopicsTotalKeepsWhatWasTrimmedBeforeAnybodyAsked() {
+        publishAndKillBrokers();
+        cluster.await(weft.admin().trim(1000));
+        cluster.await(weft.log().topicTotalsAsync());
+        cluster.world().run(ofSeconds(10));
+
+        assertThat(cluster.await(weft.log().topicTotalsAsync())).containsEntry("orders", 1000L);
+    }
+
+    private void publishAndKillBrokers() {
+        publish(1000);
+        BROKERS.forEach(id -> cluster.machine(id).kill());
+        cluster.world().run(ofSeconds(2));
+        BROKERS.forEach(cluster::start);
+        cluster.awaitHealthy();
+        cluster.world().run(ofSeconds(10));
+    }
+
+    /** The lag is asked for before the loss too, since nodes remember what they have counted. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 501})
+    void aLagLeavesOutWhatARecoveryGaveUp(long position) {
+        publish(1000);
+        cluster.world().run(ofSeconds(2));
+        loseAllBrokersDisks(position, 1000);
+        publish(10);
+
+        assertThat(lag(position)).isEqualTo(new Lag(10, true, Map.of()));
+        publish(5);
+        cluster.world().run(ofSeconds(2));
+        assertThat(lag(position)).isEqualTo(new Lag(15, true, Map.of()));
+        assertThat(lag(1002)).isEqualTo(new Lag(13, true, Map.of()));
+
+        loseAllBrokersDisks(position, 15);
+        assertThat(lag(position)).isEqualTo(new Lag(0, true, Map.of()));
+    }
+
+    @Test
+    void aLagOverMoreThanCanBeReadIsAnEstimateAfterARecovery() {
+        publish(140_000);
+        cluster.world().run(ofSeconds(2));
+        loseAllBrokersDisks(0, 140_000);
+        publish(10);
+
+        assertThat(lag(0).exact()).isFalse();
+    }
+
+    private void loseAllBrokersDisks(long position, long kept) {
+        assertThat(lag(position).messages()).isEqualTo(kept > position ? kept - position : kept);
+        for (int id : BROKERS) {
+            cluster.machine(id).kill();
+            cluster.machine(id).disk().wipe();
+        }
+        BROKERS.forEach(cluster::start);
+        cluster.world().run(ofSeconds(10));
+        PlannedRecovery recovery = cluster.await(weft.admin().planRecovery(work -> {}));
+        assertThat(recovery.plan().lostMessages()).isGreaterThanOrEqualTo(kept);
+        cluster.await(recovery.accept());
+        cluster.awaitHealthy();
+        weft = cluster.client("client-after-" + kept);
+    }
+
+    private Lag lag(long position) {
+        cluster.await(weft.groups().resetAsync("g", position));
+        GroupInfo group = cluster.await(weft.groups().describeAsync("g"));
+        return cluster.await(weft.groups().lagsAsync(List.of(group), false)).get("g");
+    }
+
+    private void publish(int messages) {
+        Publisher publisher = cluster.await(weft.publisher().openAsync());
+        Stream.generate(() -> publisher.publish("orders", new byte[1]))
+                .limit(messages)
+                .toList()
+                .forEach(cluster::await);
+    }
+}
