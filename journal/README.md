@@ -6,7 +6,7 @@ overturn an earlier one. Figures and names of classes are of their day, and many
 ones are in [performance](../docs/performance.md) and [scale](../docs/scale.md). Designs that lost are in
 [alternatives](alternatives), as patches that name their commit.
 
-The first working version is commit `8f1126a`, and release 0.1 is `2a076a4`. "The main job" is publishing 1 KiB messages and
+The first working version is commit `8f1126a`, release 0.1 is `2a076a4`, and release 0.2 is `a0de73b`. "The main job" is publishing 1 KiB messages and
 reading them back in order. "Kestrel" is the imagined service that Weft is sized for: 40,000 publishers, 4 M messages a second and
 300 groups. [Architecture](../docs/architecture.md#words) has the other words.
 
@@ -94,6 +94,168 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [What did reading the code and trying awkward input find?](reviews.md) | Faults that no random test had met |
 | [How is speed measured without flattering it?](benchmark.md) | Open loop, with every byte checked, and one generator for Weft and its peers |
 | [What breaks on hundreds of machines?](many-machines.md) | Uneven brokers, cold code, resends after a failure, and nodes that crowd the root |
+
+## Bugs
+
+Each file says who found the bug, how it showed, its cause, its fix, its test and what the fix cost.
+
+### Open, in whole or in part
+
+| Id | What happened |
+| --- | --- |
+| [clients-kafka-key-split-between-members](clients-kafka-key-split-between-members.md) | One key from a librdkafka producer goes to two members of a key-sharing group |
+| [clients-kafka-producers-use-up-names](clients-kafka-producers-use-up-names.md) | Kafka producers that have gone use up the names that new ones and Weft's own publishers need |
+| [clients-kafkajs-send-loses-records](clients-kafkajs-send-loses-records.md) | kafkajs loses records of a successful send() when a listener dies |
+| [clients-weft-reader-hides-kafka-group](clients-weft-reader-hides-kafka-group.md) | One of Weft's readers under a Kafka group's name made its lag false, and let a reset succeed that moved nothing |
+| [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` can still pass messages that were not handled |
+| [core-slow-link-publisher-loses-message](core-slow-link-publisher-loses-message.md) | A publisher on a thin link resends until its message is lost |
+| [deletion-races](deletion-races.md) | A record can arrive while its Kafka topic is deleted, and a topic beyond topics.max can take a message |
+| [kleads-held-request-lands-after-later-record](kleads-held-request-lands-after-later-record.md) | Without idempotence, a request that the network held lands after a later record |
+| [kleads-wide-group-cannot-commit](kleads-wide-group-cannot-commit.md) | A Kafka consumer of 9,000 partitions cannot commit |
+| [large-cluster-does-not-form](large-cluster-does-not-form.md) | Connections between nodes have no bound, and clusters of 725 and 890 nodes did not form |
+| [last-block-rewritten](last-block-rewritten.md) | If more than f disks garble a torn block in one power cut, acknowledged messages in it are lost |
+| [leaders-churn-when-starved](leaders-churn-when-starved.md) | When all voters are short of processors, the lead keeps changing |
+| [leads-kafka-names-deletable](leads-kafka-names-deletable.md) | The names of Kafka's idempotent producers can be deleted, and a retry is then stored twice |
+| [ops-upgrade-leaves-no-retention](ops-upgrade-leaves-no-retention.md) | If a member is down when an upgrade from 0.1 ends, the cluster has no settings, and nothing is trimmed by time |
+| [tests-asking-less](tests-asking-less.md) | Some tests were changed or left out after they failed |
+
+### Not reproduced
+
+| Id | What happened |
+| --- | --- |
+| [key-sharing-violation-unexplained](key-sharing-violation-unexplained.md) | One overloaded run of groups that share keys reported a broken promise, and its record was lost |
+
+### Fixed
+
+| Id | What happened |
+| --- | --- |
+| [admin-dropped-role-never-repaired](admin-dropped-role-never-repaired.md) | A node that came back without its role was never made up for |
+| [admin-old-folder-serves-another-logs-messages](admin-old-folder-serves-another-logs-messages.md) | A broker's folder from an earlier cluster with the same `cluster.id` was adopted, and its messages were served |
+| [admin-old-voter-folder-erases-the-log](admin-old-voter-folder-erases-the-log.md) | One voter's folder from an earlier cluster overwrote the root's log of the other two |
+| [admin-one-brokers-file-sets-retention](admin-one-brokers-file-sets-retention.md) | In a new cluster, the file of the first broker to start decided for all |
+| [admin-one-brokers-limit-overshot](admin-one-brokers-limit-overshot.md) | One broker's own `retention.bytes` was passed five times over, and then the whole log was trimmed |
+| [admin-ready-without-machines](admin-ready-without-machines.md) | Status said ready while the brokers that were up shared a machine |
+| [admin-resume-refused-after-split-batch](admin-resume-refused-after-split-batch.md) | publish --resume refused the same input if the run had ended within a split batch |
+| [admin-retention-clock-runs-while-off](admin-retention-clock-runs-while-off.md) | Messages aged while `retention.time` was off |
+| [admin-second-process-takes-leaders-seat](admin-second-process-takes-leaders-seat.md) | A second process with the leader's id voted as the leader, and acknowledged messages were lost |
+| [admin-shared-address-hangs-clients](admin-shared-address-hangs-clients.md) | A node that advertised another's address was let in, and clients then hung |
+| [admin-small-command-faults](admin-small-command-faults.md) | Output to a full disk exited with 0, a standby never ended, and a wrong cluster.id stopped no node |
+| [admin-stale-admin-command-deletes](admin-stale-admin-command-deletes.md) | An admin's command that had succeeded took effect again later, undid a newer one, and deleted the log |
+| [admin-too-few-seeds](admin-too-few-seeds.md) | Fewer than 2f+1 seeds were accepted, and acknowledged messages were then lost within f |
+| [audit-repair-starves](audit-repair-starves.md) | On a starved machine repair crawled, so f was not restored |
+| [backup-kafka-producer-not-fenced-by-second-restore](backup-kafka-producer-not-fenced-by-second-restore.md) | An idempotent Kafka producer carried on after the restore of a backup of an earlier history |
+| [backup-recovery-plan-from-a-stale-spare](backup-recovery-plan-from-a-stale-spare.md) | A recovery's plan came from the old log of a node that was no longer a voter |
+| [backup-repeated-backup-keeps-damage](backup-repeated-backup-keeps-damage.md) | A repeated backup succeeded over a damaged file, and could not be restored |
+| [backup-restore-from-two-runs-splits-the-log](backup-restore-from-two-runs-splits-the-log.md) | Voters that were restored from two runs of one backup formed one cluster with two logs |
+| [backup-restore-never-starts-after-voters-moved](backup-restore-never-starts-after-voters-moved.md) | A restored cluster never elected a leader if two of its voters were not seeds |
+| [backup-rollback-refusal-wears-off](backup-rollback-refusal-wears-off.md) | A broker's refusal after a rollback of the voters wore off, and positions were given out again |
+| [clients-batch-default-timestamp](clients-batch-default-timestamp.md) | In a MessageBatch, the default timestamp was the one given to the first message |
+| [clients-close-commits-unhandled](clients-close-commits-unhandled.md) | With the manual's listener, an exception in the loop committed past messages that were never handled |
+| [clients-example-dead-after-outage](clients-example-dead-after-outage.md) | The dispatch example took no event after an outage of a minute |
+| [clients-java-delete-erases-live-kafka-group](clients-java-delete-erases-live-kafka-group.md) | `weft.groups().delete` erased the offsets of a Kafka group that had running members |
+| [clients-kafka-topic-table-full-early](clients-kafka-topic-table-full-early.md) | Kafka's table of topics was full at about 7,000 long names, and the client was told of a timeout |
+| [clients-read-shared-never-commits](clients-read-shared-never-commits.md) | `weft read --group --shared` did not commit a backlog that it took over |
+| [core-failed-publish-drops-or-blanks-others](core-failed-publish-drops-or-blanks-others.md) | An error while a batch was built damaged or dropped other messages |
+| [core-idle-publishers-refused-as-too-many](core-idle-publishers-refused-as-too-many.md) | Idle publishers lost messages as "too many publishers", below the limit |
+| [core-refused-topics-take-good-messages](core-refused-topics-take-good-messages.md) | Messages that were refused for their topics took the publisher's good ones with them |
+| [core-reshard-locks-everyone-out](core-reshard-locks-everyone-out.md) | `weft admin reshard 256` shut every client out of a small cluster, and could not be undone |
+| [core-slow-link-reader-never-passes-batch](core-slow-link-reader-never-passes-batch.md) | A reader on a thin link never got past one large batch |
+| [core-slow-link-repair-never-ends](core-slow-link-repair-never-ends.md) | Repair of a large batch over a slow link began again for ever |
+| [feed-heartbeats-pass-their-bound](feed-heartbeats-pass-their-bound.md) | A filtered reader on 256 relays got more frames than its test allows |
+| [fixes-without-tests](fixes-without-tests.md) | Three fixes had no test |
+| [kafka-acks0-lost-long-after-move](kafka-acks0-lost-long-after-move.md) | With acks=0, records for the right leader were dropped at any time after their partition had moved |
+| [kafka-late-commit-undoes-rewind](kafka-late-commit-undoes-rewind.md) | A late commit undid a member's rewind and its later commit |
+| [kafka-late-delete-erases-offsets](kafka-late-delete-erases-offsets.md) | A listener that woke carried out an old DeleteGroups, and erased offsets that were committed since |
+| [kafka-librdkafka-fatal-after-pause](kafka-librdkafka-fatal-after-pause.md) | One paused node ended librdkafka's idempotent producers |
+| [kafka-librdkafka-fatal-unknown-producer](kafka-librdkafka-fatal-unknown-producer.md) | A failed listener and a refused first batch ended librdkafka's idempotent producer |
+| [kafka-static-member-fenced](kafka-static-member-fenced.md) | A static member was fenced when its coordinator failed, though it had no rival |
+| [kleads-describe-configs-stops-nodes](kleads-describe-configs-stops-nodes.md) | One Kafka request of legal size stopped the node that got it |
+| [kleads-header-name-changed](kleads-header-name-changed.md) | A header's name that was not UTF-8 was acknowledged and stored changed |
+| [kleads-lowered-expiry-ends-idle-publisher](kleads-lowered-expiry-ends-idle-publisher.md) | Lowering publisher.expiry ended an idle publisher as "unknown" |
+| [kleads-raised-expiry-drops-offsets-early](kleads-raised-expiry-drops-offsets-early.md) | After `kafka.group.expiry` was raised, an idle group lost its offsets early |
+| [late-open-revives-deleted-name](late-open-revives-deleted-name.md) | A late copy of an open brought a publisher's deleted name back |
+| [late-partitions-reset-summaries](late-partitions-reset-summaries.md) | A late `SetPartitions` gave a Kafka topic that had been created again the summaries of its old partitions |
+| [late-recover-forces-cold-start](late-recover-forces-cold-start.md) | A late copy of an operator's consent could force a later cold start |
+| [leads-commit-waits-minutes](leads-commit-waits-minutes.md) | In an outage, `commit()` blocked for 15 s more for each `commitAsync` before it |
+| [leads-deleted-journal](leads-deleted-journal.md) | A deleted journal file was never made again |
+| [leads-drain-of-stopped-node](leads-drain-of-stopped-node.md) | A drain of a stopped node skipped the check for enough brokers |
+| [leads-expiry-unknown](leads-expiry-unknown.md) | A batch that waited out a cut was sent under an expired identity |
+| [leads-flipped-commit-skips](leads-flipped-commit-skips.md) | One flipped bit in a commit made a group skip messages |
+| [leads-huge-filter](leads-huge-filter.md) | A filter of millions of topics was decoded before it was counted |
+| [leads-idle-client-loses-cluster](leads-idle-client-loses-cluster.md) | A client that was idle while every node was replaced never found the cluster again |
+| [leads-idle-position-commit-skips](leads-idle-position-commit-skips.md) | A late commit of an idle member's position counted for keys that it had gained since |
+| [leads-last-copy-beyond-64-brokers](leads-last-copy-beyond-64-brokers.md) | Beyond 64 brokers, a disk that came back with the last copy was not found |
+| [leads-late-join-old-topics](leads-late-join-old-topics.md) | A paused node put a group's old topics back, and the group was then refused until it was reset |
+| [leads-late-revoke](leads-late-revoke.md) | A revocation that had succeeded took effect again later, and revoked the user's new token |
+| [leads-months-are-minutes](leads-months-are-minutes.md) | `retention.time=6M` was six minutes |
+| [leads-poll-out-of-memory-skips](leads-poll-out-of-memory-skips.md) | A poll that ran out of memory moved the reader past messages that it never returned |
+| [leads-recovery-forgets-owner](leads-recovery-forgets-owner.md) | A recovery gave up groups that their running sequencer still had |
+| [leads-recovery-in-upgrade](leads-recovery-in-upgrade.md) | A recovery of voters during an upgrade from 0.1 kept the history, and a publisher was acknowledged falsely |
+| [leads-refused-trim-lands-later](leads-refused-trim-lands-later.md) | A trim that was refused took effect later, and deleted messages that were published after the refusal |
+| [leads-restart-hides-wiped-voters](leads-restart-hides-wiped-voters.md) | Restarting two wiped voters hid their loss, and positions were acknowledged twice in one history |
+| [leads-scrub-starts-from-lowest](leads-scrub-starts-from-lowest.md) | A broker that restarted often never scrubbed its later copies |
+| [leads-short-outage-trims-log](leads-short-outage-trims-log.md) | With `retention.bytes`, a short outage trimmed a quarter of the log |
+| [leads-small-publisher-faults](leads-small-publisher-faults.md) | Two names shared one count, and a long linger lost messages |
+| [leads-small-reader-faults](leads-small-reader-faults.md) | Two pieces of advice in the manual did not work |
+| [leads-stalled-frames](leads-stalled-frames.md) | A few paused publishers could shut out others' large frames |
+| [leads-trickle-fills-catalog](leads-trickle-fills-catalog.md) | A trickle of messages took one segment each |
+| [leads-young-messages-lost-in-outage](leads-young-messages-lost-in-outage.md) | In an outage, messages were given up as little as 0.1 s into their 30 s |
+| [malformed-body-reads-empty](malformed-body-reads-empty.md) | A message with a malformed body was acknowledged, and read as an empty one |
+| [old-segments-share-a-machine](old-segments-share-a-machine.md) | Copies stayed on one machine after others had joined |
+| [ops-init-running-forks-live-cluster](ops-init-running-forks-live-cluster.md) | `weft init --running` was accepted by a healthy cluster once its seeds no longer voted |
+| [ops-moved-cluster-never-starts](ops-moved-cluster-never-starts.md) | With a raised `failure.timeout`, a cluster whose addresses had changed never started |
+| [ops-rack-restart-moves-copies-to-one-rack](ops-rack-restart-moves-copies-to-one-rack.md) | After a rack had been off for half a minute, all copies were in the other |
+| [ops-second-recovery-reuses-era](ops-second-recovery-reuses-era.md) | Two recoveries took the same era, and the log that the second had given up came back |
+| [ops-small-tool-faults](ops-small-tool-faults.md) | Five small faults of the operator's commands |
+| [ops-voters-end-on-one-machine](ops-voters-end-on-one-machine.md) | One machine's maintenance left two of three voters on another machine for good |
+| [order-callback-error-hangs-close](order-callback-error-hangs-close.md) | After a callback threw an Error, flush and close waited for ever |
+| [order-cold-start-forgets-seated-spare](order-cold-start-forgets-seated-spare.md) | A cold start passed over a spare that had just been seated, and lost acknowledged messages with one lost disk |
+| [order-leader-dies-during-drain](order-leader-dies-during-drain.md) | One kill during the drain of a healthy voter stopped the cluster until that node was back |
+| [order-only-voter-never-drains](order-only-voter-never-drains.md) | With f = 0, the drain of the only voter waited for ever |
+| [order-paused-broker-refuses-existing-topic](order-paused-broker-refuses-existing-topic.md) | A broker that missed a change of topics.max refused a topic that exists |
+| [order-retired-voters-fork-the-log](order-retired-voters-fork-the-log.md) | Voters that were replaced long ago started a root of their own after one outdated disk |
+| [readers-closed-readers-keep-filters](readers-closed-readers-keep-filters.md) | The filters of closed readers filled the nodes, and the next reader hung |
+| [readers-commit-each-overflows](readers-commit-each-overflows.md) | The manual's loop with `commitAsync` lost most commits, and a join then repeated thousands of messages |
+| [readers-commit-stores-nothing](readers-commit-stores-nothing.md) | Commits succeeded and stored nothing for keys that had just been gained |
+| [readers-cut-off-shard-holds-members](readers-cut-off-shard-holds-members.md) | A node that was cut off kept its group members, who could not commit and read on beside their successors |
+| [readers-false-stall-when-idle](readers-false-stall-when-idle.md) | `stallTimeout` made polls throw on a healthy cluster whose log was only idle |
+| [readers-filtered-compressed-oom](readers-filtered-compressed-oom.md) | One filtered reader of compressed batches stopped the nodes in turn |
+| [readers-flipped-index-entry](readers-flipped-index-entry.md) | One flipped bit gave a reader messages at wrong positions |
+| [readers-interrupted-open-leaves-member](readers-interrupted-open-leaves-member.md) | An interrupted `open()` left a member that nobody could close |
+| [readers-late-commit-after-seek-skips](readers-late-commit-after-seek-skips.md) | After a seek, a late commit counted for keys that were gained since |
+| [readers-listener-checked-exception](readers-listener-checked-exception.md) | A listener that threw anything but a `RuntimeException` made the reader lose its assignment |
+| [readers-never-catch-up](readers-never-catch-up.md) | Readers that had fallen behind a busy cluster stayed behind |
+| [readers-push-large-batch-oom](readers-push-large-batch-oom.md) | One large batch stopped every broker if many key-sharing readers were at the tail |
+| [readers-second-join-takes-slots-early](readers-second-join-takes-slots-early.md) | A second join took slots by force from a member that polled well within `sessionTimeout` |
+| [readers-seek-slots-past-end](readers-seek-slots-past-end.md) | A seek of some slots past the end of the log was not refused, and skipped later messages |
+| [readers-slots-come-back-stale](readers-slots-come-back-stale.md) | Slots that came back during `onRevoked` were read again from before its commit |
+| [readers-stale-join-undoes-delete](readers-stale-join-undoes-delete.md) | A paused node brought a deleted group back, and its next reader skipped messages |
+| [readers-subscribers-large-batch-oom](readers-subscribers-large-batch-oom.md) | One large batch stopped the node that gathers its topic for many clients |
+| [readers-taken-back-topic-skipped](readers-taken-back-topic-skipped.md) | A group that once read all topics took one back with no refusal, and skipped its messages |
+| [record-refused-reset-takes-effect](record-refused-reset-takes-effect.md) | A group's reset or deletion was reported as refused, and had taken effect |
+| [record-woken-listener-stores-twice](record-woken-listener-stores-twice.md) | A listener that woke stored a batch which its successor had refused, so an idempotent producer stored it twice |
+| [recovery-passes-silently](recovery-passes-silently.md) | After a recovery, a name resumed past messages that had been given up |
+| [reports-token-file-with-byte-order-mark](reports-token-file-with-byte-order-mark.md) | A good token that was saved with a byte order mark was called unknown |
+| [revoked-still-works](revoked-still-works.md) | A node that was cut off honoured revoked tokens for as long as that lasted |
+| [rights-idle-kafka-sockets-lock-users-out](rights-idle-kafka-sockets-lock-users-out.md) | Silent sockets on the Kafka port locked every user out |
+| [rights-lag-counts-unreadable-topic](rights-lag-counts-unreadable-topic.md) | A user could count any topic by the lag of its own group |
+| [rights-many-time-seeks-hang-index](rights-many-time-seeks-hang-index.md) | Many seeks by time from one client hung the index of every node |
+| [rights-odd-list-request-stops-node](rights-odd-list-request-stops-node.md) | A list of the groups of a bucket that does not exist stopped a node, or its lists |
+| [rights-offset-names-forge-rows](rights-offset-names-forge-rows.md) | A user's offset names forged rows in an admin's terminal |
+| [rights-one-wide-group-hides-every-lag](rights-one-wide-group-hides-every-lag.md) | One user's wide group took away every group's lag |
+| [rights-page-requests-exhaust-heap](rights-page-requests-exhaust-heap.md) | Unread answers of the web page ran a node out of memory |
+| [rights-read-all-fetches-groups-and-names](rights-read-all-fetches-groups-and-names.md) | `--read '*'` gave other users' groups, names and notes |
+| [rights-record-with-many-headers-stops-nodes](rights-record-with-many-headers-stops-nodes.md) | One Kafka record with millions of headers stopped node after node |
+| [rights-revoked-certificate-stops-kafka-node](rights-revoked-certificate-stops-kafka-node.md) | A revoked certificate could stop a node through its Kafka port |
+| [rights-subscribe-and-cancel-exhausts-heap](rights-subscribe-and-cancel-exhausts-heap.md) | Opening and cancelling standing pulls ran a node out of memory |
+| [storage-bad-block-keeps-node-down](storage-bad-block-keeps-node-down.md) | One unreadable block kept a node from starting |
+| [storage-dead-disk-counts-as-copy](storage-dead-disk-counts-as-copy.md) | A broker whose disk had died still counted as a holder |
+| [storage-ready-while-one-machine-is-full](storage-ready-while-one-machine-is-full.md) | Status said ready while one of f+1 machines was full |
+| [storage-repair-puts-copies-on-one-machine](storage-repair-puts-copies-on-one-machine.md) | Repair left two copies on one machine, and deleted the good one |
+| [storage-reused-address-hangs-readers](storage-reused-address-hangs-readers.md) | When another cluster's node got a dead broker's address, readers hung from then on |
+| [storage-short-outage-leaves-cluster-full](storage-short-outage-leaves-cluster-full.md) | After a short outage, all publishes were refused as full |
+| [storage-trim-frees-nothing-after-start-on-full-disk](storage-trim-frees-nothing-after-start-on-full-disk.md) | A broker that started on a full disk could free nothing |
+| [writers-move-after-a-loss](writers-move-after-a-loss.md) | Writers left more replicas after a loss than their test allows |
 
 ## Entries by number
 

@@ -2,11 +2,11 @@
 
 **Found by** a reading of the manual's exceptions.
 
-**How it showed.** It has not been reproduced.
+**How it showed.** In the simulator, 40 lanes met 2,000 new topics at once under `topics.max=1000`, and 1,380 topics took a message. The deletion has not been reproduced.
 
-**Cause.** A deletion waits out the listeners' lease, which does not fence a record that is already on its way. The case of `topics.max` was not
-looked into.
+**Cause.** A deletion waits out the listeners' lease, which does not fence a record that is already on its way. Each lane lets up to 128 new topics go ahead
+of the root's answer, and the margin below the quota allows for only a few lanes.
 
-**Open.** Not tried, for lack of time.
+**Open.** No fix has been tried. For the quota, the margin should grow with the number of lanes.
 
-**Test.** None yet.
+**Test.** `TopicFloodTest`, which is expected to fail. The deletion has none.

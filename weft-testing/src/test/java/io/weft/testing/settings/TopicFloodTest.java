@@ -22,16 +22,20 @@ class TopicFloodTest {
     @Test
     @ExpectedToFail("deletion-races")
     void noTopicBeyondTheQuotaTakesAMessage() {
-        SimCluster cluster = new SimCluster(1, 2).set("topics.max", "" + QUOTA).set("lanes", "8").start();
+        SimCluster cluster = new SimCluster(1, 2)
+                .set("topics.max", "" + QUOTA)
+                .set("lanes", "8")
+                .start();
         List<Publisher> publishers = new ArrayList<>();
         for (int i = 0; i < 100; i++) {
             publishers.add(cluster.await(cluster.client("app" + i).publisher().openAsync()));
         }
         cluster.world()
                 .network()
-                .intercept(frame -> frame.type() == FrameType.REQUEST && frame.body().getInt(0) == REGISTER_TOPICS
-                        ? Verdict.delay(ofMillis(50))
-                        : Verdict.DELIVER);
+                .intercept(frame ->
+                        frame.type() == FrameType.REQUEST && frame.body().getInt(0) == REGISTER_TOPICS
+                                ? Verdict.delay(ofMillis(50))
+                                : Verdict.DELIVER);
 
         List<CompletableFuture<Long>> positions = new ArrayList<>();
         for (int i = 0; i < 2 * QUOTA; i++) {
