@@ -10,6 +10,6 @@
 
 **Test.** `RepairRoomTest.anOutageTrimsNothingAndLeavesTheCopiesWhereTheyWere`, `aLogAtItsLimitIsRepairedWholeAndThenShrinksToTheLimit`, `aDrainTrimsNothing` and `copiesBeyondTheLimitGiveWayToPublishers`.
 
-**Cost.** After a loss, brokers hold more than `retention.bytes` until those segments are trimmed, as far as their disks have room. Rows of the catalog gain two bits for each holder, and `CountCopies` is a new command, both from format 3. Until then repair waits for a broker with room under its limit. Files that are kept for reuse now take a sixteenth of the limit at most, so a small limit reuses fewer (not measured).
+**Cost.** After a loss, brokers hold more than `retention.bytes` until those segments are trimmed, as far as their disks have room. Rows of the catalog gain two bits for each holder, and `CountCopies` is a new command, both from format 3. Until then repair goes beyond a limit only [for a broker that is lost](upgrade-never-repairs.md). Files that are kept for reuse now take a sixteenth of the limit at most, so a small limit reuses fewer (not measured).
 
 **Tried and failed.** Stopping repair at the limit, as first proposed, was dropped on paper: every log that has reached its limit would stay short of copies after a loss. Uncounted copies alone let a growing log fill a disk that was sized for the limit, with nothing to trim it. Counting them once the disk was full came too late, since a publish that meets full disks is lost at once.

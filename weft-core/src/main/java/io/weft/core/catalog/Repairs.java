@@ -55,6 +55,9 @@ final class Repairs {
     /** A short repair disturbs publishers least with one order at a time. A long one must end. */
     private static final long PATIENCE_NS = 10_000_000_000L;
 
+    /** A broker that is away for this much longer than the delay is taken for lost, and not for restarting. */
+    private static final long RESTART_NS = 30_000_000_000L;
+
     private final Leadership leadership;
     private final RootState root;
     private final ClosedSegments closed;
@@ -228,14 +231,18 @@ final class Repairs {
 
     /**
      * A broker is taken beyond its {@code retention.bytes} only if no other will do, and beyond twice that as a last resort.
-     * Before format 3 it never is, since the catalog would trim the log for it.
+     * Before format 3 the catalog trims the log for that, so it is done only for a copy that will not come back.
      */
     private @Nullable Member target(Need need, Closed segment) {
         int from = ReplicaPlacement.anywhere(need.group.nodes.hashCode() * TARGETS_FOR_A_GROUP
                 + leadership.loop().random().nextInt(TARGETS_FOR_A_GROUP));
         Predicate<Member> usable = member -> copies.counts(member.id()) && !resting.contains(member);
         if (!root.view().hasFormat(3)) {
-            return copies.placement().next(need.staying, from, usable.and(member -> isWithin(1, member, segment)));
+            Member within =
+                    copies.placement().next(need.staying, from, usable.and(member -> isWithin(1, member, segment)));
+            return within == null && hasLostACopy(need.group)
+                    ? copies.placement().next(need.staying, from, usable)
+                    : within;
         }
         Member any = copies.placement().next(need.staying, from, usable);
         if (any == null || isWithin(1, any, segment)) {
@@ -248,6 +255,18 @@ final class Repairs {
             within = copies.placement().next(need.staying, from, asGood.and(member -> isWithin(2, member, segment)));
         }
         return within == null ? any : within;
+    }
+
+    /** Whether a copy has been struck off, or is on a broker that an operator drains or that has long been away. */
+    private boolean hasLostACopy(Holders group) {
+        return group.nodes.size() <= root.faults()
+                || group.nodes.intStream().mapToObj(members::get).anyMatch(this::isGone);
+    }
+
+    private boolean isGone(Member member) {
+        Absence absence = absences.get(member.id());
+        return (member.draining() && !member.departing())
+                || (!isPresent(member) && absence != null && absence.totalNs - RESTART_NS >= delayNs);
     }
 
     /** Whether a broker adds a machine or a rack to a group, if its rival does. */
