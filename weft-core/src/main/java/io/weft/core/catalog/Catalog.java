@@ -215,6 +215,11 @@ public final class Catalog implements RootPart {
     }
 
     @Override
+    public boolean canStore(int node) {
+        return copies.counts(node);
+    }
+
+    @Override
     public long underReplicatedSegments() {
         // Nothing can be spread before format 3, and an upgrade waits after each node for this count to reach 0.
         Predicate<List<Member>> isEnough =

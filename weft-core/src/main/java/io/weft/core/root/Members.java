@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,10 +56,18 @@ final class Members implements RootPart {
 
     private record Saved(String clusterId, long lastIncarnation, List<Note> notes) {}
 
+    /** How long a drain waits for a broker's inventory, before it takes that broker for one that cannot store. */
+    private static final long INVENTORY_NS = 3_000_000_000L;
+
     private final RootMachine machine;
     private final Map<Integer, Note> notes = new TreeMap<>();
     private String clusterId = "";
     private long lastIncarnation;
+
+    /** The leader's own: when a drain first found each incarnation without an inventory. */
+    private final Map<Long, Long> awaitedNs = new TreeMap<>();
+
+    private @Nullable Leadership leadership;
 
     Members(RootMachine machine) {
         this.machine = machine;
@@ -84,16 +93,37 @@ final class Members implements RootPart {
 
     @Override
     public void lead(Leadership leadership) {
+        this.leadership = leadership;
         new Upgrader(machine, this, leadership).start();
     }
 
     /** A process learns the cluster's format from this refusal, so it must not cost a commit. */
     @Override
     public @Nullable Failure admit(Request<?> command) {
+        if (command instanceof Drain drain && drain.draining() && awaitsAnInventory()) {
+            return new Failure(Failure.Code.UNAVAILABLE, "a broker is still checking its disk: try again");
+        }
         if (!(command instanceof Join join)) {
             return null;
         }
         return hasOurMark(join) ? refusalOfAddress(join.node()) : Upgrade.OUTDATED;
+    }
+
+    private boolean awaitsAnInventory() {
+        if (leadership == null) {
+            return false;
+        }
+        long nowNs = leadership.loop().nowNs();
+        List<Long> awaited = unfitBrokers().map(Member::incarnation).toList();
+        awaitedNs.keySet().retainAll(awaited);
+        awaited.forEach(incarnation -> awaitedNs.putIfAbsent(incarnation, nowNs));
+        return awaitedNs.values().stream().anyMatch(sinceNs -> nowNs - sinceNs < INVENTORY_NS);
+    }
+
+    /** Those that would be given segments, but cannot store them. Voters ask only from format 3 on. */
+    private Stream<Member> unfitBrokers() {
+        return machine.view().members().values().stream()
+                .filter(member -> machine.view().hasFormat(3) && member.takes(Role.BROKER) && !canStore(member));
     }
 
     /** It passes, since a member that has lost its address to this node will be declared dead. */
@@ -276,32 +306,43 @@ final class Members implements RootPart {
 
     /**
      * Before format 3, voters check only a node that is up and not stopping, and count no machines. Nor do machines count for a
-     * node that is down, since draining the nodes of a dead machine is how a cluster goes on without it.
+     * node that is down, since draining the nodes of a dead machine is how a cluster goes on without it. From format 3
+     * on, a broker that cannot store counts as down.
      */
     private void checkCanDrain(Member member) {
         boolean strict = machine.view().hasFormat(3);
         Predicate<Role> isNeededAs = strict ? member::has : member::takes;
-        if (isNeededAs.test(Role.BROKER) && others(member, Role.BROKER) <= machine.faults()) {
+        Map<Integer, Member> left = new TreeMap<>(machine.view().members());
+        left.remove(member.id());
+        List<Integer> unfit = unfitBrokers()
+                .map(Member::id)
+                .filter(left::containsKey)
+                .toList();
+        String hint = unfit.isEmpty() ? "" : ". The brokers " + unfit + " have a failed disk, or are still starting";
+        if (isNeededAs.test(Role.BROKER) && others(member, Role.BROKER) - unfit.size() <= machine.faults()) {
             throw new Refusal(
                     Failure.Code.INVALID,
                     "without node " + member.id() + " there are too few brokers for " + (machine.faults() + 1)
-                            + " copies: add a broker first");
+                            + " copies: add a broker first" + hint);
         }
         if (isNeededAs.test(Role.SEQUENCER) && others(member, Role.SEQUENCER) == 0) {
             throw new Refusal(
                     Failure.Code.INVALID, "node " + member.id() + " is the last sequencer: add another first");
         }
-        if (strict && member.up() && member.has(Role.BROKER)) {
-            Map<Integer, Member> left = new TreeMap<>(machine.view().members());
-            left.remove(member.id());
+        if (strict && member.has(Role.BROKER) && canStore(member)) {
+            left.replaceAll((id, other) -> unfit.contains(id) ? other.with(other.incarnation(), false, false) : other);
             String shortfall = new ReplicaPlacement(left.values(), machine.faults() + 1).shortfall();
             if (!shortfall.isEmpty()) {
                 throw new Refusal(
                         Failure.Code.INVALID,
                         "without node " + member.id() + " publishers would wait for " + shortfall
-                                + ". Start the brokers that are down, or drain those first");
+                                + ". Start the brokers that are down, or drain those first" + hint);
             }
         }
+    }
+
+    private boolean canStore(Member broker) {
+        return broker.up() && machine.parts().stream().allMatch(part -> part.canStore(broker.id()));
     }
 
     private long others(Member member, Role role) {

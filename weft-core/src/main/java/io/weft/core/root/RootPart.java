@@ -76,6 +76,11 @@ public interface RootPart {
         return 0;
     }
 
+    /** False unless a broker has shown, under its present incarnation, that its disk works. */
+    default boolean canStore(int node) {
+        return true;
+    }
+
     /** How many segments have fewer than f+1 copies that count. */
     default long underReplicatedSegments() {
         return 0;
