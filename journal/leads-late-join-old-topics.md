@@ -6,7 +6,7 @@
 
 **Cause.** That of [the join that undid a deletion](readers-stale-join-undoes-delete.md), with no deletion.
 
-**Fix.** The same. A member's leave counts against late joins, as a deletion does.
+**Fix.** The same. Any member's leave counts against a late join on other terms, as a deletion does.
 
 **Test.** `LateCopiesTest`, "a join, then one with other topics".
 

@@ -7,8 +7,8 @@ start, and a reader with `fromStart()` got 0 of 100 messages.
 
 **Cause.** A shard took any join of a member that it did not have.
 
-**Fix.** A join names a revision of its bucket, and is turned away if a member has left since, or the group has been reset or deleted. Commits and other
-joins do not count, so a busy group starves nobody. That mark is not stored: a checkpoint's revision of the group's last change is a safe bound for it.
+**Fix.** A join names a revision of its bucket, and is turned away if its member has left since, or the group has been reset or deleted. Commits and other
+members do not count, so [a busy group starves nobody](far-client-starved.md). That mark is not stored: a checkpoint's revision of the group's last change is a safe bound for it.
 For an old client the node learns the revision, and goes on only if the client has not hung up by then.
 
 Deleting a missing group is now recorded too, so it stops an earlier join, reset or commit that timed out. The record names no real group, since a second

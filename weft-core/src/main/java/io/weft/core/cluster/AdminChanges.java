@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /**
  * Takes every {@link AdminChange} on a node's front, and sees that its command reaches the root only under a ticket. One change
- * of each kind is under way at a time, for new clients and for old ones.
+ * of each kind is under way at a time, for new clients and for old ones, and one more whose turn the root is keeping.
  *
  * <p>For an old client, which sends no ticket, the node reads the revision itself, once. It goes on only if the client is still
  * connected after that, since a client hangs up before it asks another node.
@@ -32,6 +32,9 @@ public final class AdminChanges {
 
     private final FrontRoutes front;
     private final Map<Integer, FrontRoutes.Handler<ChangeCluster, Verdict>> kinds = new HashMap<>();
+
+    /** The id of the ticket that the root last turned away. Its sender must not wait here behind a change that waits for it there. */
+    private long expected;
 
     /** Asks the root's leader which revision the next change must name. */
     @Tag(0x6C1A7E02)
@@ -50,16 +53,22 @@ public final class AdminChanges {
     }
 
     <R, Q extends AdminChange<R>> void add(Class<Q> type, PendingChange.Handler<Q, R> handler) {
-        RequestLimiter<Ticketed<Q>, Verdict> ticketed = new RequestLimiter<>(
-                1,
-                (cluster, change, reply) -> handler.handle(
-                        cluster,
-                        change.request,
-                        new Pending<>(cluster, change.ticket, Wire.replyType(type), reply::send, reply::fail)));
+        FrontRoutes.Handler<Ticketed<Q>, Verdict> start = (cluster, change, reply) -> {
+            Consumer<Verdict> answer = verdict -> {
+                expected = verdict.isDecided() ? expected : change.ticket.id();
+                reply.send(verdict);
+            };
+            handler.handle(
+                    cluster,
+                    change.request,
+                    new Pending<>(cluster, change.ticket, Wire.replyType(type), answer, reply::fail));
+        };
+        RequestLimiter<Ticketed<Q>, Verdict> fresh = new RequestLimiter<>(1, start);
+        RequestLimiter<Ticketed<Q>, Verdict> returning = new RequestLimiter<>(1, start);
         kinds.put(
                 Wire.tag(type),
-                (cluster, change, reply) -> ticketed.handle(
-                        cluster, new Ticketed<>(change.ticket(), Wire.fromBytes(change.body(), type)), reply));
+                (cluster, change, reply) -> (change.ticket().id() == expected ? returning : fresh)
+                        .handle(cluster, new Ticketed<>(change.ticket(), Wire.fromBytes(change.body(), type)), reply));
 
         RequestLimiter<Q, R> bare =
                 new RequestLimiter<>(1, (cluster, request, reply) -> takeBare(cluster, request, reply, handler));
@@ -99,7 +108,7 @@ public final class AdminChanges {
                 cluster,
                 revision -> {
                     if (reply.session().isOpen()) {
-                        Ticket ticket = new Ticket(cluster.loop().random().nextLong(), revision);
+                        Ticket ticket = new Ticket(cluster.loop().random().nextLong() | Long.MIN_VALUE, revision);
                         handler.handle(
                                 cluster, request, new Pending<>(cluster, ticket, reply.type(), unwrap, reply::fail));
                     } else {

@@ -180,7 +180,7 @@ public final class Coordinator implements Tenant<GroupTable> {
                                 + " to pass over them");
             });
             checkQuota(bucket, join.group(), true, join.topics(), group.dropped(join));
-            if (revision < group.joinableFrom()) {
+            if (revision < Math.max(group.joinableFrom(join), bucket.state().leftAt(join.member()))) {
                 return null;
             }
             record(bucket, join);

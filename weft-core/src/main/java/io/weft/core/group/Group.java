@@ -65,8 +65,11 @@ final class Group {
     /** No offset has been removed after this revision, not even with an earlier group of this name. */
     private long removedAt;
 
-    /** No member has left, and it has not been reset or deleted, after this revision. A checkpoint has only a bound for it. */
-    private long joinableFrom;
+    /** It has not been reset or deleted after this revision. A checkpoint has only a bound for it. */
+    private long resetAt;
+
+    /** The same for a member's leave. */
+    private long leftAt;
 
     private int variableBytes;
 
@@ -74,7 +77,7 @@ final class Group {
         this.fence = fence;
         changedAt = deletedAt;
         removedAt = deletedAt;
-        joinableFrom = deletedAt;
+        resetAt = deletedAt;
         owners = new long[1];
         targets = new long[1];
         since = new long[1];
@@ -93,7 +96,7 @@ final class Group {
         fence = state.fence();
         setTopics(state.topics());
         changedAt = saved.changedAt;
-        joinableFrom = saved.changedAt;
+        resetAt = saved.changedAt;
         removedAt = saved.removedAt;
         for (int i = 0; i < saved.storedAt.length; i++) {
             setOffset(state.offsets().get(i), saved.storedAt[i]);
@@ -199,9 +202,9 @@ final class Group {
                 .orElse(removedAt);
     }
 
-    /** The lowest revision that a join must name. */
-    long joinableFrom() {
-        return joinableFrom;
+    /** The lowest revision that a join must name. One on the present terms overwrites nothing that other members have done. */
+    long joinableFrom(JoinGroup join) {
+        return shared == join.shared() && !changesTopics(join) ? resetAt : Math.max(resetAt, leftAt);
     }
 
     /** Comes before every change. */
@@ -297,7 +300,7 @@ final class Group {
 
     void leave(long member) {
         members.remove(member);
-        joinableFrom = changedAt;
+        leftAt = changedAt;
         rebalance();
     }
 
@@ -318,7 +321,7 @@ final class Group {
 
     void reset(long position) {
         Arrays.fill(positions, position);
-        joinableFrom = changedAt;
+        resetAt = changedAt;
         List.copyOf(offsets.values()).stream()
                 .filter(Dropped::isMark)
                 .forEach(mark -> setOffset(Dropped.afterReset(mark, position), changedAt));

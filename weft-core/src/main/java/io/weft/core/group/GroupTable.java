@@ -17,6 +17,7 @@ import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,8 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     /** Deletes nothing, since no group has this name. Like any deletion, it stops earlier requests from creating a group. */
     static final DeleteGroup DELETE_NONE = new DeleteGroup("\0", 0);
 
+    private static final int LEAVE_MARKS = 64;
+
     private final SortedMap<String, Group> groups = new TreeMap<>();
     /** The lowest fence that each deleted group accepts. These count towards the bucket's quota, and are never dropped. */
     private final SortedMap<String, Long> deleted = new TreeMap<>();
@@ -63,6 +66,12 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     private long revision;
     /** The revision that last deleted any group. */
     private long deletedAt;
+
+    /**
+     * The revision of the last leave, for members by the hash of their ids. It is made at the first leave, and is in no checkpoint,
+     * since a group that is loaded takes no join from before its last change.
+     */
+    private long @Nullable [] leftAt;
 
     /** A deleted group in a checkpoint. */
     record Deleted(String name, long fence) {}
@@ -115,6 +124,15 @@ public final class GroupTable implements Tenant.State<GroupTable> {
 
     long revision() {
         return revision;
+    }
+
+    /** This member has not left after this revision, which may be that of another's leave. */
+    long leftAt(long member) {
+        return leftAt == null ? 0 : leftAt[markOf(member)];
+    }
+
+    private static int markOf(long member) {
+        return Math.floorMod(HashCommon.mix(member), LEAVE_MARKS);
     }
 
     /** The group, or else an empty one such as a change would create. */
@@ -171,6 +189,8 @@ public final class GroupTable implements Tenant.State<GroupTable> {
             group.release(release);
         } else if (change instanceof LeaveGroup leave) {
             group.leave(leave.member());
+            leftAt = leftAt == null ? new long[LEAVE_MARKS] : leftAt;
+            leftAt[markOf(leave.member())] = revision;
         } else if (change instanceof ResetGroup reset) {
             group.reset(reset.position());
         } else if (change instanceof DeleteGroup) {

@@ -314,10 +314,8 @@ final class Members implements RootPart {
         Predicate<Role> isNeededAs = strict ? member::has : member::takes;
         Map<Integer, Member> left = new TreeMap<>(machine.view().members());
         left.remove(member.id());
-        List<Integer> unfit = unfitBrokers()
-                .map(Member::id)
-                .filter(left::containsKey)
-                .toList();
+        List<Integer> unfit =
+                unfitBrokers().map(Member::id).filter(left::containsKey).toList();
         String hint = unfit.isEmpty() ? "" : ". The brokers " + unfit + " have a failed disk, or are still starting";
         if (isNeededAs.test(Role.BROKER) && others(member, Role.BROKER) - unfit.size() <= machine.faults()) {
             throw new Refusal(

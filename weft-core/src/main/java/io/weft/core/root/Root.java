@@ -67,6 +67,7 @@ public final class Root implements Requests, LocalRoot {
     private List<Voter> voters = List.of();
     private @Nullable LeaderTerm leaderTerm;
     private @Nullable FailureDetector failureDetector;
+    private @Nullable AdminLine adminLine;
 
     public Root(Host host, NodeAgent agent) {
         this(host, agent, host.newLoop("root"));
@@ -242,7 +243,7 @@ public final class Root implements Requests, LocalRoot {
         onLeader(
                 ChangeCluster.class,
                 (LeaderTerm leading, ChangeCluster change, Reply<Verdict> reply) ->
-                        leading.submit(ledger.prepare(change), reply::send, reply::fail));
+                        Objects.requireNonNull(adminLine).add(change, reply));
         onCommand(Remove.class, remove -> {
             if (isVoter(consensus, remove.node())) {
                 throw new Refusal(
@@ -317,6 +318,7 @@ public final class Root implements Requests, LocalRoot {
         LeaderTerm leading =
                 new LeaderTerm(loop, consensus, machine, host.metrics().timer("weft.root.commit"));
         leaderTerm = leading;
+        adminLine = new AdminLine(leading, ledger);
         histories.onElected(consensus.era());
         announce(leading, consensus);
         long timeoutNs = settings.get(ClusterSettings.FAILURE_TIMEOUT);

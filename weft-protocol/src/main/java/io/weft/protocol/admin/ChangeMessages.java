@@ -14,8 +14,13 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeMessages {
     private ChangeMessages() {}
 
-    /** {@code id} is random, and the same in every copy. */
-    public record Ticket(long id, long revision) {}
+    /** {@code id} is random, and the same in every copy. It is negative if a node drew it for an old client. */
+    public record Ticket(long id, long revision) {
+        /** Whether its sender, if turned away, comes back with this id and the new revision. */
+        public boolean asksAgain() {
+            return id >= 0;
+        }
+    }
 
     /** An encoded change with its ticket. A node passes on to the root the command that it comes to, in the same way. */
     @Tag(0x6C1A7E01)
@@ -60,9 +65,14 @@ public final class ChangeMessages {
             return new Verdict(fate, revision, new byte[0], null);
         }
 
+        /** If not, the sender asks again. */
+        public boolean isDecided() {
+            return fate == Fate.DECIDED || fate == Fate.REPEATED;
+        }
+
         @Override
         public boolean made() {
-            return (fate == Fate.DECIDED || fate == Fate.REPEATED) && refusal == null;
+            return isDecided() && refusal == null;
         }
 
         @Override
