@@ -6,6 +6,8 @@
 
 **Cause** An admin's trim could pass what the root had summarized. The dead broker's notes became a hole that was trimmed already, and `Contents.latest` ignored the edge from which earliest came.
 
-**Open** Its test is marked as expected to fail.
+**Fix** A trim waits until the root has summarized all that it takes, so no hole can open below it. `Contents.latest` is never below earliest, which also covers a forced trim of a stopped log.
 
 **Test** `TrimLossTest.latestIsNotBelowEarliestAfterACrashThatFollowsATrimOfEverything`.
+
+**Cost** With Kafka topics, an admin's trim at the log's end takes up to about a second longer. Reasoned, not measured.

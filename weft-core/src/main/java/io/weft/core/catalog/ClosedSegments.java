@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,6 +164,17 @@ final class ClosedSegments {
     long lowestMark(Kind kind) {
         LongHeapPriorityQueue heap = byMark[kind.ordinal()];
         return heap.isEmpty() ? Long.MAX_VALUE : mark(heap.firstLong());
+    }
+
+    /** Shows a kind's segments to a test in the order of their marks, and returns those before the first that fails. */
+    LongArrayList oldestWhile(Kind kind, int most, LongPredicate test) {
+        LongHeapPriorityQueue heap = byMark[kind.ordinal()];
+        LongArrayList passed = new LongArrayList();
+        while (passed.size() < most && !heap.isEmpty() && test.test(heap.firstLong())) {
+            passed.add(heap.dequeueLong());
+        }
+        passed.longStream().forEach(heap::enqueue);
+        return passed;
     }
 
     void removeBelow(Kind kind, long mark) {

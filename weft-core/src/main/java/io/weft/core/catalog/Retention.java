@@ -15,6 +15,7 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,8 +28,8 @@ import java.util.function.BooleanSupplier;
  * of day: the log has its own clock, which each leader advances by its monotonic clock. It stands still while there is
  * no leader or no {@code retention.time}, so a message may be trimmed late but never early. Both limits are the cluster's settings, and no node's.
  *
- * <p>If trims are prepared, the leader carries them out once they are {@link #due}, and the above happens only to those that are
- * 30 s or an eighth of the size late.
+ * <p>If trims are prepared, only the leader carries them out, once they are {@link #due}. Before format 3 the above still happens
+ * to those that are 30 s or an eighth of the size late.
  */
 public final class Retention {
     static final String BY_ADMIN = "an admin's request";
@@ -39,7 +40,7 @@ public final class Retention {
     /** One command deletes no more segments than this, so that epochs are not held up. The next one goes on. */
     private static final int MAX_TRIMMED_AT_ONCE = 2048;
 
-    /** How late a trim by time may be while it is prepared. */
+    /** How late a trim by time may be while it is prepared, before format 3. */
     public static final long GRACE_MS = 30_000;
 
     private static final int GRACE_SHARE_OF_BYTES = 8;
@@ -86,9 +87,42 @@ public final class Retention {
 
     /** Where the log should begin next. It is above the trim point only if a limit has been passed. */
     public long due() {
-        boolean tooLarge =
-                root.view().members().keySet().stream().anyMatch(node -> closed.batchBytesOn(node) > limitOf(node));
-        return Math.max(dueByTime(), tooLarge ? closed.lowestMark(Kind.BATCHES) + 1 : 0);
+        return Math.max(dueByTime(), dueBySize());
+    }
+
+    /** How far one command can trim towards a position. */
+    public long reach(long position) {
+        LongList oldest = closed.oldestWhile(
+                Kind.BATCHES,
+                MAX_TRIMMED_AT_ONCE,
+                segment -> closed.get(segment).mark() < position);
+        return oldest.size() < MAX_TRIMMED_AT_ONCE ? position : endOf(oldest);
+    }
+
+    private long endOf(LongList segments) {
+        return segments.longStream()
+                .map(segment -> closed.get(segment).mark() + 1)
+                .max()
+                .orElse(0);
+    }
+
+    private long dueBySize() {
+        Map<Integer, Long> excess = new TreeMap<>();
+        root.view().members().keySet().forEach(node -> excess.put(node, closed.batchBytesOn(node) - limitOf(node)));
+        excess.values().removeIf(bytes -> bytes <= 0);
+        return endOf(closed.oldestWhile(Kind.BATCHES, root.view().hasFormat(3) ? MAX_TRIMMED_AT_ONCE : 1, segment -> {
+            boolean needed = !excess.isEmpty();
+            long length = closed.get(segment).length();
+            closed.holdersInFull(segment).stream()
+                    .filter(holder -> !holder.uncounted())
+                    .forEach(holder -> excess.computeIfPresent(
+                            holder.node(), (node, bytes) -> bytes > length ? bytes - length : null));
+            return needed;
+        }));
+    }
+
+    private boolean isLeftToLeader() {
+        return prepared.getAsBoolean() && root.view().hasFormat(3);
     }
 
     /** From a command: trims to a position that was due, unless a setting has changed since. */
@@ -166,7 +200,8 @@ public final class Retention {
 
     private boolean isOverLimit(int node) {
         long limit = limitOf(node);
-        return closed.batchBytesOn(node) - limit > (prepared.getAsBoolean() ? limit / GRACE_SHARE_OF_BYTES : 0);
+        return !isLeftToLeader()
+                && closed.batchBytesOn(node) - limit > (prepared.getAsBoolean() ? limit / GRACE_SHARE_OF_BYTES : 0);
     }
 
     long limitOf(int node) {
@@ -252,6 +287,12 @@ public final class Retention {
         TimeMark last = marks.peekLast();
         if (last == null || (command.end > last.end && clockMs - last.clockMs >= retentionMs / MARKS)) {
             marks.add(new TimeMark(clockMs, command.end));
+        }
+        if (isLeftToLeader()) {
+            // Of those that are due only the last matters, however long the trim waits.
+            long due = dueByTime();
+            marks.removeIf(mark -> mark.end < due);
+            return new Done();
         }
         while (!marks.isEmpty()
                 && clockMs - marks.getFirst().clockMs > retentionMs + (prepared.getAsBoolean() ? GRACE_MS : 0)

@@ -13,13 +13,10 @@ import io.weft.core.cluster.Upgrade;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.summary.TallyMessages.AskTally;
-import io.weft.core.summary.TallyMessages.CheckSummarized;
 import io.weft.core.summary.TallyMessages.NamedEdge;
 import io.weft.core.summary.TallyMessages.Tallied;
-import io.weft.core.summary.TallyMessages.TrimAtEdges;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
-import io.weft.protocol.front.Status;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
@@ -112,47 +109,20 @@ public final class SummaryService {
     /** Has the node take Kafka's partitions and an admin's trims, and first note which records Kafka's partitions lose by them. */
     public void addFrontRoutes(FrontRoutes front) {
         front.onChange(SetPartitions.class, new PartitionSetter());
-        front.onChange(Trim.class, (Cluster cluster, Trim request, PendingChange<Trimmed> change) -> {
-            if (cluster.view().upgraded()) {
-                trimWhenSummarized(front, cluster, request.position(), change);
-            } else {
-                change.submit(request);
-            }
-        });
-    }
-
-    /** A log that is stopped or full cannot wait, since a trim may be its way out. */
-    private void trimWhenSummarized(FrontRoutes front, Cluster cluster, long position, PendingChange<Trimmed> change) {
-        Runnable trim = () -> findEdges(
-                position, front.loop(), edges -> change.submit(new TrimAtEdges(position, true, edges)), change::fail);
-        Consumer<Status.Report> unlessReady = status -> {
-            if (status.ready()) {
-                change.fail(
-                        new Failure(
-                                Failure.Code.UNAVAILABLE,
-                                "the log is still being read to learn what Kafka's partitions would lose, as after an upgrade or a failure: trim again later"));
-            } else {
-                trim.run();
-            }
-        };
-        cluster.askRoot(
-                new CheckSummarized(position),
-                summarized -> {
-                    if (summarized.all()) {
-                        trim.run();
-                    } else {
-                        front.askStatus(unlessReady);
-                    }
-                },
-                change::fail);
+        front.onChange(
+                Trim.class,
+                (Cluster cluster, Trim request, PendingChange<Trimmed> change) ->
+                        new AdminTrim(this, front, cluster, change).start(request));
     }
 
     /** From any loop. Reads what a trim would leave in doubt, and answers on the given loop. */
-    void findEdges(long position, Loop on, Consumer<List<NamedEdge>> onFound, Consumer<Failure> onFailure) {
+    void findEdges(
+            long position, boolean patient, Loop on, Consumer<List<NamedEdge>> onFound, Consumer<Failure> onFailure) {
         execute(reader -> EdgeScan.start(
                 joined().cluster,
                 reader,
                 position,
+                patient,
                 edges -> on.execute(() -> onFound.accept(edges)),
                 failure -> on.execute(() -> onFailure.accept(failure))));
     }

@@ -11,6 +11,7 @@ import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.summary.TallyMessages.AddSummary;
 import io.weft.core.summary.TallyMessages.AskDoubts;
+import io.weft.core.summary.TallyMessages.AskNextTrim;
 import io.weft.core.summary.TallyMessages.AskRoomForPartitions;
 import io.weft.core.summary.TallyMessages.AskStoredSummary;
 import io.weft.core.summary.TallyMessages.AskStoredTotals;
@@ -18,12 +19,14 @@ import io.weft.core.summary.TallyMessages.CheckSummarized;
 import io.weft.core.summary.TallyMessages.Doubts;
 import io.weft.core.summary.TallyMessages.FillSummary;
 import io.weft.core.summary.TallyMessages.NamedTrack;
+import io.weft.core.summary.TallyMessages.NextTrim;
 import io.weft.core.summary.TallyMessages.PartitionTopics;
 import io.weft.core.summary.TallyMessages.RoomForPartitions;
 import io.weft.core.summary.TallyMessages.StoredSummary;
 import io.weft.core.summary.TallyMessages.StoredTotals;
 import io.weft.core.summary.TallyMessages.Summarized;
 import io.weft.core.summary.TallyMessages.TrimAtEdges;
+import io.weft.core.summary.TallyMessages.TrimIfKnown;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.front.Buckets;
@@ -114,6 +117,8 @@ public final class SummaryTable implements RootPart {
         requests.command(FillSummary.class, this::fill);
         requests.command(PartitionTopics.class, this::partition);
         requests.command(TrimAtEdges.class, this::trim);
+        requests.command(TrimIfKnown.class, this::trimIfKnown);
+        requests.query(AskNextTrim.class, this::nextTrim);
         requests.query(AskRoomForPartitions.class, this::room);
         requests.query(CheckSummarized.class, this::checkSummarized);
         requests.query(AskDoubts.class, this::doubts);
@@ -395,34 +400,65 @@ public final class SummaryTable implements RootPart {
         return topic;
     }
 
-    /** What lies past {@code covered} is recent, and the first thing that an {@link EdgeScan} reads. */
+    /** For nodes that have yet to see format 3. */
     private Summarized checkSummarized(CheckSummarized query) {
-        long position = query.position();
-        return new Summarized(!hasKafkaTopics()
-                || position <= root.view().start()
-                || position > root.end()
-                || isWholeBelow(Math.min(position, covered)));
+        return new Summarized(isSummarized(query.position()));
+    }
+
+    private NextTrim nextTrim(AskNextTrim query) {
+        long position = query.position() > root.end() ? query.position() : retention.reach(query.position());
+        return new NextTrim(position, isSummarized(position));
+    }
+
+    private boolean isSummarized(long position) {
+        return !hasKafkaTopics() || !movesStart(position) || isWholeBelow(position);
+    }
+
+    private boolean movesStart(long position) {
+        return root.view().start() < position && position <= root.end();
     }
 
     private Doubts doubts(AskDoubts query) {
-        long start = root.view().start();
-        long to = query.position();
-        return EdgeScan.doubts(
-                start < to && to <= root.end() ? topics : Map.of(),
-                start,
-                to,
-                topic -> to > covered ? to : topic.blindEnd(to, holes));
+        return lossesUpTo(query.position()).doubts();
+    }
+
+    private TrimLosses lossesUpTo(long position) {
+        return new TrimLosses(
+                movesStart(position) ? topics : Map.of(),
+                holes,
+                covered,
+                root.view().start(),
+                position);
+    }
+
+    private Trimmed trimIfKnown(TrimIfKnown command) {
+        long position = command.position();
+        TrimLosses.Outcome outcome = lossesUpTo(position).outcome(command.edges());
+        if (!outcome.known() || (movesStart(position) && retention.reach(position) < position)) {
+            return new Trimmed(root.view().start());
+        }
+        Trimmed trimmed = moveStart(position, command.byAdmin());
+        if (trimmed.start() == position) {
+            outcome.store();
+        }
+        return trimmed;
     }
 
     private Trimmed trim(TrimAtEdges command) {
         long before = root.view().start();
-        Trimmed trimmed = command.byAdmin()
-                ? retention.trim(new Trim(command.position()))
-                : retention.trimDue(command.position());
-        if (root.view().start() > before) {
+        Trimmed trimmed = moveStart(command.position(), command.byAdmin());
+        if (trimmed.start() > before && root.view().hasFormat(3)) {
+            new TrimLosses(topics, holes, covered, before, trimmed.start())
+                    .outcome(command.edges())
+                    .store();
+        } else if (trimmed.start() > before) {
             command.edges().forEach(named -> find(named.topic()).setEdge(named.edge()));
         }
         return trimmed;
+    }
+
+    private Trimmed moveStart(long position, boolean byAdmin) {
+        return byAdmin ? retention.trim(new Trim(position)) : retention.trimDue(position);
     }
 
     private StoredTotals totals() {

@@ -68,7 +68,19 @@ final class TallyMessages {
 
     record Summarized(boolean all) {}
 
-    /** Trims the log, and in the same step notes what each partition has lost. */
+    /** Asks how far one command can trim towards a position. */
+    @Tag(0x71C4E2A9)
+    record AskNextTrim(long position) implements Request<NextTrim> {}
+
+    /** {@code summarized} says whether the summaries have all that it would take from Kafka's topics. */
+    record NextTrim(long position, boolean summarized) {}
+
+    /** Like {@link TrimAtEdges}, but it does nothing unless the edges and the tracks together show what each partition loses. */
+    @Tag(0x2E9B57D3)
+    record TrimIfKnown(long position, boolean byAdmin, List<NamedEdge> edges)
+            implements Request<Trimmed>, Upgrade.Format3 {}
+
+    /** Trims the log, and in the same step notes what each partition has lost, as far as that is known. */
     @Tag(0x5C19E7B3)
     record TrimAtEdges(long position, boolean byAdmin, List<NamedEdge> edges)
             implements Request<Trimmed>, Upgrade.Required {}

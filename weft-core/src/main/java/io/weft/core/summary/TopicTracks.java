@@ -2,6 +2,7 @@ package io.weft.core.summary;
 
 import static io.weft.core.summary.TallyMessages.WHOLE_TOPIC;
 
+import io.weft.protocol.summary.Contents;
 import io.weft.protocol.summary.SummaryMessages.Edge;
 import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import io.weft.protocol.summary.Track;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What the root keeps of one topic: a track of all its messages, and one for each partition once those have been set. */
@@ -74,7 +76,7 @@ final class TopicTracks {
         return partition == WHOLE_TOPIC ? whole : partitions.get(partition);
     }
 
-    /** Takes what has been read below a coming trim point. Where that shows no message, the last edge may go on from it. */
+    /** Before format 3: takes what has been read below a coming trim point. Where that shows no message, the last edge may go on from it. */
     void setEdge(Edge read) {
         long[] ends = read.ends().clone();
         boolean joins = edge.ends().length == ends.length
@@ -95,9 +97,21 @@ final class TopicTracks {
 
     /** Where its messages have not been sorted into that many partitions, they may be in any. */
     TopicSummary summary(int count, long start, long blindEnd, TrackBuilder unknown) {
+        return summary(count, start, blindEnd, unknown, edge);
+    }
+
+    /** What its partitions have lost if the log begins at a position. */
+    List<Contents> losses(long start, long blindEnd, Edge known) {
+        TopicSummary summary = summary(partitionCount(), start, blindEnd, new TrackBuilder(), known);
+        return IntStream.range(0, partitionCount())
+                .mapToObj(partition -> Contents.of(start, start, summary, partition))
+                .toList();
+    }
+
+    private TopicSummary summary(int count, long start, long blindEnd, TrackBuilder unknown, Edge known) {
         int set = partitioning == 0 ? 0 : partitionCount();
         if (count == 1) {
-            return new TopicSummary(List.of(whole.build()), unknown.build(), blindEnd, edge, set);
+            return new TopicSummary(List.of(whole.build()), unknown.build(), blindEnd, known, set);
         }
         boolean sorted = count == partitions.size();
         long end = sorted ? unsortedEnd : Long.MAX_VALUE;
@@ -111,7 +125,7 @@ final class TopicTracks {
                 sorted ? partitionTracks() : Collections.nCopies(count, Track.EMPTY),
                 unknown.build(),
                 Math.max(blindEnd, whole.endBelow(Math.min(start, end))),
-                edge,
+                known,
                 set);
     }
 

@@ -4,14 +4,17 @@ import io.weft.core.catalog.Retention;
 import io.weft.core.cluster.Shortage;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
-import io.weft.core.summary.TallyMessages.NamedEdge;
 import io.weft.core.summary.TallyMessages.TrimAtEdges;
+import io.weft.core.summary.TallyMessages.TrimIfKnown;
+import io.weft.protocol.admin.AdminMessages.Trimmed;
+import io.weft.protocol.wire.Request;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Carries out retention's trims while this node leads a cluster with Kafka topics, once it is known what each partition will
- * lose: the summaries are whole up to there, and the edge has been read. It waits for neither if the brokers are out of room.
+ * lose: the summaries are whole up to there, and the edge has been read. Before format 3 it waits for 30 s at most,
+ * and not at all if the brokers are out of room.
  */
 final class TrimPreparer {
     private static final long TICK_NS = 50_000_000;
@@ -24,6 +27,9 @@ final class TrimPreparer {
 
     /** When it last had no reason to wait for the summaries. */
     private long wholeNs;
+
+    /** Where it last tried to trim. It keeps to that, since a new position would bring new doubts. */
+    private long aim;
 
     private boolean trimming;
 
@@ -55,21 +61,45 @@ final class TrimPreparer {
         boolean whole = !isDue || summaries.isWholeBelow(due);
         wholeNs = whole ? nowNs : wholeNs;
         boolean late = nowNs - wholeNs > TimeUnit.MILLISECONDS.toNanos(Retention.GRACE_MS);
-        if (isDue && (late || Shortage.isIn(root.view()))) {
+        if (isDue && root.view().hasFormat(3)) {
+            trimOnceKnown(due);
+        } else if (isDue && (late || Shortage.isIn(root.view()))) {
             trimming = true;
-            trim(due, List.of());
+            submit(new TrimAtEdges(due, false, List.of()));
         } else if (isDue && whole) {
             trimming = true;
-            service.findEdges(due, leadership.loop(), edges -> trim(due, edges), failure -> trimming = false);
+            service.findEdges(
+                    due,
+                    false,
+                    leadership.loop(),
+                    edges -> submit(new TrimAtEdges(due, false, edges)),
+                    failure -> trimming = false);
         }
     }
 
-    private void trim(long position, List<NamedEdge> edges) {
+    private void trimOnceKnown(long due) {
+        long position = retention.reach(aim > root.view().start() ? Math.min(aim, due) : due);
+        aim = position;
+        if (summaries.isWholeBelow(position)) {
+            trimming = true;
+            service.findEdges(
+                    position,
+                    true,
+                    leadership.loop(),
+                    edges -> submit(new TrimIfKnown(position, false, edges)),
+                    failure -> trimming = false);
+        }
+    }
+
+    private void submit(Request<Trimmed> trim) {
+        long before = root.view().start();
         leadership.submit(
-                new TrimAtEdges(position, false, edges),
+                trim,
                 trimmed -> {
                     trimming = false;
-                    step();
+                    if (trimmed.start() > before) {
+                        step();
+                    }
                 },
                 failure -> trimming = false);
     }

@@ -28,16 +28,17 @@ public record Contents(long start, long end, Track known, Track unknown, long ea
             endOfLoss = start;
         }
         Edge edge = topic.edge();
-        if (edge.ends().length == topic.partitions().size() && edge.ends()[partition] <= start && start <= edge.to()) {
-            endOfLoss = Math.min(endOfLoss, edge.ends()[partition]);
-            earliest = edge.ends()[partition] > edge.from() ? endOfLoss : Math.min(earliest, endOfLoss);
+        if (edge.ends().length == topic.partitions().size() && edge.ends()[partition] <= start) {
+            long noted = edge.ends()[partition];
+            earliest = noted == edge.from() ? earliest : Math.max(earliest, noted);
+            endOfLoss = start <= edge.to() ? Math.min(endOfLoss, Math.max(noted, edge.from())) : endOfLoss;
         }
-        return new Contents(start, end, known, topic.unknown(), earliest, endOfLoss);
+        return new Contents(start, end, known, topic.unknown(), earliest, Math.max(earliest, endOfLoss));
     }
 
     /** One past its last message, or 0. Unless {@link #isLatestExact}, it may be higher. */
     public long latest() {
-        return Math.max(known.end(), unknown.end());
+        return Math.max(earliest, Math.max(known.end(), unknown.end()));
     }
 
     public boolean isLatestExact() {

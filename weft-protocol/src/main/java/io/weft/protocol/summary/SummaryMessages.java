@@ -75,9 +75,10 @@ public final class SummaryMessages {
     public record TopicSummary(List<Track> partitions, Track unknown, long blindEnd, Edge edge, int partitionsSet) {}
 
     /**
-     * What was read of a topic just before a trim at {@code to}.
+     * What a topic's partitions lose by a trim at {@code to}. It is known for certain from {@code from} on.
      *
-     * @param ends for each partition, one past its last message in the range, or {@code from} if it has none there
+     * @param ends for each partition, one past its last message in that range. If it has none there: {@code from}, or a lower
+     *     number, below which a reader has surely lost a message
      */
     public record Edge(long from, long to, long[] ends) {
         public static final Edge NONE = new Edge(0, 0, new long[0]);

@@ -18,7 +18,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After any trim, each Kafka partition's earliest offset is one past the last record that it lost, and stays there. */
 class TrimLossTest {
@@ -33,7 +32,6 @@ class TrimLossTest {
     private record Sent(String topic, int partition) {}
 
     @Test
-    @ExpectedToFail("kafka-latest-below-earliest")
     void latestIsNotBelowEarliestAfterACrashThatFollowsATrimOfEverything() {
         start(List.of(ORDERS));
         for (int victim = 1; victim <= 3; victim++) {
@@ -48,7 +46,6 @@ class TrimLossTest {
     }
 
     @Test
-    @ExpectedToFail("kafka-trim-forgotten-later")
     void earliestStaysWhenTheRunThatATrimCutIsJoinedWithLaterOnes() {
         Partitioned wide = new Partitioned("wide", 4096);
         start(List.of(ORDERS, wide));
@@ -64,7 +61,6 @@ class TrimLossTest {
     }
 
     @Test
-    @ExpectedToFail("kleads-lowered-retention-skips-untold")
     void aRetentionTimeThatIsLoweredFarLeavesNoDoubt() {
         start(List.of(ORDERS, new Partitioned("wide", 4096)));
         cluster.await(weft.admin().changeSettings(Map.of("retention.time", "160s")));
@@ -79,7 +75,6 @@ class TrimLossTest {
     }
 
     @Test
-    @ExpectedToFail("kafka-trim-untold-many-partitions")
     void aTrimLeavesNoDoubtInAnyOfVeryManyPartitions() {
         List<Partitioned> topics = IntStream.range(0, 9)
                 .mapToObj(i -> new Partitioned("wide" + i, 4096))
@@ -91,6 +86,51 @@ class TrimLossTest {
         cluster.world().run(Duration.ofSeconds(1));
         cluster.await(weft.admin().trim(1234));
         topics.forEach(this::assertBoundsAreExact);
+    }
+
+    @Test
+    void aRetentionSizeThatIsLoweredFarLeavesNoDoubt() {
+        start(List.of(ORDERS, new Partitioned("wide", 4096)));
+        for (int round = 0; round < 40; round++) {
+            publishMixed(ORDERS, 2000);
+        }
+        cluster.await(weft.admin().changeSettings(Map.of("retention.bytes", "256KiB")));
+        for (int round = 0; round < 20; round++) {
+            cluster.world().run(Duration.ofMillis(100));
+            assertBoundsAreExact(ORDERS);
+        }
+        assertThat(summarize(ORDERS).start()).isPositive();
+    }
+
+    @Test
+    void laterTrimsThatTakeNothingOfAPartitionKeepItsBounds() {
+        Partitioned wide = new Partitioned("wide", 4096);
+        start(List.of(ORDERS, wide));
+        for (int round = 0; round < 8; round++) {
+            publishMixed(round % 4 == 0 ? ORDERS : wide, 1000);
+        }
+        for (long position = 333; position < log.lastKey(); position += 777) {
+            cluster.await(weft.admin().trim(position));
+            publishMixed(ORDERS, 200);
+            assertBoundsAreExact(ORDERS);
+            assertBoundsAreExact(wide);
+        }
+    }
+
+    @Test
+    void retentionTrimsFullDisksAndLeavesNoDoubt() {
+        cluster.set("disk.reserved.bytes", "4MiB");
+        start(List.of(ORDERS, new Partitioned("wide", 4096)));
+        for (int round = 0; round < 40; round++) {
+            publishMixed(ORDERS, 2000);
+        }
+        cluster.machines()
+                .forEach(machine -> machine.disk().setCapacity(machine.disk().usedBytes() + (1 << 20)));
+        cluster.awaitStatus("the disks are full", report -> !report.ready());
+        cluster.await(weft.admin().changeSettings(Map.of("retention.time", "1s")));
+        cluster.world().run(Duration.ofSeconds(5));
+        assertThat(summarize(ORDERS).start()).isEqualTo(log.size());
+        assertBoundsAreExact(ORDERS);
     }
 
     private void start(List<Partitioned> topics) {

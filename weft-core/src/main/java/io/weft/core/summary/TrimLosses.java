@@ -1,0 +1,101 @@
+package io.weft.core.summary;
+
+import io.weft.core.summary.TallyMessages.Doubts;
+import io.weft.core.summary.TallyMessages.NamedEdge;
+import io.weft.protocol.summary.Contents;
+import io.weft.protocol.summary.SummaryMessages.Edge;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * Works out on the root what Kafka's partitions lose when the log's start moves from {@code start} to {@code to}. Tracks grow
+ * coarser with time, so every trim writes each partition's loss down in its topic's {@link Edge}, where it only rises.
+ */
+record TrimLosses(Map<String, TopicTracks> topics, Holes holes, long covered, long start, long to) {
+    /** The edges of all Kafka topics after the trim. {@code known} says that it takes nothing of which they leave a doubt. */
+    record Outcome(Map<TopicTracks, Edge> edges, boolean known) {
+        void store() {
+            edges.forEach((topic, edge) -> topic.edge = edge);
+        }
+    }
+
+    /** What must be read from the log first. */
+    Doubts doubts() {
+        long from = to;
+        List<Partitioned> doubted = new ArrayList<>();
+        for (Map.Entry<String, TopicTracks> entry : topics.entrySet()) {
+            TopicTracks topic = entry.getValue();
+            if (topic.partitioning > 0 && !isUntouched(topic)) {
+                OptionalLong lowest = losses(topic, to, topic.edge).stream()
+                        .filter(this::isInDoubt)
+                        .mapToLong(after -> after.earliest() - 1)
+                        .min();
+                if (lowest.isPresent()) {
+                    doubted.add(new Partitioned(entry.getKey(), topic.partitionCount()));
+                    from = Math.max(start, Math.min(from, lowest.getAsLong()));
+                }
+            }
+        }
+        return new Doubts(from, doubted);
+    }
+
+    /** It changes nothing. */
+    Outcome outcome(List<NamedEdge> read) {
+        Map<String, Edge> readOf = new HashMap<>();
+        read.forEach(named -> readOf.put(named.topic(), named.edge()));
+        Map<TopicTracks, Edge> edges = new HashMap<>();
+        boolean known = true;
+        for (Map.Entry<String, TopicTracks> entry : topics.entrySet()) {
+            TopicTracks topic = entry.getValue();
+            if (isUntouched(topic)) {
+                edges.put(topic, new Edge(topic.edge.from(), to, topic.edge.ends()));
+            } else if (topic.partitioning > 0) {
+                List<Contents> after = losses(topic, to, readOf.getOrDefault(entry.getKey(), topic.edge));
+                known &= after.stream().noneMatch(this::isInDoubt);
+                edges.put(topic, edge(losses(topic, start, topic.edge), after));
+            }
+        }
+        return new Outcome(edges, known);
+    }
+
+    private Edge edge(List<Contents> before, List<Contents> after) {
+        long[] ends = new long[after.size()];
+        long endOfDoubt = 0;
+        for (int partition = 0; partition < ends.length; partition++) {
+            Contents was = before.get(partition);
+            Contents now = after.get(partition);
+            ends[partition] = Math.max(was.earliest(), now.earliest());
+            long endOfLoss = now.endOfLoss() > start ? now.endOfLoss() : Math.min(was.endOfLoss(), now.endOfLoss());
+            endOfDoubt = Math.max(endOfDoubt, ends[partition] < endOfLoss ? endOfLoss : 0);
+        }
+        // An end that equals an edge's "from" would say that nothing was found, so "from" steps past those.
+        for (long end : Arrays.stream(ends).filter(end -> end > 0).sorted().toArray()) {
+            endOfDoubt += end == endOfDoubt ? 1 : 0;
+        }
+        return new Edge(endOfDoubt, to, ends);
+    }
+
+    /** Whether its edge is up to date, and the trim surely takes none of its messages. */
+    private boolean isUntouched(TopicTracks topic) {
+        return topic.edge.to() == start
+                && topic.edge.ends().length == topic.partitionCount()
+                && Math.max(topic.whole.endBelow(to), blindEnd(topic, to)) <= start;
+    }
+
+    private boolean isInDoubt(Contents after) {
+        return Math.max(start, after.earliest()) < after.endOfLoss();
+    }
+
+    private List<Contents> losses(TopicTracks topic, long position, Edge known) {
+        return topic.losses(position, blindEnd(topic, position), known);
+    }
+
+    private long blindEnd(TopicTracks topic, long position) {
+        return position > covered ? position : topic.blindEnd(position, holes);
+    }
+}
