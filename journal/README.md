@@ -103,6 +103,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 | Id | What happened |
 | --- | --- |
+| [audit-excuses-untold-trims](audit-excuses-untold-trims.md) | The audit excuses most untold trims, and a test lost its assertion for deleted topics |
 | [clients-kafka-key-split-between-members](clients-kafka-key-split-between-members.md) | One key from a librdkafka producer goes to two members of a key-sharing group |
 | [clients-kafka-producers-use-up-names](clients-kafka-producers-use-up-names.md) | Kafka producers that have gone use up the names that new ones and Weft's own publishers need |
 | [clients-kafkajs-send-loses-records](clients-kafkajs-send-loses-records.md) | kafkajs loses records of a successful send() when a listener dies |
@@ -110,14 +111,19 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` can still pass messages that were not handled |
 | [core-slow-link-publisher-loses-message](core-slow-link-publisher-loses-message.md) | A publisher on a thin link resends until its message is lost |
 | [deletion-races](deletion-races.md) | A record can arrive while its Kafka topic is deleted, and a topic beyond topics.max can take a message |
+| [drain-counts-full-disk](drain-counts-full-disk.md) | A drain counts a broker whose disk is full |
+| [kleads-deleted-topic-skips-untold](kleads-deleted-topic-skips-untold.md) | After a topic is deleted and made again, a Kafka consumer passes its unread, trimmed records untold |
 | [kleads-held-request-lands-after-later-record](kleads-held-request-lands-after-later-record.md) | Without idempotence, a request that the network held lands after a later record |
+| [kleads-trimmed-before-kafka-skips-untold](kleads-trimmed-before-kafka-skips-untold.md) | Records that were trimmed before Kafka's clients used their topic are passed untold |
 | [kleads-wide-group-cannot-commit](kleads-wide-group-cannot-commit.md) | A Kafka consumer of 9,000 partitions cannot commit |
 | [large-cluster-does-not-form](large-cluster-does-not-form.md) | Connections between nodes have no bound, and clusters of 725 and 890 nodes did not form |
 | [last-block-rewritten](last-block-rewritten.md) | If more than f disks garble a torn block in one power cut, acknowledged messages in it are lost |
 | [leaders-churn-when-starved](leaders-churn-when-starved.md) | When all voters are short of processors, the lead keeps changing |
 | [leads-kafka-names-deletable](leads-kafka-names-deletable.md) | The names of Kafka's idempotent producers can be deleted, and a retry is then stored twice |
 | [ops-upgrade-leaves-no-retention](ops-upgrade-leaves-no-retention.md) | If a member is down when an upgrade from 0.1 ends, the cluster has no settings, and nothing is trimmed by time |
+| [readers-topic-totals-miss-holes](readers-topic-totals-miss-holes.md) | After a broker is killed, a topic's total can be too low |
 | [tests-asking-less](tests-asking-less.md) | Some tests were changed or left out after they failed |
+| [untold-trims-elsewhere](untold-trims-elsewhere.md) | Kafka consumers pass trimmed records untold after a trim of a stopped or full log, and in two more cases |
 
 ### Not reproduced
 
@@ -144,6 +150,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [admin-too-few-seeds](admin-too-few-seeds.md) | Fewer than 2f+1 seeds were accepted, and acknowledged messages were then lost within f |
 | [audit-repair-starves](audit-repair-starves.md) | On a starved machine repair crawled, so f was not restored |
 | [backup-kafka-producer-not-fenced-by-second-restore](backup-kafka-producer-not-fenced-by-second-restore.md) | An idempotent Kafka producer carried on after the restore of a backup of an earlier history |
+| [backup-lag-counts-given-up-messages](backup-lag-counts-given-up-messages.md) | After a recovery, a group's lag counted the messages that were given up, and was called exact |
 | [backup-recovery-plan-from-a-stale-spare](backup-recovery-plan-from-a-stale-spare.md) | A recovery's plan came from the old log of a node that was no longer a voter |
 | [backup-repeated-backup-keeps-damage](backup-repeated-backup-keeps-damage.md) | A repeated backup succeeded over a damaged file, and could not be restored |
 | [backup-restore-from-two-runs-splits-the-log](backup-restore-from-two-runs-splits-the-log.md) | Voters that were restored from two runs of one backup formed one cluster with two logs |
@@ -161,17 +168,24 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [core-reshard-locks-everyone-out](core-reshard-locks-everyone-out.md) | `weft admin reshard 256` shut every client out of a small cluster, and could not be undone |
 | [core-slow-link-reader-never-passes-batch](core-slow-link-reader-never-passes-batch.md) | A reader on a thin link never got past one large batch |
 | [core-slow-link-repair-never-ends](core-slow-link-repair-never-ends.md) | Repair of a large batch over a slow link began again for ever |
+| [drain-counts-dead-disk](drain-counts-dead-disk.md) | A drain counted a broker whose disk had failed, and stopped all publishing |
+| [far-client-starved](far-client-starved.md) | A client that was further away could never join a busy group, or make an admin's change |
 | [feed-heartbeats-pass-their-bound](feed-heartbeats-pass-their-bound.md) | A filtered reader on 256 relays got more frames than its test allows |
 | [fixes-without-tests](fixes-without-tests.md) | Three fixes had no test |
 | [kafka-acks0-lost-long-after-move](kafka-acks0-lost-long-after-move.md) | With acks=0, records for the right leader were dropped at any time after their partition had moved |
 | [kafka-late-commit-undoes-rewind](kafka-late-commit-undoes-rewind.md) | A late commit undid a member's rewind and its later commit |
 | [kafka-late-delete-erases-offsets](kafka-late-delete-erases-offsets.md) | A listener that woke carried out an old DeleteGroups, and erased offsets that were committed since |
+| [kafka-latest-below-earliest](kafka-latest-below-earliest.md) | After a trim and a crash, a partition's latest offset was below its earliest |
 | [kafka-librdkafka-fatal-after-pause](kafka-librdkafka-fatal-after-pause.md) | One paused node ended librdkafka's idempotent producers |
 | [kafka-librdkafka-fatal-unknown-producer](kafka-librdkafka-fatal-unknown-producer.md) | A failed listener and a refused first batch ended librdkafka's idempotent producer |
+| [kafka-reset-to-earliest-goes-to-end](kafka-reset-to-earliest-goes-to-end.md) | kafkajs's reset to the earliest offset sent a group to the end of the topic |
 | [kafka-static-member-fenced](kafka-static-member-fenced.md) | A static member was fenced when its coordinator failed, though it had no rival |
+| [kafka-trim-forgotten-later](kafka-trim-forgotten-later.md) | A partition's earliest offset fell after a trim, and consumers passed trimmed records untold |
+| [kafka-trim-untold-many-partitions](kafka-trim-untold-many-partitions.md) | Above 32,768 partitions, a trim left some topics' consumers untold |
 | [kleads-describe-configs-stops-nodes](kleads-describe-configs-stops-nodes.md) | One Kafka request of legal size stopped the node that got it |
 | [kleads-header-name-changed](kleads-header-name-changed.md) | A header's name that was not UTF-8 was acknowledged and stored changed |
 | [kleads-lowered-expiry-ends-idle-publisher](kleads-lowered-expiry-ends-idle-publisher.md) | Lowering publisher.expiry ended an idle publisher as "unknown" |
+| [kleads-lowered-retention-skips-untold](kleads-lowered-retention-skips-untold.md) | Lowering retention.time made Kafka consumers pass trimmed records untold |
 | [kleads-raised-expiry-drops-offsets-early](kleads-raised-expiry-drops-offsets-early.md) | After `kafka.group.expiry` was raised, an idle group lost its offsets early |
 | [late-open-revives-deleted-name](late-open-revives-deleted-name.md) | A late copy of an open brought a publisher's deleted name back |
 | [late-partitions-reset-summaries](late-partitions-reset-summaries.md) | A late `SetPartitions` gave a Kafka topic that had been created again the summaries of its old partitions |
@@ -255,6 +269,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [storage-reused-address-hangs-readers](storage-reused-address-hangs-readers.md) | When another cluster's node got a dead broker's address, readers hung from then on |
 | [storage-short-outage-leaves-cluster-full](storage-short-outage-leaves-cluster-full.md) | After a short outage, all publishes were refused as full |
 | [storage-trim-frees-nothing-after-start-on-full-disk](storage-trim-frees-nothing-after-start-on-full-disk.md) | A broker that started on a full disk could free nothing |
+| [upgrade-never-repairs](upgrade-never-repairs.md) | A broker that was lost during an upgrade was never repaired, so the upgrade could not end |
 | [writers-move-after-a-loss](writers-move-after-a-loss.md) | Writers left more replicas after a loss than their test allows |
 
 ## Entries by number
