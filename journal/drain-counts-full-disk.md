@@ -1,13 +1,15 @@
-# A drain counts a broker whose disk is full
+# A drain counted a broker whose disk was full
 
 **Found by** an independent test of the fixes, by reading.
 
-**How it showed.** With f = 1, one of three brokers is full. A drain of another is accepted, and publishes are then refused as full.
+**How it showed.** With f = 1, one of three brokers was full. A drain of another was accepted, and publishes were then refused as full. Also, `weft status` and the web page showed a broker whose disk had failed as plain `up`.
 
-**Cause.** The root decides a drain, and only a broker knows whether it has room.
+**Cause.** The root decides a drain, and only a broker knows whether it has room. The status had no place for a failed disk.
 
-**Open.** The node that takes the drain could ask the brokers, as status does. But its refusal would have to use the ticket up at the root, or a late copy could still drain the node. `weft status` names the full broker after the drain, and `weft admin drain N --cancel` undoes it.
+**Fix.** The node that takes a drain asks the other brokers, as status does (`BrokerRoom`). If too few can store, it names those that cannot in the command (`DrainBeside`), and the root counts them as down. So the refusal uses the ticket up, and no late copy drains the node. Before format 3 there are no tickets, and that node refuses by itself.
 
-**Test.** `DrainBesideAFullDiskTest.noDrainStopsThat`, which is expected to fail.
+The status and the page ask the root for the brokers whose copies do not count (`ListUnfitBrokers`), and mark them. It is a request of its own, since older clients read the status's record.
 
-**Cost.** None.
+**Test.** `DrainBesideAFullDiskTest`, and `DrainBesideADeadDiskTest.itIsListedForTheStatusUntilItsDiskWorksAgain`.
+
+**Cost.** A drain takes one more round trip, or 300 ms for each round in which a broker is silent. One new command in format 3. A broker that fills after the drain has begun is still named by the status alone.

@@ -7,6 +7,7 @@ import io.weft.cli.common.ServerOptions;
 import io.weft.core.settings.SharedSetting;
 import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.protocol.admin.SettingsMessages.ListSettings;
+import io.weft.protocol.front.ListUnfitBrokers;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.History;
 import java.io.IOException;
@@ -35,26 +36,32 @@ final class StatusCommand implements Callable<Integer> {
 
     /** {@code history} is empty at a node that has not joined, and {@code survives} is -1 without a leader. */
     private record Shown(
-            @JsonUnwrapped Status.Report report, int survives, String history, Map<String, String> settings) {}
+            @JsonUnwrapped Status.Report report,
+            int survives,
+            String history,
+            Map<String, String> settings,
+            List<Integer> unfitBrokers) {}
 
     @Override
     public Integer call() throws IOException {
         Status.Report report;
         String history;
         List<ClusterSetting> settings;
+        List<Integer> unfit;
         try (Caller caller = server.caller()) {
             report = caller.askAny(server.servers(), new Status(), TIMEOUT);
             history =
                     caller.history().isKnown() ? named(caller.history(), report).toString() : "";
             settings =
                     report.rootLeader() == 0 || caller.history().equals(History.UNNAMED) ? List.of() : settings(caller);
+            unfit = report.rootLeader() == 0 ? List.of() : unfitBrokers(caller);
         }
         if (json) {
             Map<String, String> values = new TreeMap<>();
             settings.forEach(setting -> values.put(setting.key(), setting.value()));
-            Output.json(new Shown(report, report.rootLeader() == 0 ? -1 : report.survives(), history, values));
+            Output.json(new Shown(report, report.rootLeader() == 0 ? -1 : report.survives(), history, values, unfit));
         } else {
-            print(report, history, settings);
+            print(report, history, settings, unfit);
         }
         if (report.rootLeader() == 0) {
             throw new IOException("the root has no leader, so this is only what node " + report.answeredBy()
@@ -77,6 +84,18 @@ final class StatusCommand implements Callable<Integer> {
         }
     }
 
+    private List<Integer> unfitBrokers(Caller caller) {
+        ListUnfitBrokers request = new ListUnfitBrokers();
+        try {
+            return caller.isKnown(request)
+                    ? caller.askAny(server.servers(), request, TIMEOUT).nodes()
+                    : List.of();
+        } catch (IOException e) {
+            System.err.println("weft: the state of the brokers' disks is not known: " + e.getMessage());
+            return List.of();
+        }
+    }
+
     private static void printSettings(List<ClusterSetting> settings) {
         List<ClusterSetting> shown = settings.stream()
                 .filter(setting -> setting.key().startsWith("retention.")
@@ -95,7 +114,8 @@ final class StatusCommand implements Callable<Integer> {
                         + setting.key() + ", which has no effect. See `weft admin settings`"));
     }
 
-    private static void print(Status.Report report, String history, List<ClusterSetting> settings) {
+    private static void print(
+            Status.Report report, String history, List<ClusterSetting> settings, List<Integer> unfit) {
         System.out.println("Cluster " + report.clusterId() + ", f = " + report.faults() + ": "
                 + (report.ready() ? "ready" : "not ready: " + report.waitingFor()));
         if (report.rootLeader() != 0 && report.survives() < report.faults()) {
@@ -126,7 +146,10 @@ final class StatusCommand implements Callable<Integer> {
                 report.nodes().stream()
                         .map(node -> List.of(
                                 node.id(),
-                                state(node),
+                                state(node)
+                                        + (node.up() && unfit.contains(node.id())
+                                                ? ", DISK FAILED or still being checked"
+                                                : ""),
                                 node.address(),
                                 String.join(",", node.roles()),
                                 seat(report, node)))

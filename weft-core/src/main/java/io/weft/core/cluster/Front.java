@@ -1,7 +1,9 @@
 package io.weft.core.cluster;
 
 import io.weft.core.cluster.MemberMessages.AskWaiting;
+import io.weft.core.cluster.MemberMessages.DrainBeside;
 import io.weft.core.host.Host;
+import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.protocol.admin.AdminChange;
 import io.weft.protocol.admin.AdminMessages.Consented;
@@ -14,6 +16,8 @@ import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
 import io.weft.protocol.admin.RecoveryMessages.RootRemains;
 import io.weft.protocol.front.Describe;
+import io.weft.protocol.front.ListUnfitBrokers;
+import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
@@ -67,7 +71,8 @@ public final class Front implements FrontRoutes {
                 (Cluster joined, Describe request, Reply<Describe.Topology> reply) -> reply.send(describe()));
 
         changes.addRoute();
-        forwardAdmin(Drain.class, request -> request);
+        onRequest(ListUnfitBrokers.class, new RequestLimiter<>(4, Front::listUnfit));
+        onChange(Drain.class, this::drain);
         forwardAdmin(Remove.class, request -> request);
         forwardAdmin(Reshard.class, request -> request);
         forwardAdmin(MoveShard.class, request -> request);
@@ -107,6 +112,40 @@ public final class Front implements FrontRoutes {
     @Override
     public <R, Q extends AdminChange<R>> void onChange(Class<Q> type, PendingChange.Handler<Q, R> handler) {
         changes.add(type, handler);
+    }
+
+    private static void listUnfit(Cluster cluster, ListUnfitBrokers request, Reply<UnfitBrokers> reply) {
+        if (cluster.view().hasFormat(3)) {
+            cluster.askRoot(request, reply::send, reply::fail);
+        } else {
+            reply.send(new UnfitBrokers(List.of()));
+        }
+    }
+
+    /** The root decides, so that a refusal uses the ticket up. Before format 3 there are no tickets. */
+    private void drain(Cluster joined, Drain drain, PendingChange<Done> change) {
+        Member member = joined.view().members().get(drain.node());
+        if (!drain.draining() || member == null || !member.has(Role.BROKER)) {
+            change.submit(drain);
+            return;
+        }
+        List<Member> left = joined.view().members().values().stream()
+                .filter(other -> other.id() != member.id())
+                .toList();
+        BrokerRoom.findShortage(loop(), left, host.settings().get(NodeSettings.FAULTS) + 1, barred -> {
+            if (barred.isEmpty()) {
+                change.submit(drain);
+            } else if (joined.view().hasFormat(3)) {
+                change.submit(new DrainBeside(member.id(), List.copyOf(barred.keySet())));
+            } else if (member.draining() && !member.departing()) {
+                change.submit(drain);
+            } else {
+                change.fail(new Failure(
+                        Failure.Code.INVALID,
+                        "without node " + member.id() + " there are too few brokers, since " + barred.keySet()
+                                + " are full or have a failed disk: add a broker first"));
+            }
+        });
     }
 
     /** Clients are steered away from draining nodes for as long as there is another broker. */

@@ -28,6 +28,10 @@ public final class MemberMessages {
     @Tag(0x79CD3414)
     public record Depart(int node, long incarnation) implements Request<Done> {}
 
+    /** An admin's drain, with the other brokers that have just said that they can store nothing. */
+    @Tag(0x4D7A19C2)
+    public record DrainBeside(int node, List<Integer> barred) implements Request<Done>, Upgrade.Format3 {}
+
     /** Ends an incarnation. The leader submits it for a silent node, and a node that stops sends it for itself. */
     @Tag(0xEAA398CE)
     public record DeclareDead(int node, long incarnation) implements Request<Done> {}

@@ -7,24 +7,17 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
 import io.weft.core.segment.StoreMessages;
-import io.weft.core.segment.StoreMessages.AskRoom;
 import io.weft.protocol.front.Status;
-import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.SharedQuestion;
-import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Answers {@link Status}: from the root's leader if it answers, and otherwise from the cached view and from what the
@@ -98,41 +91,16 @@ final class StatusService {
                         .toList())));
     }
 
-    /** Only a broker knows whether it can store. Those that a writer might choose are asked, and more only until enough can. */
     private void addBarredBrokers(Status.Report report, Consumer<Status.Report> onReport) {
         if (!report.ready()) {
             addUnreplayedJournals(report, onReport);
             return;
         }
-        Collection<Member> members = cluster.view().members().values();
-        ReplicaPlacement placement = new ReplicaPlacement(members, report.faults() + 1);
-        List<Member> brokers = Stream.concat(
-                        placement.extend(List.of(), 0, member -> true).stream(),
-                        members.stream().filter(member -> member.takes(Role.BROKER)))
-                .distinct()
-                .toList();
-        askForRoom(placement, brokers, report.faults() + 1, report, onReport);
-    }
-
-    private void askForRoom(
-            ReplicaPlacement placement,
-            List<Member> brokers,
-            int most,
-            Status.Report report,
-            Consumer<Status.Report> onReport) {
-        List<Member> asked = brokers.subList(0, Math.min(brokers.size(), most));
-        findBarred(asked, 0, new AskRoom(), barred -> {
-            List<Member> withRoom = asked.stream()
-                    .filter(broker -> !barred.containsKey(broker.id()))
-                    .toList();
-            if (barred.isEmpty() || placement.isEnough(withRoom)) {
-                onReport.accept(report);
-            } else if (asked.size() == brokers.size()) {
-                onReport.accept(report.notReady(describe(barred)));
-            } else {
-                askForRoom(placement, brokers, 4 * most, report, onReport);
-            }
-        });
+        BrokerRoom.findShortage(
+                cluster.loop(),
+                cluster.view().members().values(),
+                report.faults() + 1,
+                barred -> onReport.accept(barred.isEmpty() ? report : report.notReady(describe(barred))));
     }
 
     /** To the root, a copy whose end is still in a journal is missing. Giving it up would be the wrong advice. */
@@ -145,15 +113,16 @@ final class StatusService {
         List<Member> brokers = cluster.view().members().values().stream()
                 .filter(member -> member.up() && member.has(Role.BROKER))
                 .toList();
-        findBarred(brokers, StoreMessages.SYSTEM_LANE, new StoreMessages.AskReplayed(), barred -> {
-            barred.values().removeIf(failure -> failure.code() != Failure.Code.FULL);
-            onReport.accept(
-                    barred.isEmpty()
-                            ? report
-                            : report.notReady("brokers " + barred.keySet() + " to complete their copies. Node "
-                                    + barred.firstKey() + " says: "
-                                    + barred.values().iterator().next().message()));
-        });
+        BrokerRoom.findBarred(
+                cluster.loop(), brokers, StoreMessages.SYSTEM_LANE, new StoreMessages.AskReplayed(), barred -> {
+                    barred.values().removeIf(failure -> failure.code() != Failure.Code.FULL);
+                    onReport.accept(
+                            barred.isEmpty()
+                                    ? report
+                                    : report.notReady("brokers " + barred.keySet() + " to complete their copies. Node "
+                                            + barred.firstKey() + " says: "
+                                            + barred.values().iterator().next().message()));
+                });
     }
 
     private static String describe(SortedMap<Integer, Failure> barred) {
@@ -164,30 +133,6 @@ final class StatusService {
                         + " says: " + broker.getValue().message())
                 .orElse("disk space: brokers " + barred.keySet() + " are full, so publishes are refused. Trim the log,"
                         + " set retention.bytes or add brokers");
-    }
-
-    /** A broker that does not answer this node is left to the root, which declares it dead if it is. */
-    private void findBarred(
-            List<Member> brokers, int lane, Request<Done> question, Consumer<SortedMap<Integer, Failure>> onDone) {
-        SortedMap<Integer, Failure> barred = new TreeMap<>();
-        Set<Member> unanswered = new HashSet<>(brokers);
-        for (Member broker : brokers) {
-            Runnable onEnded = () -> {
-                if (unanswered.remove(broker) && unanswered.isEmpty()) {
-                    onDone.accept(barred);
-                }
-            };
-            Endpoint store = new Endpoint(broker.address(), Service.STORE, lane);
-            OneCall.send(cluster.loop(), store, question, VOTERS_NS, done -> onEnded.run(), failure -> {
-                if (failure.code() != Failure.Code.UNREACHABLE) {
-                    barred.put(broker.id(), failure);
-                }
-                onEnded.run();
-            });
-        }
-        if (brokers.isEmpty()) {
-            onDone.accept(barred);
-        }
     }
 
     /** The addresses of the voters. If nobody can name them, they are taken to be where the search began. */

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.MemberMessages.DeclareDead;
 import io.weft.core.cluster.MemberMessages.Depart;
+import io.weft.core.cluster.MemberMessages.DrainBeside;
 import io.weft.core.cluster.MemberMessages.Join;
 import io.weft.core.cluster.MemberMessages.Joined;
 import io.weft.core.cluster.ReplicaPlacement;
@@ -12,6 +13,8 @@ import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.protocol.admin.AdminMessages.Drain;
+import io.weft.protocol.front.ListUnfitBrokers;
+import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -84,7 +87,14 @@ final class Members implements RootPart {
         requests.command(Join.class, this::join);
         requests.command(DeclareDead.class, this::declareDead);
         requests.command(Depart.class, this::depart);
-        requests.command(Drain.class, this::drain);
+        requests.command(Drain.class, command -> drain(command, List.of()));
+        requests.command(DrainBeside.class, command -> drain(new Drain(command.node(), true), command.barred()));
+        requests.query(
+                ListUnfitBrokers.class,
+                query -> new UnfitBrokers(machine.view().members().values().stream()
+                        .filter(member -> member.up() && member.has(Role.BROKER) && !canStore(member))
+                        .map(Member::id)
+                        .toList()));
         requests.command(Forget.class, this::forget);
         requests.command(Restored.class, this::restored);
         requests.command(FinishUpgrade.class, this::finishUpgrade);
@@ -100,7 +110,8 @@ final class Members implements RootPart {
     /** A process learns the cluster's format from this refusal, so it must not cost a commit. */
     @Override
     public @Nullable Failure admit(Request<?> command) {
-        if (command instanceof Drain drain && drain.draining() && awaitsAnInventory()) {
+        boolean drains = command instanceof DrainBeside || (command instanceof Drain drain && drain.draining());
+        if (drains && awaitsAnInventory()) {
             return new Failure(Failure.Code.UNAVAILABLE, "a broker is still checking its disk: try again");
         }
         if (!(command instanceof Join join)) {
@@ -294,10 +305,10 @@ final class Members implements RootPart {
         return new Done();
     }
 
-    private Done drain(Drain command) {
+    private Done drain(Drain command, List<Integer> barred) {
         Member member = member(command.node());
         if (command.draining() && !isDrained(member.id())) {
-            checkCanDrain(member);
+            checkCanDrain(member, barred);
         }
         notes.computeIfPresent(member.id(), (id, note) -> new Note(id, note.process, command.draining()));
         setDraining(member, member.with(member.incarnation(), member.up(), command.draining()));
@@ -307,16 +318,21 @@ final class Members implements RootPart {
     /**
      * Before format 3, voters check only a node that is up and not stopping, and count no machines. Nor do machines count for a
      * node that is down, since draining the nodes of a dead machine is how a cluster goes on without it. From format 3
-     * on, a broker that cannot store counts as down.
+     * on, a broker that cannot store counts as down, and so do the barred ones.
      */
-    private void checkCanDrain(Member member) {
+    private void checkCanDrain(Member member, List<Integer> barred) {
         boolean strict = machine.view().hasFormat(3);
         Predicate<Role> isNeededAs = strict ? member::has : member::takes;
         Map<Integer, Member> left = new TreeMap<>(machine.view().members());
         left.remove(member.id());
-        List<Integer> unfit =
-                unfitBrokers().map(Member::id).filter(left::containsKey).toList();
-        String hint = unfit.isEmpty() ? "" : ". The brokers " + unfit + " have a failed disk, or are still starting";
+        List<Integer> unfit = left.values().stream()
+                .filter(other -> strict && other.takes(Role.BROKER))
+                .filter(other -> !canStore(other) || barred.contains(other.id()))
+                .map(Member::id)
+                .toList();
+        String hint = unfit.isEmpty()
+                ? ""
+                : ". The brokers " + unfit + " are full, have a failed disk, or are still starting";
         if (isNeededAs.test(Role.BROKER) && others(member, Role.BROKER) - unfit.size() <= machine.faults()) {
             throw new Refusal(
                     Failure.Code.INVALID,

@@ -22,6 +22,7 @@ public final class Caller implements AutoCloseable {
     private final Loop loop;
     private final History expected;
     private volatile History met = History.NONE;
+    private volatile int release;
 
     public Caller(Credentials credentials) {
         this(credentials, History.NONE);
@@ -55,6 +56,11 @@ public final class Caller implements AutoCloseable {
         return met;
     }
 
+    /** Whether the node that answered last knows a request. */
+    public boolean isKnown(Request<?> request) {
+        return release >= request.release();
+    }
+
     @Override
     public void close() {
         transport.close();
@@ -67,6 +73,7 @@ public final class Caller implements AutoCloseable {
             answer.whenComplete((reply, failure) -> loop.execute(session::close));
             Consumer<R> onReply = reply -> {
                 met = session.peerHistory();
+                release = session.connection().peerRelease();
                 answer.complete(reply);
             };
             session.call(request, timeout.toNanos(), onReply, failure -> {

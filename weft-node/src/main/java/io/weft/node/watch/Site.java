@@ -52,6 +52,7 @@ public final class Site {
             int servedBy,
             Status.@Nullable Report status,
             int survives,
+            List<Integer> unfitBrokers,
             Survey.Sample sample,
             List<Double> bucketsMs,
             List<GroupRow> groups,
@@ -147,12 +148,14 @@ public final class Site {
         CompletableFuture<Optional<Status.Report>> status = survey().status();
         CompletableFuture<Survey.Sample> sample = survey().sample();
         CompletableFuture<Survey.Consumption> seen = survey().consumption(watcher);
-        return CompletableFuture.allOf(status, sample, seen)
+        CompletableFuture<List<Integer>> unfit = survey().unfitBrokers();
+        return CompletableFuture.allOf(status, sample, seen, unfit)
                 .thenApplyAsync(
                         all -> asJson(new Overview(
                                 id,
                                 status.join().orElse(null),
                                 status.join().map(Status.Report::survives).orElse(0),
+                                unfit.join(),
                                 sample.join(),
                                 Metrics.BUCKETS_MS,
                                 seen.join().groups().stream()

@@ -2,6 +2,7 @@ package io.weft.node.watch;
 
 import io.weft.client.Lag;
 import io.weft.client.Weft;
+import io.weft.protocol.front.ListUnfitBrokers;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
@@ -41,6 +42,7 @@ final class Survey {
     private final CachedAnswer<Map<String, Lag>> lags;
     private final CachedAnswer<Totals> totals;
     private final CachedAnswer<Sample> sample;
+    private final CachedAnswer<List<Integer>> unfitBrokers;
 
     /** The vitals of the nodes that answered, and when they were asked by this node's monotonic clock. */
     record Sample(long atMs, List<Vitals> nodes) {}
@@ -64,6 +66,11 @@ final class Survey {
         sessions = new Sessions(loop, new Routes());
         weft = Weft.inNode(List.of(loop), ownAddress);
         status = new CachedAnswer<>(() -> ask(ownAddress, new Status(), STATUS_NS), Optional.empty());
+        unfitBrokers = new CachedAnswer<>(
+                () -> ask(ownAddress, new ListUnfitBrokers(), STATUS_NS)
+                        .thenApply(answer ->
+                                answer.map(ListUnfitBrokers.UnfitBrokers::nodes).orElse(List.of())),
+                List.of());
         groups = new CachedAnswer<>(
                 () -> weft.groups().listAsync().thenCompose(names -> describe(names, 0, new ArrayList<>())), List.of());
         lags = new CachedAnswer<>(
@@ -90,6 +97,10 @@ final class Survey {
     /** Empty while this node has not started, or does not answer. */
     CompletableFuture<Optional<Status.Report>> status() {
         return status.get();
+    }
+
+    CompletableFuture<List<Integer>> unfitBrokers() {
+        return unfitBrokers.get();
     }
 
     CompletableFuture<Consumption> consumption(Principal watcher) {

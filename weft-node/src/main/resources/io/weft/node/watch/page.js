@@ -114,10 +114,12 @@ function fillTable(id, rows) {
       ...rows.map((row) => html('tr', '', ...row.map((cell, i) => html('td', columns[i].className, cell)))));
 }
 
-function nodeRow(node, {status, sample}, rate) {
+function nodeRow(node, {status, sample, unfitBrokers}, rate) {
   const vitals = sample.nodes.find((some) => some.node === node.id);
   const broker = vitals && node.roles.includes('broker');
-  const [tone, state] = !node.up ? ['bad', 'down'] : node.draining ? ['warn', 'draining'] : ['good', 'up'];
+  const [tone, state] = !node.up ? ['bad', 'down']
+    : unfitBrokers.includes(node.id) ? ['bad', 'disk failed or being checked']
+    : node.draining ? ['warn', 'draining'] : ['good', 'up'];
   const vote = status.absentVoters.includes(node.id) ? 'absent voter' : 'voter';
   return [
     node.id, html('span', `badge ${tone}`, state), node.address, node.roles.join(', '),

@@ -2,8 +2,8 @@ package io.weft.testing.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of three brokers, node 4 has no room. */
 class DrainBesideAFullDiskTest {
@@ -21,11 +21,29 @@ class DrainBesideAFullDiskTest {
     }
 
     @Test
-    @ExpectedToFail("drain-counts-full-disk")
     void noDrainStopsThat() {
         filled.cluster.await(filled.weft.admin().drain(5).handle((done, refusal) -> true));
         filled.run(12);
 
         assertThat(filled.takesAPublish()).isTrue();
+    }
+
+    @Test
+    void theRefusalNamesItAndEndsOnceItHasRoom() {
+        assertThat(refusalToDrain(5)).hasMessageContainingAll("too few brokers", "[4]", "full");
+
+        filled.disk(4).setCapacity(Long.MAX_VALUE / 2);
+        filled.run(2);
+        assertThat(refusalToDrain(5)).isNull();
+    }
+
+    @Test
+    void itsOwnNodeIsDrained() {
+        assertThat(refusalToDrain(4)).isNull();
+        assertThat(filled.takesAPublish()).isTrue();
+    }
+
+    private @Nullable Throwable refusalToDrain(int node) {
+        return filled.cluster.await(filled.weft.admin().drain(node).handle((done, refusal) -> refusal));
     }
 }
