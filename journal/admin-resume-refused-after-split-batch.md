@@ -15,6 +15,6 @@ publishes the lines beyond the count.
 
 **Cost.** Eight bytes for each line that is under way. The note's format is the same.
 
-**Left.** The second way trusts that no other program has published under the name since the killed run, as the note always has. A
+**Left.** The second way trusted that no other program had published under the name since, [which skipped lines](resume-trusts-stale-note.md). A
 last line without LF is published even if its writer died in mid-line, since an input that ends looks the same either way.
 `--resume` then rightly refuses the whole line, which is not what the log has.

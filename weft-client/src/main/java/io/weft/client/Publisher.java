@@ -1,5 +1,6 @@
 package io.weft.client;
 
+import java.util.function.Function;
 import io.weft.client.context.ClientContext;
 import io.weft.client.publish.Options;
 import io.weft.client.publish.Outbox;
@@ -82,7 +83,19 @@ public final class Publisher implements AutoCloseable {
     }
 
     public CompletableFuture<Optional<byte[]>> noteAsync() {
-        return ask(NameNote.read(id()));
+        return ask(NameNote.read(id()), NameNote.Kept::bytes);
+    }
+
+    /**
+     * The name's count when the earlier publisher that kept the {@link #note} ended. If {@link #orderedBefore} is higher, the
+     * rest are from publishers that kept none. It is empty if there is no such note, or an older release cannot tell.
+     */
+    public Optional<Long> noteReach() {
+        return weft.await(noteReachAsync());
+    }
+
+    public CompletableFuture<Optional<Long>> noteReachAsync() {
+        return ask(new NameNote.AskReach(id()), reach -> reach.ordered() < 0 ? null : reach.ordered());
     }
 
     /**
@@ -96,7 +109,7 @@ public final class Publisher implements AutoCloseable {
     }
 
     public synchronized CompletableFuture<Boolean> keepNoteAsync(byte[] note) {
-        return ask(new NameNote(id(), ++notes, note.clone())).thenApply(Optional::isPresent);
+        return ask(new NameNote(id(), ++notes, note.clone()), NameNote.Kept::bytes).thenApply(Optional::isPresent);
     }
 
     /** Publishes a message without a key. */
@@ -208,7 +221,7 @@ public final class Publisher implements AutoCloseable {
         return (int) bytes + BatchBuilder.overheadBytes(topic);
     }
 
-    private CompletableFuture<Optional<byte[]>> ask(NameNote request) {
+    private <R, T> CompletableFuture<Optional<T>> ask(Request<R> request, Function<R, @Nullable T> answer) {
         if (options.name().isEmpty()) {
             throw new IllegalStateException("only a publisher with a name has a note: open it with name(name)");
         }
@@ -218,7 +231,7 @@ public final class Publisher implements AutoCloseable {
                 (onReply, onFailure) -> context.ask(
                         request,
                         options.deliveryTimeoutNs(),
-                        kept -> onReply.accept(Optional.ofNullable(kept.bytes())),
+                        reply -> onReply.accept(Optional.ofNullable(answer.apply(reply))),
                         failure -> {
                             if (failure.equals(Request.TOO_NEW)) {
                                 onReply.accept(Optional.empty());

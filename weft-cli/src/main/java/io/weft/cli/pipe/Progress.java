@@ -50,23 +50,27 @@ final class Progress {
         batchEnds.add(skipped);
     }
 
-    /** The fingerprint in the name's note that ends at its count, or else the last before that. */
-    static Optional<Fingerprint> stored(Publisher publisher) {
-        return inNote(publisher).stream()
-                .filter(fingerprint -> fingerprint.to() <= publisher.orderedBefore())
-                .reduce((earlier, later) -> later);
-    }
+    /**
+     * What a name's note tells of its messages. It was stored before they were sent, so it is good only as far as its own
+     * publisher got. Another may have gone on from there with other messages.
+     *
+     * @param stored the last fingerprint that ends where that publisher did, or before
+     * @param beyond the first that ends beyond the name's count, if the count is that publisher's
+     * @param wasSetBack whether a recovery has set the count below all of the note. The log may have later lines too
+     */
+    record Noted(Optional<Fingerprint> stored, Optional<Fingerprint> beyond, boolean wasSetBack) {}
 
-    /** The first fingerprint in the name's note that ends beyond its count. */
-    static Optional<Fingerprint> reachingBeyond(Publisher publisher) {
-        return inNote(publisher).stream()
-                .filter(fingerprint -> fingerprint.to() > publisher.orderedBefore())
-                .findFirst();
-    }
-
-    /** Whether the count is below all of the note, so that a recovery has set it back. The log may have later lines too. */
-    static boolean wasSetBack(Publisher publisher) {
-        return stored(publisher).isEmpty() && !inNote(publisher).isEmpty();
+    static Noted noted(Publisher publisher) {
+        long count = publisher.orderedBefore();
+        List<Fingerprint> all = count == 0 ? List.of() : inNote(publisher);
+        Optional<Long> reach = all.isEmpty() ? Optional.empty() : publisher.noteReach();
+        long goodTo = reach.orElse(count);
+        Optional<Fingerprint> stored =
+                all.stream().filter(each -> each.to() <= goodTo).reduce((earlier, later) -> later);
+        Optional<Fingerprint> beyond = reach.equals(Optional.of(count))
+                ? all.stream().filter(each -> each.to() > count).findFirst()
+                : Optional.empty();
+        return new Noted(stored, beyond, stored.isEmpty() && !all.isEmpty());
     }
 
     private static List<Fingerprint> inNote(Publisher publisher) {

@@ -108,7 +108,8 @@ public final class PublishCommand implements Callable<Integer> {
 
     private LineSender sender(Weft weft, Publisher publisher, Receipts receipts, LineSender.Format format) {
         long count = publisher.orderedBefore();
-        Optional<Fingerprint> stored = count == 0 ? Optional.empty() : Progress.stored(publisher);
+        Progress.Noted noted = Progress.noted(publisher);
+        Optional<Fingerprint> stored = noted.stored();
         Fingerprint before = stored.filter(last -> last.to() == count).orElse(Fingerprint.emptyAt(count));
         LineSender sender = new LineSender(
                 publisher, receipts, format, name == null ? null : new Progress(publisher, topic, before));
@@ -116,14 +117,14 @@ public final class PublishCommand implements Callable<Integer> {
             List<Fingerprint> known = new ArrayList<>(stored.stream().toList());
             long knownTo =
                     stored.filter(last -> last.from() == 0).map(Fingerprint::to).orElse(0L);
-            boolean setBack = Progress.wasSetBack(publisher);
+            boolean setBack = noted.wasSetBack();
             if (setBack && !trustInput) {
                 throw Resumption.uncheckable(
                         "a recovery has set the name back to " + count + " lines, which cannot be checked");
             } else if (!setBack && knownTo < count) {
                 known.addAll(new LogSearch(weft, publisher, topic, Duration.ofSeconds(timeoutSeconds)).backTo(knownTo));
             }
-            sender.resume(new Resumption(count, known, Progress.reachingBeyond(publisher), topic, trustInput));
+            sender.resume(new Resumption(count, known, noted.beyond(), topic, trustInput));
         }
         return sender;
     }

@@ -1,5 +1,6 @@
 package io.weft.core.broker;
 
+import io.weft.protocol.front.Buckets;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
@@ -64,6 +65,7 @@ public final class Broker {
         front.onRequest(ClosePublisher.class, broker::close);
         front.onRequest(DeleteName.class, broker::delete);
         front.onRequest(NameNote.class, broker::note);
+        front.onRequest(NameNote.AskReach.class, broker::noteReach);
         front.onChange(DeleteTopics.class, new TopicDeleter());
         front.onRequest(ListTopics.class, new RequestLimiter<>(1, Broker::listTopics));
     }
@@ -108,6 +110,15 @@ public final class Broker {
                     request.bucket(),
                     new ShardRequests.Note(sender(reply).id(), request),
                     reply);
+        } else {
+            reply.fail(Request.TOO_NEW);
+        }
+    }
+
+    private void noteReach(Cluster cluster, NameNote.AskReach request, Reply<NameNote.Reach> reply) {
+        if (cluster.view().hasFormat(3)) {
+            ShardRequests.NoteReach ask = new ShardRequests.NoteReach(sender(reply).id(), request.publisher());
+            forward(cluster, Buckets.ofPublisher(request.publisher()), ask, reply);
         } else {
             reply.fail(Request.TOO_NEW);
         }

@@ -47,6 +47,9 @@ public final class ShardRequests {
     @Tag(0x00252412)
     public record Note(long principal, NameNote request) implements Request<NameNote.Kept> {}
 
+    @Tag(0x2E6B90D3)
+    public record NoteReach(long principal, long publisher) implements Request<NameNote.Reach> {}
+
     @Tag(0x79CB71CB)
     public record Delete(long principal, boolean admin, DeleteName request) implements Request<DeleteName.Remaining> {}
 }

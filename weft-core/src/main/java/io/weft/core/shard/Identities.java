@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import java.util.Objects;
 import io.weft.core.cluster.ShardRequests;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
@@ -115,6 +116,7 @@ final class Identities {
         } else {
             if (name != null) {
                 setBackIfGivenUp(bucket, name);
+                sealNote(bucket, Objects.requireNonNull(bucket.name(request.name())));
             }
             long id = table.newId(request.bucket(), name == null ? -1 : bucket.row(name), firstId);
             change(new Change.PublisherOpened(
@@ -167,12 +169,7 @@ final class Identities {
 
     void note(long principal, NameNote request, Reply<NameNote.Kept> reply) {
         Bucket bucket = buckets.get(request.bucket());
-        int row = table.find(request.publisher());
-        if (row < 0 || table.has(row, Publishers.CLOSED) || !table.has(row, Publishers.NAMED)) {
-            refuse(reply, Failure.Code.FENCED, "this publisher no longer has its name: stop it, or open a new one");
-        } else if (table.principal(row) != principal) {
-            refuse(reply, Failure.Code.DENIED, "publisher " + request.publisher() + " belongs to another principal");
-        } else {
+        if (requireName(principal, request.publisher(), reply)) {
             if (bucket.notes.isNews(request)) {
                 bucket.notes.put(request);
                 slices.record(request);
@@ -180,6 +177,26 @@ final class Identities {
             NameNote.Kept kept = bucket.notes.get(request.publisher());
             slices.reply(reply, () -> kept);
         }
+    }
+
+    void noteReach(long principal, long publisher, Reply<NameNote.Reach> reply) {
+        if (requireName(principal, publisher, reply)) {
+            long ordered = buckets.ofPublisher(publisher).notes.reach(publisher);
+            slices.reply(reply, () -> new NameNote.Reach(ordered));
+        }
+    }
+
+    /** Refuses the request unless it is of a name's current identity, and returns whether it is. */
+    private boolean requireName(long principal, long publisher, Reply<?> reply) {
+        int row = table.find(publisher);
+        if (row < 0 || table.has(row, Publishers.CLOSED) || !table.has(row, Publishers.NAMED)) {
+            refuse(reply, Failure.Code.FENCED, "this publisher no longer has its name: stop it, or open a new one");
+            return false;
+        } else if (table.principal(row) != principal) {
+            refuse(reply, Failure.Code.DENIED, "publisher " + publisher + " belongs to another principal");
+            return false;
+        }
+        return true;
     }
 
     /** Ends the publishers without a name, and deletes the temporary names, that this generation has long not heard from. */
@@ -247,6 +264,14 @@ final class Identities {
             CountsSetBack.Step step = new CountsSetBack.Step(name.text(), limit);
             bucket.setBack(step);
             slices.record(step);
+        }
+    }
+
+    private void sealNote(Bucket bucket, Bucket.Name name) {
+        NameNote sealed = bucket.notes.sealed(table.id(bucket.row(name)), bucket.ordered(name));
+        if (sealed != null) {
+            bucket.notes.put(sealed);
+            slices.record(sealed);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.publish.NameNote;
@@ -24,6 +25,21 @@ final class Notes {
         NameNote note = bySlot.get(Buckets.slot(request.publisher()));
         return request.bytes() != null
                 && (note == null || note.publisher() != request.publisher() || note.serial() < request.serial());
+    }
+
+    /** The name's count when the identity that kept its note ended, or negative. Later messages are other identities'. */
+    long reach(long publisher) {
+        NameNote note = bySlot.get(Buckets.slot(publisher));
+        return note == null ? -1 : ~note.serial();
+    }
+
+    /** The note with its reach, if that changes as an identity ends at a count. A recovery can have lowered the count. */
+    @Nullable
+    NameNote sealed(long publisher, long ordered) {
+        NameNote note = bySlot.get(Buckets.slot(publisher));
+        return note != null && (note.publisher() == publisher || ordered < reach(publisher))
+                ? new NameNote(note.publisher(), ~ordered, note.bytes())
+                : null;
     }
 
     void put(NameNote note) {

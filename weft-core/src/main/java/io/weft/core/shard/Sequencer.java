@@ -118,6 +118,7 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
                 .onRequest(ShardRequests.Close.class, this::onClose)
                 .onRequest(ShardRequests.Delete.class, this::onDelete)
                 .onRequest(ShardRequests.Note.class, this::onNote)
+                .onRequest(ShardRequests.NoteReach.class, this::onNoteReach)
                 .onRequest(
                         ShardRequests.CopyBucket.class,
                         (ShardRequests.CopyBucket ask, Reply<ShardRequests.BucketCopy> reply) -> reply.send(
@@ -165,6 +166,10 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
 
     private void onNote(ShardRequests.Note note, Reply<NameNote.Kept> reply) {
         withOwner(note.request().bucket(), reply, owner -> owner.note(note.principal(), note.request(), reply));
+    }
+
+    private void onNoteReach(ShardRequests.NoteReach ask, Reply<NameNote.Reach> reply) {
+        withOwner(Buckets.ofPublisher(ask.publisher()), reply, owner -> owner.noteReach(ask.principal(), ask.publisher(), reply));
     }
 
     private void onAskWarm(AskWarm ask, Reply<AskWarm.Warm> reply) {

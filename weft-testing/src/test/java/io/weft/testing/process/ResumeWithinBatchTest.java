@@ -1,5 +1,7 @@
 package io.weft.testing.process;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.cli.local.Layout;
@@ -66,10 +68,40 @@ class ResumeWithinBatchTest {
         assertThat(weft.feed(lines(0, 300), resume).expect(0).err()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {50, 100})
+    void linesAreNotSkippedForWhatAnotherProgramPublishedAfterTheNote(int others) throws Exception {
+        String name = "c" + others;
+        leaveAsIfKilled(name, 200, 100);
+        publishOthers(name, others);
+        String resume = "publish --name " + name + " --resume --topic " + name;
+
+        weft.feed(lines(0, 300), resume).expect(1);
+        trimAll();
+        weft.feed(lines(0, 300), resume).expect(1);
+
+        assertThat(weft.run("read").expect(0).out()).isEmpty();
+    }
+
+    @Test
+    void norAfterARunWhoseOnlyLineWasRefused() throws Exception {
+        String input = "B".repeat(20_000) + "\n";
+        weft.feed(input, "publish --name d --resume --topic d").expect(1);
+        publishOthers("d", 1);
+
+        assertThat(weft.feed(input, "publish --name d --resume --topic d").expect(1).err()).contains("cannot resume");
+    }
+
+    private static void publishOthers(String name, int messages) {
+        try (Publisher other = client.publisher().name(name).open()) {
+            IntStream.range(0, messages).forEach(i -> other.publish(name, new byte[] {'x'}));
+        }
+    }
+
     /** Gives a name the note that the command stores before it sends a batch, and only the first of its lines. */
     private static void leaveAsIfKilled(String name, int noted, int ordered) throws IOException {
-        weft.feed(lines(0, noted), "publish --name model --topic " + name).expect(0);
-        try (Publisher model = client.publisher().name("model").open();
+        weft.feed(lines(0, noted), "publish --name model-" + name + " --topic " + name).expect(0);
+        try (Publisher model = client.publisher().name("model-" + name).open();
                 Publisher publisher = client.publisher().name(name).open()) {
             publisher.keepNote(model.note().orElseThrow());
             lines(0, ordered).lines().forEach(line -> publisher.publish(name, line.getBytes(StandardCharsets.UTF_8)));
