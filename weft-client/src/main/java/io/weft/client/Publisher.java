@@ -1,6 +1,5 @@
 package io.weft.client;
 
-import java.util.function.Function;
 import io.weft.client.context.ClientContext;
 import io.weft.client.publish.Options;
 import io.weft.client.publish.Outbox;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +109,8 @@ public final class Publisher implements AutoCloseable {
     }
 
     public synchronized CompletableFuture<Boolean> keepNoteAsync(byte[] note) {
-        return ask(new NameNote(id(), ++notes, note.clone()), NameNote.Kept::bytes).thenApply(Optional::isPresent);
+        return ask(new NameNote(id(), ++notes, note.clone()), NameNote.Kept::bytes)
+                .thenApply(Optional::isPresent);
     }
 
     /** Publishes a message without a key. */

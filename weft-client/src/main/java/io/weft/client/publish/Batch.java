@@ -71,6 +71,7 @@ final class Batch {
     int sends;
     int asksSinceSend;
     int fullRefusals;
+    int waitsForRoot;
     /** How many refusals may still come for a batch that this one was cut from, and whose number it has. */
     int doubtfulRefusals;
     /** How often it may still be said to overlap another, which would be the batch that it was cut from. */
@@ -79,7 +80,9 @@ final class Batch {
     @Nullable
     Refusal splitFor;
 
-    /** Whether it was cut from a batch that was refused for a topic. */
+    /** Whether it was cut from a batch. */
+    boolean isPart;
+    /** Whether that was refused for a topic. */
     boolean isCutForTopic;
 
     boolean wasHeld;

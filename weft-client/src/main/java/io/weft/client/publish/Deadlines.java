@@ -25,6 +25,7 @@ final class Deadlines {
     private long missingSequence = -1;
     private long pausedUntilNs = Long.MIN_VALUE;
     private long progressNs = Long.MIN_VALUE;
+    private long partDoneNs = Long.MIN_VALUE;
 
     Deadlines(Brokers brokers, Options options, InFlight inFlight) {
         this.brokers = brokers;
@@ -58,6 +59,20 @@ final class Deadlines {
         progressNs = nowNs;
     }
 
+    void onDelivered(Batch batch, long nowNs) {
+        if (batch.isPart && (batch.state == State.ORDERED || nowNs < timeoutNs(batch))) {
+            partDoneNs = nowNs;
+        }
+    }
+
+    /**
+     * When a batch times out. Refused messages can turn one batch into thousands of parts, and must cost no others their
+     * time. So the timeout begins again whenever a part gets through.
+     */
+    long timeoutNs(Batch batch) {
+        return Math.max(batch.createdNs, partDoneNs) + options.deliveryTimeoutNs();
+    }
+
     /** When there may next be something to do. */
     long nextNs(long nowNs) {
         Batch oldest = inFlight.get(0);
@@ -71,7 +86,7 @@ final class Deadlines {
 
     /** Gives up on the batches that have timed out, and has the overdue ones asked about. */
     void act(long nowNs, Consumer<Batch> ask) {
-        for (int i = 0; i < inFlight.size() && nowNs >= inFlight.get(i).createdNs + options.deliveryTimeoutNs(); i++) {
+        for (int i = 0; i < inFlight.size() && nowNs >= timeoutNs(inFlight.get(i)); i++) {
             if (!inFlight.get(i).isSettled() && inFlight.get(i).givenUpFor == null) {
                 inFlight.giveUp(i, Causes.timedOut(options.deliveryTimeoutNs(), brokers.trouble()), nowNs);
             }
@@ -126,7 +141,7 @@ final class Deadlines {
 
     private long endNs(Batch oldest) {
         return oldest.givenUpFor == null
-                ? oldest.createdNs + options.deliveryTimeoutNs()
+                ? timeoutNs(oldest)
                 : Math.max(oldest.givenUpNs, progressNs) + options.giveUpTimeoutNs();
     }
 

@@ -258,7 +258,7 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
         if (batch != null
                 && (identity.isAbandoned() || (inFlight.get(0).sends == 0 && identity.mayExpire(loop, nowNs)))) {
             reopening = true;
-            long deadlineNs = inFlight.get(0).createdNs + options.deliveryTimeoutNs();
+            long deadlineNs = deadlines.timeoutNs(inFlight.get(0));
             identity.renew(home.context(), options, deadlineNs, this::onReopened, this::onNotReopened);
             return null;
         }
@@ -370,6 +370,7 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
             batches++;
             messages += batch.messages;
             inFlight.keepOutcome(batch);
+            deadlines.onDelivered(batch, nowNs);
             bytes += batch.bufferedBytes;
             if (batch.sends > 0) {
                 identity.usedAt(batch.createdNs);

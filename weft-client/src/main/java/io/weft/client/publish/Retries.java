@@ -12,6 +12,9 @@ import java.util.List;
 /** What a publisher does with a batch that comes back with no outcome: it sends it again, splits it, or gives it up. */
 final class Retries {
     private static final int FULL_REFUSALS = 3;
+    /** A broker's question to the root is no sign of overload, and narrows no reach, unless a batch meets more than this. */
+    private static final int WAITS_FOR_ROOT = 16;
+
     private static final long MS = 1_000_000L;
 
     private final Batch.Owner owner;
@@ -47,6 +50,11 @@ final class Retries {
             onResend(index, link == batch.link, nowNs);
         } else if (link != batch.link) {
             return;
+        } else if (code == BrokerOutcomes.BUSY
+                && refusal.value() == BrokerOutcomes.AWAITS_ROOT
+                && ++batch.waitsForRoot <= WAITS_FOR_ROOT) {
+            inFlight.requeue(index);
+            pause(batch, nowNs);
         } else if (code == Outcomes.RETRY
                 || code == BrokerOutcomes.BUSY
                 || (code == BrokerOutcomes.DISKS_FULL && ++batch.fullRefusals < FULL_REFUSALS)) {
@@ -103,8 +111,12 @@ final class Retries {
         inFlight.requeue(index);
         inFlight.narrowReach(Math.max(1, index * 3 / 4));
         if (index == 0) {
-            long pauseNs = Backoff.pauseNs(MS, 100 * MS, inFlight.get(0).sends);
-            deadlines.pauseUntil(nowNs + Backoff.jitterNs(pauseNs, loop.random()));
+            pause(inFlight.get(0), nowNs);
         }
+    }
+
+    private void pause(Batch refused, long nowNs) {
+        long pauseNs = Backoff.pauseNs(MS, 100 * MS, refused.sends);
+        deadlines.pauseUntil(nowNs + Backoff.jitterNs(pauseNs, loop.random()));
     }
 }

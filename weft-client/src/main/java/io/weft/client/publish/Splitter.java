@@ -7,6 +7,7 @@ import io.weft.protocol.batch.Body;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.publish.BrokerOutcomes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -25,6 +26,7 @@ final class Splitter {
     private final Batch whole;
     private final Refusal refusal;
     private final BatchReader reader;
+    private final BitSet copiedTopics = new BitSet();
 
     Splitter(ByteBufAllocator allocator, Compression compression, Batch whole, Refusal refusal) {
         this.allocator = allocator;
@@ -56,6 +58,7 @@ final class Splitter {
             Batch part = new Batch(builder, compression, whole.createdNs, whole.receipt);
             // Its messages have left this process, so only the shard can say that they are lost.
             part.sends = 1;
+            part.isPart = true;
             part.firstSentNs = whole.firstSentNs;
             part.isCutForTopic = whole.isCutForTopic || refusal.code() != BrokerOutcomes.TOO_LARGE;
             part.doubtfulOverlaps = MOST_OVERLAPS;
@@ -70,13 +73,13 @@ final class Splitter {
     }
 
     /**
-     * A refusal names one topic. After a second there may be a thousand more, so the batch is cut at every change of topic,
-     * and the brokers judge all of them in one round trip.
+     * A refusal names one topic. After a second there may be a thousand more, so the batch is also cut before each topic's
+     * first message, and the brokers judge all of them in one round trip.
      */
     private boolean startsPart(int message) {
-        return whole.isCutForTopic && refusal.code() != BrokerOutcomes.TOO_LARGE
-                ? reader.topicNumber(message) != reader.topicNumber(message - 1)
-                : hasRefusedTopic(message) != hasRefusedTopic(message - 1);
+        boolean suspectsAll = whole.isCutForTopic && refusal.code() != BrokerOutcomes.TOO_LARGE;
+        return hasRefusedTopic(message) != hasRefusedTopic(message - 1)
+                || (suspectsAll && !copiedTopics.get(reader.topicNumber(message)));
     }
 
     private boolean hasRefusedTopic(int message) {
@@ -97,6 +100,7 @@ final class Splitter {
     }
 
     private void copy(int message, BatchBuilder builder) {
+        copiedTopics.set(reader.topicNumber(message));
         Body body = reader.body(message);
         builder.add(
                 reader.topic(message),

@@ -1,6 +1,5 @@
 package io.weft.core.broker;
 
-import io.weft.protocol.front.Buckets;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
@@ -12,6 +11,7 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.replica.Pusher;
 import io.weft.core.summary.RecentBatches;
 import io.weft.protocol.admin.DeleteTopics;
+import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
@@ -117,7 +117,8 @@ public final class Broker {
 
     private void noteReach(Cluster cluster, NameNote.AskReach request, Reply<NameNote.Reach> reply) {
         if (cluster.view().hasFormat(3)) {
-            ShardRequests.NoteReach ask = new ShardRequests.NoteReach(sender(reply).id(), request.publisher());
+            ShardRequests.NoteReach ask =
+                    new ShardRequests.NoteReach(sender(reply).id(), request.publisher());
             forward(cluster, Buckets.ofPublisher(request.publisher()), ask, reply);
         } else {
             reply.fail(Request.TOO_NEW);

@@ -139,9 +139,10 @@ final class BrokerLane {
             metrics.refused++;
             return;
         }
-        if (topics.awaitsRoot(batch) || !ring.admitsBatch(principal, publisher, sequence == confirmed, shard)) {
+        boolean awaitsRoot = topics.awaitsRoot(batch);
+        if (awaitsRoot || !ring.admitsBatch(principal, publisher, sequence == confirmed, shard)) {
             metrics.pushedBack++;
-            client.report(BrokerOutcomes.BUSY, publisher, sequence, 0);
+            client.report(BrokerOutcomes.BUSY, publisher, sequence, awaitsRoot ? BrokerOutcomes.AWAITS_ROOT : 0);
             return;
         }
         int crc = Submissions.batchCrc(frame, at);

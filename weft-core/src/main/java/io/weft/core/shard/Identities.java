@@ -1,6 +1,5 @@
 package io.weft.core.shard;
 
-import java.util.Objects;
 import io.weft.core.cluster.ShardRequests;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
@@ -15,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Opens, fences, closes and expires the publishers of one shard, and keeps their number within its limits. Each step is

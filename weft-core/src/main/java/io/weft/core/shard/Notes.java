@@ -1,12 +1,13 @@
 package io.weft.core.shard;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.wire.Wire;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The notes of one bucket's names. A name has at most one, which lasts as long as its count. They are saved after all
@@ -38,7 +39,7 @@ final class Notes {
     NameNote sealed(long publisher, long ordered) {
         NameNote note = bySlot.get(Buckets.slot(publisher));
         return note != null && (note.publisher() == publisher || ordered < reach(publisher))
-                ? new NameNote(note.publisher(), ~ordered, note.bytes())
+                ? new NameNote(note.publisher(), ~ordered, Objects.requireNonNull(note.bytes()))
                 : null;
     }
 

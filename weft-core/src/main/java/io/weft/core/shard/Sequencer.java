@@ -169,7 +169,10 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
     }
 
     private void onNoteReach(ShardRequests.NoteReach ask, Reply<NameNote.Reach> reply) {
-        withOwner(Buckets.ofPublisher(ask.publisher()), reply, owner -> owner.noteReach(ask.principal(), ask.publisher(), reply));
+        withOwner(
+                Buckets.ofPublisher(ask.publisher()),
+                reply,
+                owner -> owner.noteReach(ask.principal(), ask.publisher(), reply));
     }
 
     private void onAskWarm(AskWarm ask, Reply<AskWarm.Warm> reply) {

@@ -24,7 +24,7 @@ public final class BrokerOutcomes {
 
     public static final int BYTES = 25;
 
-    /** The broker has no room for this publisher now. Send less, and send this again. */
+    /** The broker has no room for this publisher now. Send less, and send this again. The value is 0 or {@link #AWAITS_ROOT}. */
     public static final byte BUSY = 16;
     /** The right to publish is missing. The value is the topic's number in the batch. */
     public static final byte DENIED = 17;
@@ -36,6 +36,9 @@ public final class BrokerOutcomes {
     public static final byte TOO_MANY_TOPICS = 20;
     /** The batch arrived as it was sent, and has a body that cannot be read. */
     public static final byte MALFORMED = 21;
+
+    /** The value of {@link #BUSY} if there is room, but the root has yet to say whether a topic is within the quota. */
+    public static final long AWAITS_ROOT = 1;
 
     private static final int FIRST_RELEASE_HEADER_BYTES = 12;
 

@@ -1,7 +1,5 @@
 package io.weft.testing.process;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.cli.local.Layout;
@@ -20,6 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code weft publish --resume} after a run whose count ends within one of its batches, when the log no longer tells. */
 @Isolated
@@ -89,7 +89,10 @@ class ResumeWithinBatchTest {
         weft.feed(input, "publish --name d --resume --topic d").expect(1);
         publishOthers("d", 1);
 
-        assertThat(weft.feed(input, "publish --name d --resume --topic d").expect(1).err()).contains("cannot resume");
+        assertThat(weft.feed(input, "publish --name d --resume --topic d")
+                        .expect(1)
+                        .err())
+                .contains("cannot resume");
     }
 
     private static void publishOthers(String name, int messages) {
@@ -100,7 +103,8 @@ class ResumeWithinBatchTest {
 
     /** Gives a name the note that the command stores before it sends a batch, and only the first of its lines. */
     private static void leaveAsIfKilled(String name, int noted, int ordered) throws IOException {
-        weft.feed(lines(0, noted), "publish --name model-" + name + " --topic " + name).expect(0);
+        weft.feed(lines(0, noted), "publish --name model-" + name + " --topic " + name)
+                .expect(0);
         try (Publisher model = client.publisher().name("model-" + name).open();
                 Publisher publisher = client.publisher().name(name).open()) {
             publisher.keepNote(model.note().orElseThrow());

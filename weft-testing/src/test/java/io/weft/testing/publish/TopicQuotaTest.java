@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The quota of topics costs only the messages of topics that are beyond it. */
@@ -42,6 +44,34 @@ class TopicQuotaTest {
                         .count())
                 .isZero();
         assertThat(refused).allSatisfy(each -> assertThatThrownBy(each::join).hasMessageContaining("topics.max"));
+    }
+
+    /** Between messages of two good topics, a refused one follows every so many, from so many topics. */
+    @ParameterizedTest
+    @CsvSource({"5000, 2", "100, 600", "1, 2", "1, 1"})
+    void refusedTopicsCostNoGoodMessageItsTimeOnALongLink(int every, int refusedTopics) {
+        SimCluster far = new SimCluster(1, 1).set("topics.max", "2").start();
+        Publisher publisher = far.await(
+                far.client("far").publisher().deliveryTimeout(ofSeconds(10)).openAsync());
+        far.await(publisher.publish("t0", new byte[1]));
+        far.await(publisher.publish("t1", new byte[1]));
+        far.world().network().setDelay(ofMillis(50));
+        List<CompletableFuture<Long>> good = new ArrayList<>();
+
+        for (int i = 0; i < 30_000; i++) {
+            if (i % every == 0) {
+                publisher.publish("refused-" + i / every % refusedTopics, new byte[1]);
+            }
+            good.add(publisher.publish("t" + i % 2, new byte[1]));
+        }
+        CompletableFuture<Void> flushed = publisher.flushAsync();
+        for (int second = 0; second < 300 && !flushed.isDone(); second++) {
+            far.world().run(ofSeconds(1));
+        }
+
+        assertThat(flushed).isDone();
+        assertThat(good.stream().map(CompletableFuture::join))
+                .isEqualTo(LongStream.range(2, 30_002).boxed().toList());
     }
 
     @ParameterizedTest
