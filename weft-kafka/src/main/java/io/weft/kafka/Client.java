@@ -11,6 +11,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.Software;
 import io.weft.kafka.fetch.EpochEnds;
 import io.weft.kafka.fetch.Fetcher;
 import io.weft.kafka.fetch.OffsetFinder;
@@ -77,7 +78,7 @@ final class Client extends ChannelInboundHandlerAdapter {
     private @Nullable CompletableFuture<?> inControl;
     private @Nullable Exchange holding;
     private long usedNs;
-    private boolean librdkafka;
+    private Software software = Software.PERHAPS_KAFKAJS;
     private int unsentResponses;
     private boolean watchesUnread;
     /** Whether it produces with acks=0. Such a client closes as soon as it has written, and still wants that published. */
@@ -277,9 +278,7 @@ final class Client extends ChannelInboundHandlerAdapter {
 
     private CompletableFuture<ByteBuf> admit(Exchange exchange, AbstractRequest request) {
         if (request instanceof ApiVersionsRequest versions) {
-            String software = versions.data().clientSoftwareName();
-            librdkafka = software.equals("librdkafka") || software.startsWith("confluent-kafka");
-            producer.setLibrdkafka(librdkafka);
+            software = Software.of(versions);
             return (login.needsCredentials() ? completedFuture(null) : login.principal())
                     .thenApply(any -> exchange.encode(Apis.versions()));
         } else if (request instanceof SaslHandshakeRequest handshake) {
@@ -302,7 +301,7 @@ final class Client extends ChannelInboundHandlerAdapter {
         if (closed) {
             return completedFuture(Unpooled.EMPTY_BUFFER);
         } else if (request.data() instanceof ProduceRequestData produce) {
-            CompletableFuture<ByteBuf> answered = producer.produce(principal, produce)
+            CompletableFuture<ByteBuf> answered = producer.produce(caller(exchange, principal), produce)
                     .thenApply(response -> produce.acks() == 0 ? silence(response) : exchange.encode(response));
             holding = null;
             framer.resume();
@@ -340,7 +339,13 @@ final class Client extends ChannelInboundHandlerAdapter {
     private Caller caller(Exchange exchange, Principal principal) {
         String host = "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString();
         return new Caller(
-                principal, exchange.header.apiVersion(), exchange.header.clientId(), host, connectedNs, channel::close);
+                principal,
+                software,
+                exchange.header.apiVersion(),
+                exchange.header.clientId(),
+                host,
+                connectedNs,
+                channel::close);
     }
 
     /** With no acknowledgement, closing the connection is the only way to tell of a failure. */
@@ -353,7 +358,7 @@ final class Client extends ChannelInboundHandlerAdapter {
     }
 
     private ByteBuf refusal(Exchange exchange, AbstractRequest request, Throwable cause) {
-        ApiMessage response = Refusals.of(request, cause, librdkafka);
+        ApiMessage response = Refusals.of(request, cause, software);
         if (response == null) {
             throw new CompletionException(cause);
         }

@@ -52,7 +52,7 @@ final class Control {
         Weft weft = Weft.inNode(List.of(loop), options.nodeAddress());
         contact = new Contact(loop, weft.log());
         listeners = new Listeners(
-                loop, weft, options.nodeId(), () -> options.epochs().get().areInUse());
+                loop, weft, options.nodeId(), () -> options.epochs().get().areInUse(), options.format());
         this.loop = loop;
         topics = new TopicTable(loop, weft, options.nodeId(), options.shared());
         discovery = new Discovery(options.clusterId(), options.epochs(), listeners, topics);

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ public final class KafkaListener {
      * @param cacheBytes how much of the log is kept for fetches
      * @param shared is cheap, and any thread may ask it
      * @param epochs the same
+     * @param format the same. It is the newest that the cluster may use
      */
     public record Options(
             String clusterId,
@@ -77,7 +79,8 @@ public final class KafkaListener {
             MemoryBudget memory,
             long cacheBytes,
             Supplier<SharedSettings> shared,
-            Supplier<LeaderEpochs> epochs) {}
+            Supplier<LeaderEpochs> epochs,
+            IntSupplier format) {}
 
     /** Binds the port, and serves it for as long as the loops run. */
     public KafkaListener(Options options, Function<String, NettyLoop> newLoop) throws IOException {

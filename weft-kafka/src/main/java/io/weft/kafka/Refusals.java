@@ -1,6 +1,7 @@
 package io.weft.kafka;
 
 import io.weft.client.WeftException;
+import io.weft.kafka.common.Software;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -17,7 +18,7 @@ final class Refusals {
     private Refusals() {}
 
     /** Null if the connection must close instead. If the cluster cannot be asked, the client is told to retry. */
-    static @Nullable ApiMessage of(AbstractRequest request, Throwable cause, boolean librdkafka) {
+    static @Nullable ApiMessage of(AbstractRequest request, Throwable cause, Software software) {
         Throwable told = cause instanceof WeftException ? retried(request).exception(cause.getMessage()) : cause;
         AbstractResponse response = told instanceof ApiException && !(request instanceof MetadataRequest)
                 ? request.getErrorResponse(told)
@@ -26,7 +27,7 @@ final class Refusals {
             return null;
         } else if (response.data() instanceof FindCoordinatorResponseData find) {
             find.setErrorMessage(told.getMessage());
-            if (librdkafka && told instanceof UnsupportedVersionException) {
+            if (software == Software.PERHAPS_LIBRDKAFKA && told instanceof UnsupportedVersionException) {
                 // It retries all else until its timeout. Java's client would hide the message of this one.
                 find.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
             }

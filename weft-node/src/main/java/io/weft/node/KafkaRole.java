@@ -68,7 +68,8 @@ final class KafkaRole {
                 host.memory(),
                 settings.get(CACHE_BYTES),
                 new Shared(node),
-                () -> epochs(node.lineage()));
+                () -> epochs(node.lineage()),
+                node::format);
         KafkaListener listener = new KafkaListener(options, name -> (NettyLoop) host.newLoop(name));
         host.metrics().gauge("weft.kafka.connections", listener, KafkaListener::connections);
     }

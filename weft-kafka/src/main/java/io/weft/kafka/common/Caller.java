@@ -11,9 +11,15 @@ import org.apache.kafka.common.protocol.Errors;
  * @param hangUp closes that connection, from any thread
  */
 public record Caller(
-        Principal principal, short version, String clientId, String host, long connectedNs, Runnable hangUp) {
+        Principal principal,
+        Software software,
+        short version,
+        String clientId,
+        String host,
+        long connectedNs,
+        Runnable hangUp) {
     /** The listener itself. */
-    public static final Caller SELF = new Caller(Principal.TRUSTED, (short) 0, "", "", 0, () -> {});
+    public static final Caller SELF = new Caller(Principal.TRUSTED, Software.UNNAMED, (short) 0, "", "", 0, () -> {});
 
     /** Refuses a request that its sender may have given up. A client that means it sends it again, on a new connection. */
     public ApiException refuseAsLate() {

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.apache.kafka.common.Node;
 
 /**
@@ -30,13 +31,15 @@ public final class Listeners {
     private final Weft weft;
     private final int selfId;
     private final BooleanSupplier upgraded;
+    private final IntSupplier format;
     private volatile List<Node> nodes = List.of();
     private volatile boolean onRing;
     private long version;
     private long changedVersion;
     private long changedNs;
 
-    public Listeners(Loop loop, Weft weft, int selfId, BooleanSupplier upgraded) {
+    public Listeners(Loop loop, Weft weft, int selfId, BooleanSupplier upgraded, IntSupplier format) {
+        this.format = format;
         this.upgraded = upgraded;
         this.loop = loop;
         this.weft = weft;
@@ -73,10 +76,28 @@ public final class Listeners {
         return !now.isEmpty() && leader(now, topic, partition, partitions).id() == selfId;
     }
 
-    /** Chosen by rendezvous hashing, so a group moves only when its own listener goes, or a better one comes. */
+    /** Whether every listener treats {@link KafkaJs} apart, which those before release 0.3 do not. */
+    public boolean knowKafkaJs() {
+        return format.getAsInt() >= 3;
+    }
+
+    /** The leader of every partition for {@link KafkaJs}. */
+    public Node home(List<Node> among, String clientId) {
+        return chosen(among, clientId);
+    }
+
+    public boolean isHomeOf(String clientId) {
+        return home(nodes, clientId).id() == selfId;
+    }
+
     public Node coordinator(String group) {
-        return nodes.stream()
-                .max(Comparator.comparingInt(node -> Routing.ofKey((node.id() + " " + group).getBytes(UTF_8))))
+        return chosen(nodes, group);
+    }
+
+    /** By rendezvous hashing, so a name moves only when its own listener goes, or a better one comes. */
+    private static Node chosen(List<Node> among, String name) {
+        return among.stream()
+                .max(Comparator.comparingInt(node -> Routing.ofKey((node.id() + " " + name).getBytes(UTF_8))))
                 .orElse(Node.noNode());
     }
 

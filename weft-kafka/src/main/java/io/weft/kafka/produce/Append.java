@@ -23,6 +23,9 @@ final class Append {
     private final PartitionProduceResponse response;
     private final Runnable onAnswered;
 
+    /** How many messages come before it under its name, in 31 bits. */
+    int sequence;
+
     /** How many opens its stream had begun when it arrived. */
     long opensBefore;
 
@@ -50,6 +53,7 @@ final class Append {
         }
         only.ensureValid();
         batch = only;
+        sequence = only.baseSequence();
         records = all.buffer().slice().position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
         if (batch.isTransactional() || batch.isControlBatch()) {
             throw Errors.INVALID_TXN_STATE.exception(Discovery.NO_TRANSACTIONS);

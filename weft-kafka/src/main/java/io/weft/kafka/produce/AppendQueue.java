@@ -1,6 +1,9 @@
 package io.weft.kafka.produce;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.weft.client.BatchCallback;
+import io.weft.client.Bounds;
 import io.weft.client.LostException;
 import io.weft.client.MessageBatch;
 import io.weft.client.PublishException;
@@ -13,6 +16,7 @@ import io.weft.protocol.wire.Failure;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +111,26 @@ abstract class AppendQueue {
         context.unanswered().take(flight.bytes);
         current.publish(batch, flight);
         return true;
+    }
+
+    /** The position after its last message, or later. A name with no count is new, or was idle for {@code name.expiry}, which is longer than a connection may be. */
+    final CompletableFuture<Long> lastWriteEnd(Publisher opened) {
+        long count = opened.orderedBefore();
+        if (count == 0) {
+            return completedFuture(0L);
+        }
+        return opened.unconfirmedBefore().stream()
+                .filter(last -> last.position() >= 0 && last.orderedBefore() + last.messages() == count)
+                .findAny()
+                .map(last -> completedFuture(last.position() + last.messages()))
+                .orElseGet(() -> context.weft().log().boundsAsync().thenApply(Bounds::end));
+    }
+
+    /** Refuses the oldest batch. A client that still means it sends it again, on a new connection. */
+    final void refuseAsLate() {
+        Append append = queue.remove();
+        append.origin.retire.run();
+        append.fail(Errors.NOT_LEADER_OR_FOLLOWER, "the partition has moved since this connection was made");
     }
 
     final void giveUp(Errors error, @Nullable String message) {

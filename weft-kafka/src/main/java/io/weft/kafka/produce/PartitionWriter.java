@@ -1,18 +1,13 @@
 package io.weft.kafka.produce;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.weft.client.Bounds;
-import io.weft.client.Publisher;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.LruMap;
 import io.weft.protocol.publish.OpenPublisher;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes all that this listener is sent for one partition without a producer id. Nothing in such a batch tells whether
@@ -26,11 +21,12 @@ import org.apache.kafka.common.protocol.Errors;
  * </ul>
  *
  * <p>Only the partition's leader opens the name, so listeners do not take turns at it. Safety does not rest on that.
+ * Clients that may have a {@link io.weft.kafka.common.KafkaJs home} have a name for each client id, which the home opens too.
  */
 final class PartitionWriter extends AppendQueue {
     private static final int CLOSED_BYTES = 112;
 
-    private final TopicPartition partition;
+    private final Key partition;
     private final Listeners listeners;
     /** For the writers that were closed, {@link #foreignEnd} by their partition and {@link #ownEnd}. */
     private final LruMap<Long, Long> closed;
@@ -41,7 +37,15 @@ final class PartitionWriter extends AppendQueue {
     /** The position after the last of its own. */
     private long ownEnd;
 
-    PartitionWriter(Producer.Context context, TopicPartition partition, LruMap<Long, Long> closed) {
+    /** {@code clientId} is null for the writer that all clients without a home share. */
+    record Key(String topic, int partition, @Nullable String clientId) {
+        String name() {
+            String clients = clientId == null ? "" : "@" + Integer.toHexString(clientId.hashCode()) + "/";
+            return AppendQueue.name(OpenPublisher.RESERVED + "kafka/" + clients, topic, partition);
+        }
+    }
+
+    PartitionWriter(Producer.Context context, Key partition, LruMap<Long, Long> closed) {
         super(context);
         this.closed = closed;
         this.partition = partition;
@@ -72,9 +76,7 @@ final class PartitionWriter extends AppendQueue {
             }
             return false;
         } else if (append.follows < foreignEnd) {
-            append.origin.retire.run();
-            queue.remove()
-                    .fail(Errors.NOT_LEADER_OR_FOLLOWER, "the partition has moved since this connection was made");
+            refuseAsLate();
             return true;
         }
         return publishOldest(publisher);
@@ -95,7 +97,9 @@ final class PartitionWriter extends AppendQueue {
     }
 
     private boolean leads(Append append) {
-        return listeners.leads(append.topic, append.partition, append.partitions);
+        String clientId = partition.clientId();
+        return listeners.leads(append.topic, append.partition, append.partitions)
+                || (clientId != null && listeners.isHomeOf(clientId));
     }
 
     private void open(Append append) {
@@ -105,7 +109,7 @@ final class PartitionWriter extends AppendQueue {
         }
         waiting = true;
         listenersAtOpen = listeners.all();
-        builder(name(OpenPublisher.RESERVED + "kafka/", partition.topic(), partition.partition()))
+        builder(partition.name())
                 .term(1)
                 .keepOutcomes(1)
                 .openAsync()
@@ -128,18 +132,5 @@ final class PartitionWriter extends AppendQueue {
                         giveUp(passing(thrown), Futures.cause(thrown).getMessage());
                     }
                 });
-    }
-
-    /** A name with no count is new, or was idle for {@code name.expiry}, which is longer than a connection may be. */
-    private CompletableFuture<Long> lastWriteEnd(Publisher opened) {
-        long count = opened.orderedBefore();
-        if (count == 0) {
-            return completedFuture(0L);
-        }
-        return opened.unconfirmedBefore().stream()
-                .filter(last -> last.position() >= 0 && last.orderedBefore() + last.messages() == count)
-                .findAny()
-                .map(last -> completedFuture(last.position() + last.messages()))
-                .orElseGet(() -> context.weft().log().boundsAsync().thenApply(Bounds::end));
     }
 }

@@ -5,7 +5,6 @@ import io.weft.protocol.memory.MemoryShare;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -18,7 +17,7 @@ public final class PartitionWriters {
     /** One loop's writers. */
     private static final class Home {
         final Producer.Context context;
-        final Map<TopicPartition, PartitionWriter> writers = new HashMap<>();
+        final Map<PartitionWriter.Key, PartitionWriter> writers = new HashMap<>();
         final LruMap<Long, Long> closed;
 
         Home(Producer.Context context, MemoryShare share, long limitBytes) {
@@ -26,7 +25,7 @@ public final class PartitionWriters {
             this.closed = new LruMap<>(share, limitBytes, (ownEnd, foreignEnd) -> true);
         }
 
-        void add(TopicPartition partition, Append append) {
+        void add(PartitionWriter.Key partition, Append append) {
             PartitionWriter writer =
                     writers.computeIfAbsent(partition, key -> new PartitionWriter(context, key, closed));
             if (context.open().touch(writer)
@@ -50,8 +49,7 @@ public final class PartitionWriters {
     }
 
     /** From any thread. One thread's batches keep their order. */
-    void add(Append append) {
-        TopicPartition partition = new TopicPartition(append.topic, append.partition);
+    void add(PartitionWriter.Key partition, Append append) {
         // During an upgrade a listener leads every n-th partition, so plain hashes could all fall to one loop.
         Home home = homes.get((partition.hashCode() * 0x9E3779B9 >>> 16) % homes.size());
         home.context.loop().execute(() -> home.add(partition, append));

@@ -2,6 +2,8 @@ package io.weft.kafka.produce;
 
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
+import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.KafkaJs;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.TopicTable;
@@ -35,7 +37,6 @@ public final class Producer {
     private final PartitionWriters writers;
     private final Origin origin;
     private final Map<Key, Sequence> sequences = new HashMap<>();
-    private Errors ifForgotten = Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
 
     /**
      * What the connections of one loop share.
@@ -52,21 +53,12 @@ public final class Producer {
             Budget unanswered,
             OpenQueues open) {}
 
-    private record Key(long producerId, String topic, int partition) {}
+    private record Key(long producerId, String topic, int partition, boolean renumbered) {}
 
     public Producer(Context context, PartitionWriters writers, Origin origin) {
         this.context = context;
         this.writers = writers;
         this.origin = origin;
-    }
-
-    /**
-     * A name with no messages has either expired or still awaits its first batch. Java's client tells the two apart
-     * itself when it hears of a gap. librdkafka is ended by a gap right after an acknowledged batch, and by an unknown
-     * producer id for a batch that it has retried. So it hears of the latter only if the name may have expired.
-     */
-    public void setLibrdkafka(boolean librdkafka) {
-        ifForgotten = librdkafka ? Errors.UNKNOWN_PRODUCER_ID : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
     }
 
     /** Opens a publisher for its identity, and closes it at once. */
@@ -85,7 +77,7 @@ public final class Producer {
     }
 
     /** The request's bytes are in use until the result is complete, which it always becomes. */
-    public CompletableFuture<ProduceResponseData> produce(Principal principal, ProduceRequestData request) {
+    public CompletableFuture<ProduceResponseData> produce(Caller caller, ProduceRequestData request) {
         ProduceResponseData response = new ProduceResponseData();
         CompletableFuture<ProduceResponseData> answered = new CompletableFuture<>();
         AtomicInteger left = new AtomicInteger(1);
@@ -103,13 +95,13 @@ public final class Producer {
                         new PartitionProduceResponse().setIndex(data.index()).setBaseOffset(-1);
                 ofTopic.partitionResponses().add(answer);
                 try {
-                    check(principal, request, topic.name(), data.index());
+                    check(caller.principal(), request, topic.name(), data.index());
                     Append append = new Append(
                             origin, topic.name(), context.topics().partitions(topic.name()), data, answer, onAnswered);
                     append.follows = origin.follows(request.acks());
                     context.topics().checkSize(topic.name(), append.batch.sizeInBytes());
                     Consumer<Append> queue =
-                            append.batch.hasProducerId() ? sequence(principal, append)::add : writers::add;
+                            append.batch.hasProducerId() ? sequence(caller, append)::add : writer(caller, append);
                     left.incrementAndGet();
                     queue.accept(append);
                 } catch (KafkaException e) {
@@ -137,15 +129,27 @@ public final class Producer {
         context.topics().check(principal, Right.PUBLISH, topic, partition).maybeThrow();
     }
 
-    private Sequence sequence(Principal principal, Append append) {
+    private Consumer<Append> writer(Caller caller, Append append) {
+        boolean apart =
+                KafkaJs.mayHaveHome(caller, append.batch) && context.listeners().knowKafkaJs();
+        PartitionWriter.Key key =
+                new PartitionWriter.Key(append.topic, append.partition, apart ? caller.clientId() : null);
+        return added -> writers.add(key, added);
+    }
+
+    private Sequence sequence(Caller caller, Append append) {
         context.ids().check(append.batch.producerId());
-        Key key = new Key(append.batch.producerId(), append.topic, append.partition);
+        boolean renumbered =
+                KafkaJs.sent(caller, append.batch) && context.listeners().knowKafkaJs();
+        Key key = new Key(append.batch.producerId(), append.topic, append.partition, renumbered);
         Sequence known = sequences.get(key);
         if (known != null) {
             context.open().touch(known);
             return known;
         }
-        Sequence sequence = new Sequence(context, name(principal, key), ifForgotten);
+        String name = name(caller.principal(), key);
+        Sequence sequence =
+                renumbered ? new RenumberedSequence(context, name) : new Sequence(context, name, caller.software());
         if (!context.open().add(sequence, () -> {
             sequences.remove(key);
             sequence.close();

@@ -1,5 +1,6 @@
 package io.weft.kafka.produce;
 
+import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.protocol.front.Buckets;
 import java.time.Duration;
@@ -7,11 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
-/**
- * Finds the position of a message whose outcome the shard has forgotten, by counting its name's messages in the log
- * backwards from one whose position is known. All identities of a name share a slot. It holds one window of positions.
- */
+/** Looks in the log for a batch that has come again. It holds one window of positions. */
 final class Recount {
     private static final int WINDOW_POSITIONS = 1 << 16;
     private static final int BUFFER_BYTES = 4 << 20;
@@ -19,33 +18,53 @@ final class Recount {
     private static final Duration STALL = Duration.ofSeconds(10);
 
     private final Producer.Context context;
-    private final String topic;
-    private final long publisher;
     private final BooleanSupplier isWanted;
 
-    /** {@code publisher} is any identity of the name. */
-    Recount(Producer.Context context, String topic, long publisher, BooleanSupplier isWanted) {
+    Recount(Producer.Context context, BooleanSupplier isWanted) {
         this.context = context;
-        this.topic = topic;
-        this.publisher = publisher;
         this.isWanted = isWanted;
     }
 
-    /** The position of the name's message that lies so many of them before a position. It fails if that is trimmed. */
-    CompletableFuture<Long> before(long position, int messages) {
+    /**
+     * The position of a name's message that lies so many of them before a position. It fails if that is trimmed. {@code
+     * publisher} is any identity of the name, since they all share a slot.
+     */
+    CompletableFuture<Long> before(String topic, long publisher, long position, int messages) {
         return context.weft().log().boundsAsync().thenCompose(bounds -> {
             long from = Math.max(bounds.start(), position - WINDOW_POSITIONS);
             if (from >= position) {
                 throw new IllegalStateException("it has been trimmed");
             }
-            return positions(from, position)
-                    .thenCompose(found -> found.size() >= messages
+            List<Long> found = new ArrayList<>();
+            return read(topic, from, position, message -> {
+                        if (Buckets.shareSlot(message.publisher(), publisher)) {
+                            found.add(message.position());
+                        }
+                    })
+                    .thenCompose(done -> found.size() >= messages
                             ? CompletableFuture.completedFuture(found.get(found.size() - messages))
-                            : before(from, messages - found.size()));
+                            : before(topic, publisher, from, messages - found.size()));
         });
     }
 
-    private CompletableFuture<List<Long>> positions(long from, long until) {
+    /** Gives the position back, unless the log shows that the messages from there have another {@link Digest}. */
+    CompletableFuture<Long> confirm(String topic, long position, int messages, long digest) {
+        return context.weft().log().boundsAsync().thenCompose(bounds -> {
+            if (position < bounds.start()) {
+                return CompletableFuture.completedFuture(position);
+            }
+            Digest stored = new Digest();
+            return read(topic, position, Math.min(bounds.end(), position + messages), stored::add)
+                    .thenApply(done -> {
+                        if (stored.value() != digest) {
+                            throw new IllegalStateException("other records have its place");
+                        }
+                        return position;
+                    });
+        });
+    }
+
+    private CompletableFuture<Void> read(String topic, long from, long until, Consumer<Message> each) {
         return context.weft()
                 .reader()
                 .topics(topic)
@@ -55,27 +74,23 @@ final class Recount {
                 .stallTimeout(STALL)
                 .openAsync()
                 .thenCompose(reader -> {
-                    CompletableFuture<List<Long>> read = new CompletableFuture<>();
-                    collect(reader, new ArrayList<>(), read);
-                    return read.whenComplete((found, thrown) -> reader.closeAsync());
+                    CompletableFuture<Void> read = new CompletableFuture<>();
+                    poll(reader, each, read);
+                    return read.whenComplete((done, thrown) -> reader.closeAsync());
                 });
     }
 
-    private void collect(Reader reader, List<Long> found, CompletableFuture<List<Long>> read) {
+    private void poll(Reader reader, Consumer<Message> each, CompletableFuture<Void> read) {
         try {
-            reader.poll(Duration.ZERO, message -> {
-                if (Buckets.shareSlot(message.publisher(), publisher)) {
-                    found.add(message.position());
-                }
-            });
+            reader.poll(Duration.ZERO).forEach(each);
         } catch (RuntimeException e) {
             read.completeExceptionally(e);
             return;
         }
         if (reader.isFinished()) {
-            read.complete(found);
+            read.complete(null);
         } else if (isWanted.getAsBoolean()) {
-            context.loop().schedule(POLL_NS, () -> collect(reader, found, read));
+            context.loop().schedule(POLL_NS, () -> poll(reader, each, read));
         } else {
             read.cancel(false);
         }

@@ -3,12 +3,14 @@ package io.weft.kafka.produce;
 import io.weft.client.Publisher;
 import io.weft.client.PublisherBuilder;
 import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.Software;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A batch is published only if its sequence is the name's count.
  *   <li>A repeated batch is answered with its first position. If the shard has forgotten that, the log is searched.
+ *   <li>Unless its client has named itself, a batch counts as repeated only if the log has the same records there.
  *   <li>A batch is published only under an open with its stamp or a later one, and meets an empty name only after an open
  *       with its own. So the shard can refuse any batch that it may have ordered and forgotten, which ends its producer.
  *   <li>A batch is called out of order only on the strength of an open that began after it arrived.
@@ -30,11 +33,11 @@ import org.jspecify.annotations.Nullable;
  *       sent again when asked to, since one that it has given up would bring the renumbered ones after it.
  * </ul>
  */
-final class Sequence extends AppendQueue {
+class Sequence extends AppendQueue {
     private static final int KEPT_OUTCOMES = 8;
 
     private final String name;
-    private final Errors ifForgotten;
+    private final Software software;
     private final ArrayDeque<OpenPublisher.Outcome> recent = new ArrayDeque<>(2);
     /**
      * The outcomes that its open found, whose answers may have been lost on other connections. A client goes on sending
@@ -54,11 +57,10 @@ final class Sequence extends AppendQueue {
     /** How many more gaps are put down to a failure here. A client told of a gap may renumber what it has in flight. */
     private int excusedGaps;
 
-    /** {@code ifForgotten} is the answer to a batch that is not the first, under an empty name that may have expired. */
-    Sequence(Producer.Context context, String name, Errors ifForgotten) {
+    Sequence(Producer.Context context, String name, Software software) {
         super(context);
         this.name = name;
-        this.ifForgotten = ifForgotten;
+        this.software = software;
     }
 
     @Override
@@ -75,8 +77,7 @@ final class Sequence extends AppendQueue {
 
     @Override
     boolean decide(Append append) {
-        boolean covered = append.stamp() == stamp || (append.stamp() < stamp && next > 0);
-        Publisher current = append.term() == term && covered ? publisher : null;
+        Publisher current = openFor(append);
         if (current != null && distance(append, next) == 0) {
             if (!noted.equals(heeded) && noted.isAt(term, next)) {
                 heeded = noted;
@@ -92,20 +93,31 @@ final class Sequence extends AppendQueue {
             if (append.term() == term
                     && distance(append, outcome.orderedBefore()) == 0
                     && outcome.messages() == append.count()) {
-                queue.remove().succeed(outcome.position());
-                return true;
+                if (isTrusted()) {
+                    queue.remove().succeed(outcome.position());
+                    return true;
+                }
+                answerRepeat(append, CompletableFuture.completedFuture(outcome.position()));
+                return false;
             }
         }
         if (inFlight > 0) {
             return false;
         } else if (current == null || append.opensBefore == opens) {
-            open(append.term(), append.stamp());
+            open(append);
             return false;
         }
         Optional<OpenPublisher.Outcome> after = known().filter(outcome -> liesBefore(append, outcome.orderedBefore()))
                 .min(Comparator.comparingLong(OpenPublisher.Outcome::orderedBefore));
         if (after.isPresent()) {
-            search(append, current, after.get());
+            answerRepeat(
+                    append,
+                    recount()
+                            .before(
+                                    append.topic,
+                                    current.id(),
+                                    after.get().position(),
+                                    -distance(append, after.get().orderedBefore())));
             return false;
         } else if (excusedGaps == 0 && !noted.equals(GapNote.of(term, next, current.id()))) {
             noteGap(current);
@@ -115,53 +127,97 @@ final class Sequence extends AppendQueue {
         return true;
     }
 
+    /** The publisher, if its open has the batch's term and covers its stamp. */
+    final @Nullable Publisher openFor(Append append) {
+        boolean covered = append.stamp() == stamp || (append.stamp() < stamp && next > 0);
+        return append.term() == term && covered ? publisher : null;
+    }
+
+    /** Whether a sequence number that comes again surely stands for the same records. */
+    boolean isTrusted() {
+        return software.isNamed();
+    }
+
+    /** Reads what the name keeps beside its count, after an open. */
+    CompletableFuture<?> load(Publisher opened) {
+        return opened.noteAsync()
+                .thenAcceptAsync(note -> noted = note.map(GapNote::of).orElse(GapNote.NONE), context.loop()::execute);
+    }
+
+    /** Holds the queue until a step has ended. If that fails, so does the queue. */
+    final void await(CompletableFuture<?> step) {
+        waiting = true;
+        step.whenCompleteAsync(
+                (done, thrown) -> {
+                    waiting = false;
+                    if (thrown != null) {
+                        giveUp(passing(thrown), Futures.cause(thrown).getMessage());
+                    } else {
+                        pump();
+                    }
+                },
+                context.loop()::execute);
+    }
+
+    private Recount recount() {
+        return new Recount(context, () -> !closed);
+    }
+
     private Stream<OpenPublisher.Outcome> known() {
         return Stream.concat(recent.stream(), inherited.stream());
     }
 
     /** Clients would report {@code DUPLICATE_SEQUENCE_NUMBER} as a success with the offset -1. */
-    private void search(Append append, Publisher current, OpenPublisher.Outcome after) {
+    private void answerRepeat(Append append, CompletableFuture<Long> found) {
         waiting = true;
-        new Recount(context, append.topic, current.id(), () -> !closed)
-                .before(after.position(), -distance(append, after.orderedBefore()))
-                .whenComplete((position, thrown) -> {
-                    waiting = false;
-                    if (thrown != null) {
-                        failQueue(
-                                Errors.REQUEST_TIMED_OUT,
-                                "a repeated batch is in the log, but its offset was not found: "
-                                        + Futures.cause(thrown).getMessage());
-                    } else if (!closed) {
-                        queue.remove().succeed(position);
-                        pump();
-                    }
-                });
-    }
-
-    private void noteGap(Publisher current) {
-        waiting = true;
-        GapNote note = GapNote.of(term, next, current.id());
-        current.keepNoteAsync(note.bytes())
+        found.thenCompose(position -> isTrusted() || closed
+                        ? found
+                        : recount()
+                                .confirm(
+                                        append.topic,
+                                        position,
+                                        append.count(),
+                                        context.unpacker().digest(append)))
                 .whenCompleteAsync(
-                        (kept, thrown) -> {
+                        (position, thrown) -> {
                             waiting = false;
                             if (thrown != null) {
-                                giveUp(passing(thrown), Futures.cause(thrown).getMessage());
-                            } else {
-                                noted = note;
-                                heeded = note;
+                                failQueue(
+                                        Errors.REQUEST_TIMED_OUT,
+                                        "this sequence number has been used, but the batch was not found in the log: "
+                                                + Futures.cause(thrown).getMessage());
+                            } else if (!closed) {
+                                queue.remove().succeed(position);
                                 pump();
                             }
                         },
                         context.loop()::execute);
     }
 
+    private void noteGap(Publisher current) {
+        GapNote note = GapNote.of(term, next, current.id());
+        await(current.keepNoteAsync(note.bytes())
+                .thenRunAsync(
+                        () -> {
+                            noted = note;
+                            heeded = note;
+                        },
+                        context.loop()::execute));
+    }
+
+    /**
+     * A name with no messages has either expired or still awaits its first batch. Java's client tells the two apart
+     * itself when it hears of a gap. librdkafka is ended by a gap right after an acknowledged batch, and by an unknown
+     * producer id for a batch that it has retried. So it hears of the latter only if the name may have expired.
+     */
     private Errors gap(Publisher current) {
         if (excusedGaps > 0) {
             excusedGaps--;
             return Errors.REQUEST_TIMED_OUT;
         }
-        return next == 0 && current.mayHaveExpired() ? ifForgotten : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+        return next == 0 && current.mayHaveExpired() && software == Software.PERHAPS_LIBRDKAFKA
+                ? Errors.UNKNOWN_PRODUCER_ID
+                : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
     }
 
     private static boolean liesBefore(Append append, long count) {
@@ -171,10 +227,12 @@ final class Sequence extends AppendQueue {
 
     /** How far a batch's sequence lies beyond a count. Kafka's sequences have 31 bits, and wrap. */
     private static int distance(Append append, long count) {
-        return (append.batch.baseSequence() - (int) count) << 1 >> 1;
+        return (append.sequence - (int) count) << 1 >> 1;
     }
 
-    private void open(int newTerm, int newStamp) {
+    final void open(Append append) {
+        int newTerm = append.term();
+        int newStamp = append.stamp();
         dropPublisher();
         waiting = true;
         opens++;
@@ -207,19 +265,7 @@ final class Sequence extends AppendQueue {
                 .filter(outcome -> outcome.position() >= 0)
                 .toList();
         inherited.forEach(this::remember);
-        waiting = true;
-        opened.noteAsync()
-                .whenCompleteAsync(
-                        (note, thrown) -> {
-                            waiting = false;
-                            if (thrown != null) {
-                                giveUp(passing(thrown), Futures.cause(thrown).getMessage());
-                            } else {
-                                noted = note.map(GapNote::of).orElse(GapNote.NONE);
-                                pump();
-                            }
-                        },
-                        context.loop()::execute);
+        await(load(opened));
     }
 
     private void remember(OpenPublisher.Outcome outcome) {

@@ -80,6 +80,16 @@ public final class Unpacker {
         }
     }
 
+    /** The {@link Digest} of a batch's records, or one of Kafka's exceptions. */
+    long digest(Append append) {
+        ByteBuffer records = expand(append);
+        Digest digest = new Digest();
+        for (int i = 0; i < append.count(); i++) {
+            digest.add(KafkaRecord.read(records));
+        }
+        return digest.value();
+    }
+
     /** The key's own hash if that lies in the partition, and otherwise a number near it that does. */
     static int routing(int hash, int partition, int partitions) {
         long routing = (long) hash - hash % partitions + partition;
@@ -110,10 +120,11 @@ public final class Unpacker {
         try {
             CompressionType type = append.batch.compressionType();
             if (type == CompressionType.NONE) {
-                return append.records;
+                return append.records.duplicate();
             }
-            int length =
-                    type == CompressionType.SNAPPY ? expandSnappy(append.records) : expandStream(type, append.records);
+            int length = type == CompressionType.SNAPPY
+                    ? expandSnappy(append.records.duplicate())
+                    : expandStream(type, append.records.duplicate());
             return ByteBuffer.wrap(plain, 0, length);
         } catch (ApiException e) {
             throw e;

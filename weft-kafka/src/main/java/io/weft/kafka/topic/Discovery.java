@@ -3,6 +3,7 @@ package io.weft.kafka.topic;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.KafkaJs;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.Operations;
@@ -33,6 +34,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.jspecify.annotations.Nullable;
 
 /** Tells clients of listeners, partitions and coordinators, on the control loop. */
 public final class Discovery {
@@ -54,7 +56,7 @@ public final class Discovery {
         Principal principal = caller.principal();
         if (request.isAllTopics()) {
             return table.lookAtAll(principal)
-                    .thenApply(found -> describe(principal, request.data(), found.keySet(), found, Errors.NONE));
+                    .thenApply(found -> describe(caller, request.data(), found.keySet(), found, Errors.NONE));
         }
         List<String> topics = request.topics().stream().distinct().toList();
         MalformedException.require(
@@ -65,7 +67,7 @@ public final class Discovery {
                                 .toList(),
                         topic -> request.allowAutoTopicCreation() && principal.may(Right.PUBLISH, topic))
                 .handle((found, thrown) -> describe(
-                        principal,
+                        caller,
                         request.data(),
                         topics,
                         thrown == null ? found : table.shapes(topics, Set.of()),
@@ -104,12 +106,13 @@ public final class Discovery {
     }
 
     /** Each is made as it is written, since a listing can have 200,000 and wait for its turn. */
-    private List<MetadataResponsePartition> partitions(List<Node> nodes, int epoch, String topic, int count) {
+    private List<MetadataResponsePartition> partitions(
+            List<Node> nodes, @Nullable Node home, int epoch, String topic, int count) {
         return new AbstractList<>() {
             @Override
             public MetadataResponsePartition get(int partition) {
-                List<Integer> leader =
-                        List.of(listeners.leader(nodes, topic, partition, count).id());
+                Node node = home == null ? listeners.leader(nodes, topic, partition, count) : home;
+                List<Integer> leader = List.of(node.id());
                 return new MetadataResponsePartition()
                         .setPartitionIndex(partition)
                         .setLeaderId(leader.get(0))
@@ -137,12 +140,16 @@ public final class Discovery {
     }
 
     private MetadataResponseData describe(
-            Principal principal,
+            Caller caller,
             MetadataRequestData request,
             Collection<String> topics,
             Map<String, TopicTable.Shape> found,
             Errors ifUnknown) {
+        Principal principal = caller.principal();
         List<Node> nodes = listeners.all();
+        Node home = KafkaJs.asksForMetadata(caller) && listeners.knowKafkaJs()
+                ? listeners.home(nodes, caller.clientId())
+                : null;
         int epoch = epochs.get().current();
         MetadataResponseData response = new MetadataResponseData().setClusterId(clusterId(epoch));
         if (request.includeClusterAuthorizedOperations()) {
@@ -181,7 +188,7 @@ public final class Discovery {
                 described.setTopicAuthorizedOperations(Operations.onTopic(principal, topic));
             }
             if (error == Errors.NONE) {
-                described.setPartitions(partitions(nodes, epoch, topic, partitions));
+                described.setPartitions(partitions(nodes, home, epoch, topic, partitions));
             }
             response.topics().add(described);
         }

@@ -33,7 +33,7 @@ class GroupExpiryTest {
         Coordinator coordinator = new Coordinator(
                 loop,
                 weft.groups(),
-                new Listeners(loop, weft, 1, () -> true),
+                new Listeners(loop, weft, 1, () -> true, () -> 3),
                 host.historyGate(),
                 host.memory().share(MemoryUse.KAFKA_GROUPS));
         loop.execute(new Sweeper(loop, weft.groups(), coordinator, this::settings)::sweepLater);

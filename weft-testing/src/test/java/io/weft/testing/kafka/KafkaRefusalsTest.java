@@ -146,7 +146,6 @@ class KafkaRefusalsTest extends OnThreeListeners {
 
     /** kafkajs takes a sequence number back when its request fails, and then gives it to other records. */
     @Test
-    @ExpectedToFail("clients-kafkajs-send-loses-records")
     void otherRecordsUnderAUsedSequenceNumberAreNotAcknowledgedAsARetry() throws Exception {
         cluster.create("reused", 1);
         try (Line line = line(1)) {

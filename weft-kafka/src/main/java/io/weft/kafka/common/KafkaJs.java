@@ -1,0 +1,41 @@
+package io.weft.kafka.common;
+
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/**
+ * Knows kafkajs, which does not name itself, by the versions of its requests and the fields of its batches.
+ *
+ * <p>It retries a send only at the brokers that have not answered, so it would drop the records of a partition that moves to
+ * one that has. It is therefore told that one listener, its home, leads every partition. A client that is taken for it loses
+ * nothing but the spreading of its load.
+ */
+public final class KafkaJs {
+    private static final short METADATA = 6;
+    private static final short PRODUCE = 7;
+
+    /** Java's client 2.0 sends this, and asks for metadata as kafkajs does. */
+    private static final short JAVA_2_0_PRODUCE = 6;
+
+    private KafkaJs() {}
+
+    public static boolean asksForMetadata(Caller caller) {
+        return caller.software() == Software.PERHAPS_KAFKAJS && caller.version() == METADATA;
+    }
+
+    /**
+     * Whether the sender of a batch without a producer id may have been told of a home. kafkajs and sarama give such a batch
+     * the sequence 0. The answer is the same for all of a client's batches.
+     */
+    public static boolean mayHaveHome(Caller caller, RecordBatch batch) {
+        return caller.software() == Software.PERHAPS_KAFKAJS
+                && (batch.baseSequence() != RecordBatch.NO_SEQUENCE || caller.version() == JAVA_2_0_PRODUCE);
+    }
+
+    /** Most others give a batch no leader epoch, and sarama gives it no highest timestamp. */
+    public static boolean sent(Caller caller, RecordBatch batch) {
+        return caller.software() == Software.PERHAPS_KAFKAJS
+                && caller.version() == PRODUCE
+                && batch.partitionLeaderEpoch() == 0
+                && batch.maxTimestamp() != RecordBatch.NO_TIMESTAMP;
+    }
+}

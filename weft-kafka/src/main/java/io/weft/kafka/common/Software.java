@@ -1,0 +1,28 @@
+package io.weft.kafka.common;
+
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+
+/** What a connection has shown of its client's library. They differ in what they do with the same answer. */
+public enum Software {
+    /** It has not asked for versions, or has asked as kafkajs does on its first connection. */
+    PERHAPS_KAFKAJS,
+    /** It has asked without naming itself. */
+    UNNAMED,
+    JAVA,
+    /** Any other that names itself. Programs built on librdkafka may give any name. */
+    PERHAPS_LIBRDKAFKA;
+
+    private static final short KAFKAJS_API_VERSIONS = 2;
+
+    public static Software of(ApiVersionsRequest request) {
+        String name = request.data().clientSoftwareName();
+        if (name.isEmpty()) {
+            return request.version() == KAFKAJS_API_VERSIONS ? PERHAPS_KAFKAJS : UNNAMED;
+        }
+        return name.equals("apache-kafka-java") ? JAVA : PERHAPS_LIBRDKAFKA;
+    }
+
+    public boolean isNamed() {
+        return this == JAVA || this == PERHAPS_LIBRDKAFKA;
+    }
+}

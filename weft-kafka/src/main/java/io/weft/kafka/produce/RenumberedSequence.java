@@ -1,0 +1,89 @@
+package io.weft.kafka.produce;
+
+import io.weft.client.Publisher;
+import io.weft.kafka.common.Software;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sequence of kafkajs, which gives a failed batch's number to whatever it sends next, and another to the retry. Each batch is
+ * given its true number by its records. This class keeps these true:
+ *
+ * <ul>
+ *   <li>A batch is in the name's note, {@link Unanswered}, before it is published or answered.
+ *   <li>Numbers cannot show that a batch was given up, so its connection must be younger than any other's last write.
+ * </ul>
+ */
+final class RenumberedSequence extends Sequence {
+    private Unanswered unanswered = new Unanswered();
+    /** The batch that this open has noted last, until it has been dealt with. */
+    private @Nullable Append numbered;
+    /** The position after the name's last message, as the open found it. */
+    private long foundEnd;
+    /** The position after the last message of this connection. */
+    private long ownEnd;
+
+    RenumberedSequence(Producer.Context context, String name) {
+        super(context, name, Software.PERHAPS_KAFKAJS);
+    }
+
+    @Override
+    boolean decide(Append append) {
+        Publisher current = openFor(append);
+        if (inFlight > 0) {
+            return false;
+        } else if (current == null) {
+            open(append);
+            return false;
+        } else if (foundEnd > Math.max(append.follows, ownEnd)) {
+            refuseAsLate();
+            return true;
+        } else if (append != numbered) {
+            return number(append, current);
+        }
+        boolean done = super.decide(append);
+        numbered = done ? null : numbered;
+        return done;
+    }
+
+    private boolean number(Append append, Publisher current) {
+        long digest;
+        try {
+            digest = context.unpacker().digest(append);
+        } catch (KafkaException e) {
+            queue.remove().fail(Errors.forException(e), e.getMessage());
+            return true;
+        }
+        int nowSecond = (int) (context.loop().wallMs() / 1_000);
+        append.sequence = unanswered.place(digest, append.batch.baseSequence(), (int) next, nowSecond);
+        numbered = append;
+        await(current.keepNoteAsync(unanswered.bytes()));
+        return false;
+    }
+
+    @Override
+    boolean isTrusted() {
+        return true;
+    }
+
+    @Override
+    CompletableFuture<?> load(Publisher opened) {
+        numbered = null;
+        return opened.noteAsync()
+                .thenAcceptBothAsync(
+                        lastWriteEnd(opened),
+                        (note, end) -> {
+                            unanswered = note.map(Unanswered::of).orElseGet(Unanswered::new);
+                            foundEnd = end;
+                        },
+                        context.loop()::execute);
+    }
+
+    @Override
+    void onOrdered(long sequence, int messages, long position) {
+        super.onOrdered(sequence, messages, position);
+        ownEnd = position + messages;
+    }
+}

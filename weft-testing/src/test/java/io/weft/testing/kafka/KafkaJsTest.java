@@ -1,0 +1,141 @@
+package io.weft.testing.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.internals.Crc32C;
+import org.junit.jupiter.api.Test;
+
+/** Requests as kafkajs 2.2.4 makes them. */
+class KafkaJsTest extends OnThreeListeners {
+    private static final int PRODUCER_ID_OFFSET = 43;
+
+    @Test
+    void oneListenerLeadsAllItsPartitionsAndTakesTheirBatches() throws Exception {
+        cluster.create("spread", 6);
+        List<Integer> leaders = leaders(1, "spread");
+        assertThat(leaders).hasSize(1).isEqualTo(leaders(2, "spread")).isEqualTo(leaders(3, "spread"));
+
+        try (Line line = line(leaders.get(0))) {
+            for (int partition = 0; partition < 6; partition++) {
+                assertThat(send(line, "spread", partition, -1, 0, "v")).isInstanceOf(Long.class);
+            }
+        }
+    }
+
+    @Test
+    void aSendThatOvertakesARetryIsStoredAndSoIsTheRetryOnce() throws Exception {
+        cluster.create("overtaken", 1);
+        long id = newProducer();
+        long first = sendSurely(1, "overtaken", id, 0, "a", "b");
+
+        sendSurely(2, "overtaken", id, 0, "c");
+        assertThat(sendSurely(3, "overtaken", id, 1, "a", "b")).isEqualTo(first);
+        assertThat(sendSurely(1, "overtaken", id, 1, "a", "b")).isEqualTo(first);
+        sendSurely(1, "overtaken", id, 3, "d");
+
+        assertThat(cluster.values("overtaken")).containsExactly("a", "b", "c", "d");
+    }
+
+    @Test
+    void aRetryThatWasSpreadOverThePartitionsAnewLosesNothing() throws Exception {
+        cluster.create("shuffled", 1);
+        long id = newProducer();
+        sendSurely(1, "shuffled", id, 0, "a", "b");
+
+        sendSurely(2, "shuffled", id, 0, "c");
+        sendSurely(2, "shuffled", id, 1, "d");
+
+        assertThat(cluster.values("shuffled")).containsExactly("a", "b", "c", "d");
+    }
+
+    @Test
+    void equalRecordsOfTwoSendsAreBothStored() throws Exception {
+        cluster.create("equal", 1);
+        long id = newProducer();
+        try (Line line = line(1)) {
+            for (int sequence = 0; sequence < 3; sequence++) {
+                assertThat(send(line, "equal", 0, id, sequence, "tick")).isInstanceOf(Long.class);
+            }
+        }
+        assertThat(cluster.values("equal")).hasSize(3);
+    }
+
+    @Test
+    void aBatchOnAConnectionThatWasLeftIsNotStored() throws Exception {
+        cluster.create("left", 1);
+        try (Line old = line(1)) {
+            long id = newProducer(old);
+            sendSurely(2, "left", id, 0, "a");
+            sendSurely(2, "left", id, 1, "b");
+
+            assertThat(send(old, "left", 0, id, 0, "a")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        }
+        assertThat(cluster.values("left")).containsExactly("a", "b");
+    }
+
+    private static long newProducer() throws IOException {
+        try (Line line = line(1)) {
+            return newProducer(line);
+        }
+    }
+
+    private static List<Integer> leaders(int asked, String topic) throws Exception {
+        List<MetadataRequestTopic> topics = List.of(new MetadataRequestTopic().setName(topic));
+        metadata(asked, 3, topics);
+        try (Line line = line(asked)) {
+            return line
+                    .call(new MetadataRequestData().setTopics(topics), 6, MetadataResponseData.class)
+                    .topics()
+                    .find(topic)
+                    .partitions()
+                    .stream()
+                    .map(MetadataResponsePartition::leaderId)
+                    .distinct()
+                    .toList();
+        }
+    }
+
+    private static long sendSurely(int node, String topic, long id, int sequence, String... values) throws IOException {
+        while (true) {
+            try (Line line = line(node)) {
+                Object outcome = send(line, topic, 0, id, sequence, values);
+                if (outcome instanceof Long offset) {
+                    return offset;
+                }
+                assertThat(outcome).isIn(Errors.NOT_LEADER_OR_FOLLOWER, Errors.REQUEST_TIMED_OUT);
+            }
+        }
+    }
+
+    /** A batch has an epoch and a sequence even without a producer id, and each try has new timestamps. */
+    private static Object send(Line line, String topic, int partition, long id, int sequence, String... values)
+            throws IOException {
+        SimpleRecord[] records = Stream.of(values)
+                .map(value -> new SimpleRecord(System.currentTimeMillis(), value.getBytes(UTF_8)))
+                .toArray(SimpleRecord[]::new);
+        MemoryRecords batch =
+                MemoryRecords.withIdempotentRecords(0, Compression.NONE, 0, (short) 0, sequence, 0, records);
+        int checked = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
+        batch.buffer().putLong(PRODUCER_ID_OFFSET, id);
+        batch.buffer().putInt(DefaultRecordBatch.CRC_OFFSET, (int)
+                Crc32C.compute(batch.buffer(), checked, batch.sizeInBytes() - checked));
+        ProduceRequestData request = Line.produce(topic, batch);
+        request.topicData().iterator().next().partitionData().get(0).setIndex(partition);
+        line.send(request, 7);
+        return line.outcome();
+    }
+}
