@@ -63,9 +63,6 @@ public final class Reader implements AutoCloseable {
     /** Where the log began, if the last poll threw because the next position had been deleted. */
     private long keptPosition = NOWHERE;
 
-    /** What the last poll returned, if that was a list with messages. */
-    private @Nullable PolledMessages inHand;
-
     private boolean polled;
     private boolean polling;
     private boolean closing;
@@ -111,23 +108,25 @@ public final class Reader implements AutoCloseable {
 
     /** Polls for copies. They count as handed to the application only once all have been made. */
     List<Message> copy(Duration timeout, int maxMessages, Function<MessageView, Message> copier) {
-        PolledMessages messages = new PolledMessages();
+        PolledCopies copies = new PolledCopies();
+        List<Message> messages = copies.messages;
         Predicate<MessageView> gather = view -> {
-            messages.gather(copier.apply(view));
-            return messages.heapBytes() < POLL_BYTES;
+            copies.add(copier.apply(view));
+            return copies.heapBytes() < POLL_BYTES;
         };
         try {
             read(timeout, maxMessages, gather);
         } catch (RuntimeException | Error e) {
             if (!messages.isEmpty()) {
+                long first = messages.get(0).position();
                 messages.clear();
-                subscribe(messages.firstPosition(), false);
+                subscribe(first, false);
             }
             throw e;
         }
         if (!messages.isEmpty()) {
+            share.hand(messages.get(0).position());
             share.hand(messages.get(messages.size() - 1).position());
-            inHand = messages;
         }
         return messages;
     }
@@ -161,7 +160,7 @@ public final class Reader implements AutoCloseable {
         long startNs = home.loop().nowNs();
         polling = true;
         polled = true;
-        inHand = null;
+        share.onPoll();
         keptPosition = NOWHERE;
         try {
             while (true) {
@@ -245,7 +244,7 @@ public final class Reader implements AutoCloseable {
 
     /**
      * Stores, for the group, that every message returned so far has been dealt with. From the listener in a {@link
-     * #close}, that leaves out the last poll's list, if a loop over it was left early or none has begun.
+     * #close}, that leaves out the last poll, since its work may have failed. So commit before an orderly close.
      *
      * @throws WeftException as {@code FENCED} if the group has given some of those messages to another member, or as
      *     {@code UNREACHABLE} or {@code UNAVAILABLE} if it is not known whether they were stored. It can go on polling
@@ -257,8 +256,8 @@ public final class Reader implements AutoCloseable {
     /** Commits take effect in the order in which they were asked for. */
     public CompletableFuture<Void> commitAsync() {
         checkInGroup();
-        PolledMessages unfinished = closing && inHand != null && !inHand.isGoneThrough() ? inHand : null;
-        List<Progress> progress = share.finishAll(unfinished == null ? cursor.position() : unfinished.firstPosition());
+        List<Progress> progress =
+                closing ? share.finishEarlierPolls(cursor.position()) : share.finishAll(cursor.position());
         return progress.isEmpty() ? CompletableFuture.completedFuture(null) : store(progress);
     }
 
@@ -328,7 +327,6 @@ public final class Reader implements AutoCloseable {
         toldPosition = NOWHERE;
         keptPosition = NOWHERE;
         if (!moved.isEmpty()) {
-            inHand = null;
             soughtPosition = moved.equals(share.slots()) ? position : Math.max(soughtPosition, position);
             restart(moved, position, true);
         }

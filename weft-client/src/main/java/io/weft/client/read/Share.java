@@ -22,7 +22,14 @@ public final class Share {
     /** For each slot, the pass since which it has been read without a break or a seek. */
     private final long[] readSince = new long[Slots.COUNT];
 
+    /** The floors when the last poll handed over its first message. A later seek raises them past that poll. */
+    private final long[] floorsBeforePoll = new long[Slots.COUNT];
+
     private final Passes passes = new Passes();
+    /** The position of that message, or negative if the last poll had none. */
+    private long firstOfPoll = -1;
+
+    private long passOfPoll;
     private Slots slots;
     private Slots lost = Slots.NONE;
     private @Nullable Assignment assignment;
@@ -44,8 +51,17 @@ public final class Share {
         return position >= floors[Slots.ofRouting(routing)];
     }
 
+    public void onPoll() {
+        firstOfPoll = -1;
+    }
+
     /** The application has been handed the message at this position, and those before it. */
     public void hand(long position) {
+        if (firstOfPoll < 0 && assignment != null) {
+            firstOfPoll = position;
+            passOfPoll = passes.current().number;
+            System.arraycopy(floors, 0, floorsBeforePoll, 0, Slots.COUNT);
+        }
         passes.current().hand(position + 1);
     }
 
@@ -120,6 +136,17 @@ public final class Share {
     public List<Progress> finishAll(long position) {
         passes.finishUpTo(passes.current(), position);
         slots.stream().forEach(slot -> done[slot] = Math.max(done[slot], Math.max(floors[slot], position)));
+        return progress(slots.without(lost));
+    }
+
+    /** The same without the last poll's messages, except for those that have been committed or that a seek has passed. */
+    public List<Progress> finishEarlierPolls(long position) {
+        if (firstOfPoll < 0) {
+            return finishAll(position);
+        }
+        slots.stream()
+                .filter(slot -> readSince[slot] <= passOfPoll)
+                .forEach(slot -> done[slot] = Math.max(done[slot], Math.max(floorsBeforePoll[slot], firstOfPoll)));
         return progress(slots.without(lost));
     }
 
