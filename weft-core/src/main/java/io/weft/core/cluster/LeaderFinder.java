@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  * Knows the latest leader of the root that this node has heard of, and never goes back to an earlier one.
  *
  * <p>A new leader tells the voters and the top of the {@link Tree}, and the news runs down the tree and along pings. Asking
- * is the fallback: a node in doubt asks a few voters and seeds at a time, less and less often.
+ * is the fallback: a node in doubt asks a few voters and seeds at a time, less and less often. The leader also keeps calling the
+ * {@link AbsentNodes}, which may have nobody to ask.
  *
  * <p>Each question is a new connection, and those of hundreds of nodes can cost the voters the very leader that they ask for.
  * So a node that may be one of hundreds asks sparingly. See journal 340.
@@ -26,11 +27,15 @@ final class LeaderFinder {
     /** A long failure timeout is a wish not to be declared dead, and no reason to be slow in finding the leader. */
     private static final long LONGEST_TIMEOUT_NS = 1_000_000_000L;
 
+    private static final long CALL_ABSENT_NS = 1_000_000_000L;
+
     private final Loop loop;
     private final List<String> seeds;
     private final long timeoutNs;
     private final Runnable onChange;
     private final Backoff backoff;
+    private final AbsentNodes absent;
+    private long announcedNs;
     private Leader leader = Leader.UNKNOWN;
     private int turn;
     private long nextRoundNs;
@@ -41,6 +46,7 @@ final class LeaderFinder {
     LeaderFinder(Loop loop, List<String> seeds, long timeoutNs, Runnable onChange) {
         this.loop = loop;
         this.seeds = seeds;
+        this.absent = new AbsentNodes(seeds);
         this.timeoutNs = Math.min(timeoutNs, LONGEST_TIMEOUT_NS);
         this.backoff = new Backoff(this.timeoutNs / 8, 2 * this.timeoutNs);
         this.onChange = onChange;
@@ -92,10 +98,19 @@ final class LeaderFinder {
     /** Tells the voters and the top of the tree that this node leads. */
     void announce(Leader self, ClusterView view) {
         learn(self);
+        announcedNs = loop.nowNs();
         Set<String> addresses = new LinkedHashSet<>(self.voters());
         view.members().values().stream().limit(Tree.FANOUT).forEach(member -> addresses.add(member.address()));
         addresses.remove(self.address());
         addresses.forEach(address -> compareWith(address, () -> {}));
+    }
+
+    /** Call it often while this node leads. */
+    void keepAnnouncing(ClusterView view) {
+        if (loop.nowNs() - announcedNs >= CALL_ABSENT_NS) {
+            announcedNs = loop.nowNs();
+            absent.next(view).forEach(address -> compareWith(address, () -> {}));
+        }
     }
 
     /** Where voters are likely to be. */

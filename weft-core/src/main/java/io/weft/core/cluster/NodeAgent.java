@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeAgent implements Agent {
     private static final Logger LOG = LoggerFactory.getLogger(NodeAgent.class);
 
+    /** How long a process that has not joined waits for a leader that has all that it knows. */
+    private static final long LATER_LEADER_NS = 10_000_000_000L;
+
     private final Host host;
     private final Loop loop;
     private final Loop controlLoop;
@@ -47,6 +50,7 @@ public final class NodeAgent implements Agent {
     private final List<Runnable> waitingForJoin = new ArrayList<>();
     private volatile ClusterHandle.Knowledge knowledge;
     private Loop.@Nullable Timer ticks;
+    private Loop.@Nullable Timer laterLeaderDue;
     private long tickNs;
     private boolean started;
     private boolean halting;
@@ -211,6 +215,9 @@ public final class NodeAgent implements Agent {
     private void tick() {
         finder.setSparing(Tree.mayBeLarge(views.view()));
         follower.tick();
+        if (follower.isLeading()) {
+            finder.keepAnnouncing(views.view());
+        }
         server.send(follower.isInTouch());
         health.tick();
         if (knowledge.self().incarnation() != 0) {
@@ -227,22 +234,47 @@ public final class NodeAgent implements Agent {
 
     /** If no recovery was the cause, the root was rolled back, and must stop the log. This node heeds no more news. */
     private void haltForRecovery() {
-        if (!halting) {
-            halting = true;
+        if (halting) {
+            return;
+        }
+        halting = true;
+        Runnable halt = () -> host.halt("the root has lost changes that this node has seen, or may have, as after"
+                + " `weft admin recover` or a change of the voters' disks. Start this node again to go on without them");
+        if (joiner.self().incarnation() == 0) {
+            halt.run();
+        } else {
             Rollback.report(
                     loop,
-                    knowledge.view(),
-                    joiner.self().id(),
+                    Rollback.reportOf(knowledge.view(), joiner.self().id()),
                     () -> new Endpoint(finder.leader().address(), Service.ROOT),
-                    () -> host.halt("the root has lost changes that this node has seen, or may have, as after"
-                            + " `weft admin recover`. Start this node again to go on without them"));
+                    halt);
+        }
+    }
+
+    /**
+     * A voter that has just started may hear of a leader that ran on other disks and is gone. Its own log then elects a later one.
+     */
+    private void awaitLaterLeader() {
+        if (laterLeaderDue == null) {
+            laterLeaderDue = loop.schedule(LATER_LEADER_NS, this::haltForRecovery);
         }
     }
 
     private void publish() {
-        if (halting || knowsWhatTheRootHasLost()) {
-            haltForRecovery();
+        if (halting) {
             return;
+        }
+        if (knowsWhatTheRootHasLost()) {
+            if (joiner.self().incarnation() == 0) {
+                awaitLaterLeader();
+            } else {
+                haltForRecovery();
+            }
+            return;
+        }
+        if (laterLeaderDue != null) {
+            laterLeaderDue.cancel();
+            laterLeaderDue = null;
         }
         // The leader can be found while the roles are still wired. A node that joined then would answer no ping.
         if (started) {

@@ -43,6 +43,14 @@ public final class PeerMessages {
     @Tag(0xFE008616)
     public record FollowView(long version) {}
 
+    /** The same from format 3 on. It names the follower's view, so that no changes are added to one of another root. */
+    @Tag(0x7C2A5D08)
+    public record FollowViewFrom(long leaderTerm, long version) {}
+
+    /** Instead of news: neither of the two views leads to the other. */
+    @Tag(0x18E6B4F3)
+    public record ViewsDiffer() {}
+
     /**
      * Changes that follow a version, or a {@link WholeView} and its facts for a follower that is too far behind. It is sent with
      * neither as a heartbeat, and has the leader only if the follower has not been told.

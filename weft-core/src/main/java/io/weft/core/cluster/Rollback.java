@@ -14,10 +14,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A fact of the view: a node has shown that the root lost commits of a history. No message is ordered in that history again.
  *
- * @param witness the node that showed it first
+ * @param witness the node that showed it first, or 0 if the loss was accepted before that
+ * @param accepted whether an operator has accepted the loss, so that the next history is about to begin
  */
 @Tag(0x71F0A94C)
-public record Rollback(History history, int witness) {
+public record Rollback(History history, int witness, boolean accepted) {
     private static final long ATTEMPT_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(10);
@@ -34,19 +35,27 @@ public record Rollback(History history, int witness) {
     }
 
     /**
-     * Tells the root's leader that it has lost what this node knows. {@code onDone} runs once that has committed or been
-     * refused, or has failed for some seconds.
-     *
-     * @param known the last view that this node had
+     * What a node reports if the root has lost this view. It is null if the view is itself of a root that was rolled back: to
+     * lose that is how the latest disks come back.
      */
-    public static void report(
-            Loop loop, ClusterView known, int witness, Supplier<@Nullable Endpoint> leader, Runnable onDone) {
+    public static @Nullable Report reportOf(ClusterView known, int witness) {
         Origin origin = Origin.of(known);
         Lineage lineage = known.fact(Lineage.class);
-        if (origin == null || lineage == null || !known.hasFormat(3)) {
+        return origin == null || lineage == null || !known.hasFormat(3) || in(known) != null
+                ? null
+                : new Report(origin, lineage.number(), witness);
+    }
+
+    /**
+     * Tells the root's leader that it has lost what this node knows. {@code onDone} runs once that has committed or been
+     * refused, or has failed for some seconds.
+     */
+    public static void report(
+            Loop loop, @Nullable Report report, Supplier<@Nullable Endpoint> leader, Runnable onDone) {
+        if (report == null) {
             onDone.run();
         } else {
-            send(loop, new Report(origin, lineage.number(), witness), leader, loop.nowNs() + PATIENCE_NS, onDone);
+            send(loop, report, leader, loop.nowNs() + PATIENCE_NS, onDone);
         }
     }
 
@@ -75,8 +84,11 @@ public record Rollback(History history, int witness) {
 
     /** For status. */
     public String waitingFor() {
+        if (accepted) {
+            return "the history that follows an accepted loss to begin";
+        }
         return "an operator: node " + witness + " has shown that the root's voters were rolled back, so the log has"
-                + " stopped. Bring back their latest disks, or start a broker once with accept.root.loss=true to give up"
-                + " what they have forgotten";
+                + " stopped. Stop all voters and bring back their latest disks, or start a broker once with"
+                + " accept.root.loss=true to give up what they have forgotten";
     }
 }

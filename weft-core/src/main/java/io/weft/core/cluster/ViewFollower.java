@@ -1,6 +1,8 @@
 package io.weft.core.cluster;
 
 import io.weft.core.cluster.PeerMessages.FollowView;
+import io.weft.core.cluster.PeerMessages.FollowViewFrom;
+import io.weft.core.cluster.PeerMessages.ViewsDiffer;
 import io.weft.core.cluster.PeerMessages.News;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.HistoryGate;
@@ -41,7 +43,7 @@ final class ViewFollower {
     private final HistoryGate gate;
     private final Runnable onReplaced;
     private final Routes routes =
-            new Routes().onNotice(News.class, this::onNews).onClose(this::onClose);
+            new Routes().onNotice(News.class, this::onNews).onNotice(ViewsDiffer.class, (from, notice) -> onOtherRoot()).onClose(this::onClose);
     private final Map<String, Long> shunnedUntilTick = new TreeMap<>();
     private SortedMap<Integer, Member> members = ClusterView.EMPTY.members();
     private @Nullable List<String> ancestors;
@@ -53,7 +55,7 @@ final class ViewFollower {
     private long ticks;
     private int ticksWithoutNews = OUT_OF_TOUCH_TICKS;
 
-    /** {@code onReplaced} runs if the leader's node has another log than this one. */
+    /** {@code onReplaced} runs if the leader's node has another log than this one, or never had this one's view. */
     ViewFollower(Loop loop, int node, ViewLog views, LeaderFinder finder, HistoryGate gate, Runnable onReplaced) {
         this.gate = gate;
         this.onReplaced = onReplaced;
@@ -127,7 +129,12 @@ final class ViewFollower {
         if (session == null && !best.isEmpty()) {
             patience.onConnected();
             session = Session.connect(loop, new Endpoint(best, Service.PEER), routes);
-            session.tell(new FollowView(views.view().version()));
+            ClusterView view = views.view();
+            if (view.hasFormat(3)) {
+                session.tell(new FollowViewFrom(view.leaderTerm(), view.version()));
+            } else {
+                session.tell(new FollowView(view.version()));
+            }
         }
     }
 
@@ -168,12 +175,17 @@ final class ViewFollower {
         }
     }
 
+    /** Either node may be the one that is out of date, unless the source leads. */
+    private void onOtherRoot() {
+        if (source.equals(finder.leader().address())) {
+            onReplaced.run();
+        }
+        leaveSource();
+    }
+
     private void onNews(Session from, News news) {
         if (gate.history().anyBranch().excludes(from.peerHistory())) {
-            if (source.equals(finder.leader().address())) {
-                onReplaced.run();
-            }
-            leaveSource();
+            onOtherRoot();
             return;
         }
         patience.onHeard();

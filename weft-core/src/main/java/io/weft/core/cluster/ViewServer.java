@@ -1,11 +1,14 @@
 package io.weft.core.cluster;
 
 import io.weft.core.cluster.PeerMessages.FollowView;
+import io.weft.core.cluster.PeerMessages.FollowViewFrom;
+import io.weft.core.cluster.PeerMessages.ViewsDiffer;
 import io.weft.core.cluster.PeerMessages.Leader;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the view and the leader on to this node's children in the {@link Tree}. Nothing queues for a slow child: it is
@@ -19,12 +22,14 @@ final class ViewServer {
     ViewServer(ViewLog views, LeaderFinder finder, Routes routes) {
         this.views = views;
         this.finder = finder;
-        routes.onNotice(FollowView.class, (session, follow) -> {
-                    Child child = new Child(session, follow.version());
-                    children.put(session, child);
-                    child.send(false);
-                })
+        routes.onNotice(FollowView.class, (session, follow) -> add(new Child(session, follow.version(), null)))
+                .onNotice(FollowViewFrom.class, (session, from) -> add(new Child(session, from.version(), from)))
                 .onClose((session, cause) -> children.remove(session));
+    }
+
+    private void add(Child child) {
+        children.put(child.session, child);
+        child.send(false);
     }
 
     /** Sends each child what it lacks. A heartbeat goes to the others too, and says that this node is in touch. */
@@ -39,12 +44,35 @@ final class ViewServer {
         private long version;
         private long leaderTerm;
 
-        Child(Session session, long version) {
+        /** The view that the child began with, until this node's is late enough to compare them. */
+        private @Nullable FollowViewFrom unchecked;
+
+        private boolean differs;
+
+        Child(Session session, long version, @Nullable FollowViewFrom from) {
             this.session = session;
             this.version = version;
+            this.unchecked = from;
+        }
+
+        private void compareViews() {
+            ClusterView view = views.view();
+            FollowViewFrom from = unchecked;
+            if (from != null && (view.leaderTerm() > from.leaderTerm() || view.version() >= from.version())) {
+                unchecked = null;
+                differs = view.leaderTerm() < from.leaderTerm()
+                        || LeaderTerms.in(view).excludes(from.leaderTerm(), from.version());
+                if (differs) {
+                    session.tell(new ViewsDiffer());
+                }
+            }
         }
 
         void send(boolean heartbeat) {
+            compareViews();
+            if (differs) {
+                return;
+            }
             Leader leader = finder.leader();
             long latest = views.view().version();
             if ((heartbeat || latest > version || leader.leaderTerm() > leaderTerm)

@@ -14,10 +14,12 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the root's voters without a leader. Seeds are only where it starts: it asks whoever is named in an answer, and believes
- * the answer that rests on the latest log. Each question has its own connection, which an older release just drops.
+ * the answer that rests on the latest log, unless more nodes are of another {@link Origin}.
+ * Each question has its own connection, which an older release just drops.
  */
 public final class VoterSearch {
     private static final Comparator<Known> LATEST_FIRST = Comparator.comparingInt(Known::lastTerm)
@@ -29,7 +31,7 @@ public final class VoterSearch {
     public record AskVoters() implements Request<Known> {}
 
     /** The voters of the latest log that a node has heard of, and where that log ends. There are none if it knows no log. */
-    public record Known(int node, int lastTerm, long lastIndex, List<Contact> voters) {}
+    public record Known(int node, @Nullable Origin origin, int lastTerm, long lastIndex, List<Contact> voters) {}
 
     /** The address is empty if it is not known. */
     public record Contact(int node, String address) {}
@@ -65,7 +67,22 @@ public final class VoterSearch {
     }
 
     private Stream<Contact> contacts() {
-        return answers.values().stream().sorted(LATEST_FIRST).flatMap(known -> known.voters.stream());
+        return believed().sorted(LATEST_FIRST).flatMap(known -> known.voters.stream());
+    }
+
+    private Stream<Known> believed() {
+        long most = answers.values().stream().mapToLong(this::support).max().orElse(0);
+        return answers.values().stream().filter(known -> known.origin == null || support(known) == most);
+    }
+
+    /** How many nodes have answered with the same origin. */
+    private long support(Known known) {
+        Origin origin = known.origin;
+        return answers.values().stream()
+                .filter(other -> origin != null && other.origin != null && origin.isSameAs(other.origin))
+                .map(Known::node)
+                .distinct()
+                .count();
     }
 
     private SortedMap<Integer, String> voters() {
@@ -75,7 +92,7 @@ public final class VoterSearch {
                 .filter(contact -> !contact.address.isEmpty())
                 .forEach(contact -> found.putIfAbsent(contact.node, contact.address));
         found.keySet()
-                .retainAll(answers.values().stream()
+                .retainAll(believed()
                         .min(LATEST_FIRST)
                         .map(known -> known.voters.stream().map(Contact::node).toList())
                         .orElse(List.of()));

@@ -153,8 +153,11 @@ final class ColdStart {
                 .mapToInt(log -> log == null ? 0 : log.term())
                 .max()
                 .orElse(0);
-        int era = obstacle().isEmpty() ? 0 : Math.max(latest.era() + 1, Consensus.FIRST_OWN_ERA);
-        return Math.max(highest + 1, Math.multiplyExact(era, Restart.ERA_TERMS));
+        return Math.max(highest + 1, obstacle().isEmpty() ? 0 : firstTermAfter(latest.era()));
+    }
+
+    static int firstTermAfter(int era) {
+        return Math.multiplyExact(Math.max(era + 1, Consensus.FIRST_OWN_ERA), Restart.ERA_TERMS);
     }
 
     private Collection<Standing> answersOf(Summary log) {

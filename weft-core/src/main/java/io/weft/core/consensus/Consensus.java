@@ -53,8 +53,11 @@ public interface Consensus {
     /** Lets a waiting cold start go on without the voters that are missing, at the operator's risk. */
     void recover();
 
-    /** On the leader: a number that rises with each recovery that may have dropped committed entries. */
+    /** On the leader: a number that rises whenever committed entries may have been given up. */
     int era();
+
+    /** On the leader: gives up the lead, so that the next one is elected in a later era. */
+    void beginEra();
 
     /** While this voter waits: applies all of its log to a blank machine, and says how far that goes. Otherwise null. */
     @Nullable

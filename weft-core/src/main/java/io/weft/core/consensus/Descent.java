@@ -1,6 +1,8 @@
 package io.weft.core.consensus;
 
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.LeaderTerms;
+import io.weft.core.cluster.Rollback;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.Origin;
 import io.weft.core.consensus.Image.Summary;
@@ -8,13 +10,15 @@ import io.weft.protocol.net.History;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a log comes from, and through which recoveries. Two recoveries that did not hear of each other may take the same era, so
- * terms order two logs only if one goes on from the other.
+ * Where a log comes from, and through which recoveries. Two recoveries that did not hear of each other may take the same era, and
+ * a root that was rolled back repeats its terms. So terms order two logs only if one goes on from the other.
  *
  * @param lineage by the entries that are known to have committed. It is null in format 1
  * @param latestLog the {@link History#log} by all entries
+ * @param version that of the view which the committed entries lead to
+ * @param ifLost what to tell a root that has lost that view, with no witness yet
  */
-record Descent(Origin origin, @Nullable Lineage lineage, long latestLog, Summary log) {
+record Descent(Origin origin, @Nullable Lineage lineage, long latestLog, LeaderTerms terms, long version, Rollback.@Nullable Report ifLost, Summary log) {
     /** Null if nothing has been stored. */
     static @Nullable Descent of(ClusterView committed, ClusterView latest, Summary log) {
         Origin origin = Origin.of(committed);
@@ -25,12 +29,15 @@ record Descent(Origin origin, @Nullable Lineage lineage, long latestLog, Summary
                         origin,
                         committed.fact(Lineage.class),
                         last == null ? 0 : last.history().log(),
+                        LeaderTerms.in(committed),
+                        committed.version(),
+                        Rollback.reportOf(committed, 0),
                         log);
     }
 
     /** The same for a log that has grown. */
     Descent at(Summary later) {
-        return new Descent(origin, lineage, latestLog, later);
+        return new Descent(origin, lineage, latestLog, terms, version, ifLost, later);
     }
 
     /** Whether the history of the log's era has committed, so that more entries of that era change nothing here. */
@@ -38,12 +45,14 @@ record Descent(Origin origin, @Nullable Lineage lineage, long latestLog, Summary
         return lineage == null ? log.era() < Consensus.FIRST_OWN_ERA : lineage.era() == log.era();
     }
 
-    /** For logs of one origin: whether each has been through a recovery that the other has not. */
+    /** For logs of one origin: whether each has been through a recovery or a leader term that the other has not. */
     boolean forksFrom(Descent other) {
         if (lineage == null || other.lineage == null) {
             return false;
         } else if (log.era() == other.log.era()) {
-            return latestLog != other.latestLog && (isRivalOf(other) || other.isRivalOf(this));
+            return (latestLog != other.latestLog && (isRivalOf(other) || other.isRivalOf(this)))
+                    || (isSettled() && other.isSettled() && (hasLost(other) || other.hasLost(this)))
+                    || (isSettled() && other.isSettled() && !lineage.includes(other.lineage) && !other.lineage.includes(lineage));
         }
         return log.era() < other.log.era() ? !other.lineage.includes(lineage) : !lineage.includes(other.lineage);
     }
@@ -55,6 +64,15 @@ record Descent(Origin origin, @Nullable Lineage lineage, long latestLog, Summary
 
     String describe() {
         return lineage == null ? origin.describe() : "history " + lineage.history();
+    }
+
+    /** Whether both are of one history. If they fork, one is of voters that were rolled back. */
+    boolean hasHistoryOf(Descent other) {
+        return lineage != null && other.lineage != null && lineage.history().equals(other.lineage.history());
+    }
+
+    private boolean hasLost(Descent other) {
+        return terms.excludes(other.terms.latest(), other.version);
     }
 
     /** A history that may never have committed is simply overwritten, unless its log would win. */

@@ -1,7 +1,6 @@
 package io.weft.core.consensus;
 
 import io.micrometer.core.instrument.Timer;
-import io.weft.core.consensus.Image.Summary;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
@@ -92,16 +91,16 @@ final class LogStore {
         run(imager, () -> LogFile.read(folder(), cluster), onFound);
     }
 
-    void readRoster(Consumer<@Nullable Summary> onFound) {
+    void readRoster(Consumer<@Nullable Roster> onFound) {
         run(imager, () -> Optional.ofNullable(RosterFile.read(folder())), found -> onFound.accept(found.orElse(null)));
     }
 
     /** {@code onDone} gets false if the disk has not taken it. A node that does not vote need not stop for that. */
-    void writeRoster(Summary roster, Consumer<Boolean> onDone) {
+    void writeRoster(Roster roster, Consumer<Boolean> onDone) {
         run(imager, () -> tryRoster(roster), onDone);
     }
 
-    private boolean tryRoster(Summary roster) {
+    private boolean tryRoster(Roster roster) {
         try {
             RosterFile.write(folder(), roster);
             return true;

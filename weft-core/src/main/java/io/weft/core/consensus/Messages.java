@@ -1,6 +1,7 @@
 package io.weft.core.consensus;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.Origin;
 import io.weft.core.cluster.VoterSearch;
 import io.weft.core.consensus.Change.Entry;
 import io.weft.protocol.wire.Handwritten;
@@ -17,13 +18,14 @@ final class Messages {
     private Messages() {}
 
     /** The answer to {@link VoterSearch.AskVoters}, from the latest log that a node has heard of. */
-    static VoterSearch.Known known(int node, Image.@Nullable Summary log, Function<Identity, String> address) {
+    static VoterSearch.Known known(int node, @Nullable Origin origin, Image.@Nullable Summary log, Function<Identity, String> address) {
         if (log == null) {
-            return new VoterSearch.Known(node, 0, 0, List.of());
+            return new VoterSearch.Known(node, null, 0, 0, List.of());
         }
         List<Integer> witnesses = log.members().witnesses();
         return new VoterSearch.Known(
                 node,
+                origin,
                 log.lastTerm(),
                 log.lastIndex(),
                 log.members().all().stream()

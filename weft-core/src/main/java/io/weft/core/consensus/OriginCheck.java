@@ -4,6 +4,13 @@ import io.weft.core.cluster.ClusterView;
 import io.weft.core.consensus.Change.Entry;
 import io.weft.core.consensus.Image.Summary;
 import io.weft.core.consensus.Messages.Standing;
+import io.weft.core.cluster.Origin;
+import io.weft.core.cluster.Rollback;
+import io.weft.core.host.Host;
+import io.weft.core.host.NodeSettings;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Request;
@@ -13,14 +20,14 @@ import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps logs of different {@link Descent} apart, whose terms and indexes say nothing about each other. A voter that has such a
  * log counts as missing. If it leads, or they are a majority, this node gives way. It drops a log that a later recovery of its
- * own cluster has given up. Otherwise it stops, with its log untouched.
+ * own cluster has given up. Otherwise it stops, with its log untouched. A {@link Roster} counts as a log.
  */
 final class OriginCheck {
     private static final int FIRST_RELEASE = 3;
@@ -41,48 +48,67 @@ final class OriginCheck {
     /** It is null if the node has no log, or one in which nothing has been stored. */
     record LogOrigin(@Nullable Descent descent) {}
 
+    private final Host host;
+    private final Loop loop;
     private final Consensus.StateMachine machine;
     private final Applier live;
     private final Supplier<@Nullable Image> image;
-    private final Consumer<String> halt;
+    private final Supplier<@Nullable Roster> roster;
     private final SortedSet<Integer> strangers = new TreeSet<>();
     private @Nullable Summary examined;
     private @Nullable Descent own;
+    private boolean halting;
 
-    OriginCheck(Consensus.StateMachine machine, Applier live, Supplier<@Nullable Image> image, Consumer<String> halt) {
+    /** {@code roster} gives the one that this node shows in place of its log, if any. */
+    OriginCheck(Host host, RaftContext context, Consensus.StateMachine machine, Supplier<@Nullable Image> image, Supplier<@Nullable Roster> roster) {
+        this.host = host;
+        this.loop = context.loop();
         this.machine = machine;
-        this.live = live;
+        this.live = context.applier();
         this.image = image;
-        this.halt = halt;
+        this.roster = roster;
     }
 
     void onAsked(AskOrigin request, Reply<LogOrigin> reply) {
         reply.send(new LogOrigin(own()));
     }
 
-    /** Compares this node's log with that of the process which has just answered on a session. */
-    void check(Session session, Standing peer, Consumer<Verdict> onVerdict) {
+    /** Compares this node's log with that of the process which has just answered on a session, and passes on the latter's descent. */
+    void check(Session session, String address, Standing peer, BiConsumer<Verdict, @Nullable Descent> onVerdict) {
         strangers.remove(peer.node());
-        if (own() == null || peer.log() == null || session.connection().peerRelease() < FIRST_RELEASE) {
-            onVerdict.accept(Verdict.COMPARABLE);
+        if ((own() == null && !peer.leads()) || peer.log() == null || session.connection().peerRelease() < FIRST_RELEASE) {
+            onVerdict.accept(Verdict.COMPARABLE, null);
             return;
         }
-        session.call(new AskOrigin(), ANSWER_NS, theirs -> onVerdict.accept(judge(peer, theirs.descent)), failure -> {
+        session.call(new AskOrigin(), ANSWER_NS, theirs -> onVerdict.accept(judge(address, peer, theirs.descent), theirs.descent), failure -> {
             session.close();
-            onVerdict.accept(Verdict.MISSING);
+            onVerdict.accept(Verdict.MISSING, null);
         });
+    }
+
+    @Nullable
+    Origin origin() {
+        Descent mine = own();
+        return mine == null ? null : mine.origin();
     }
 
     /** What to add to the reason for a wait. */
     String remark() {
         return strangers.isEmpty()
                 ? ""
-                : ". Nodes " + strangers + " have the log of another cluster, run of a backup or recovery";
+                : ". Nodes " + strangers + " have the log of another cluster, run of a backup or recovery, or of voters that were rolled back";
     }
 
-    private Verdict judge(Standing peer, @Nullable Descent theirs) {
+    /** Whether this node is about to stop, and must change nothing more. */
+    boolean isHalting() {
+        return halting;
+    }
+
+    private Verdict judge(String address, Standing peer, @Nullable Descent theirs) {
         Descent mine = own();
-        if (mine == null || theirs == null) {
+        if (halting) {
+            return Verdict.MISSING;
+        } else if (mine == null || theirs == null) {
             return Verdict.COMPARABLE;
         }
         boolean sameOrigin = mine.origin().isSameAs(theirs.origin());
@@ -102,7 +128,12 @@ final class OriginCheck {
             strangers.clear();
             return Verdict.SUPERSEDED;
         }
-        halt.accept("its root's log is of "
+        halting = true;
+        if (sameOrigin && mine.hasHistoryOf(theirs)) {
+            haltForRollback(peer.leads() ? address : null, mine.ifLost());
+            return Verdict.MISSING;
+        }
+        host.halt("its root's log is of "
                 + (sameOrigin ? mine.describe() : mine.origin().describe()) + ", and that of voters " + strangers
                 + " is of " + (sameOrigin ? theirs.describe() : theirs.origin().describe())
                 + ". The log is as it was. Give the nodes their own folders, or start this one with empty ones. After a"
@@ -110,16 +141,33 @@ final class OriginCheck {
         return Verdict.MISSING;
     }
 
-    /** The log is replayed only if neither the last answer nor the running machine is settled for it. */
+    private void haltForRollback(@Nullable String leader, Rollback.@Nullable Report lost) {
+        int node = host.settings().get(NodeSettings.NODE_ID);
+        String cause = "its root's log has entries that voters " + strangers + " lack, and they have gone on without"
+                + " them, so one side's disks were rolled back. The log is as it was. Stop all voters and give them"
+                + " their latest disks, or start this node with empty folders if it is the one with an old disk";
+        Rollback.report(
+                loop,
+                lost == null ? null : new Rollback.Report(lost.origin(), lost.historyNumber(), node),
+                () -> leader == null ? null : new Endpoint(leader, Service.ROOT),
+                () -> host.halt(cause));
+    }
+
     private @Nullable Descent own() {
+        Roster shown = roster.get();
+        return shown != null ? shown.descent() : ofLog();
+    }
+
+    /** Once entries are applied, the log is replayed only if neither the last answer nor the running machine is settled for it. */
+    private @Nullable Descent ofLog() {
         Image log = image.get();
         Summary summary = log == null ? null : log.summary();
+        Descent applied = summary == null ? null : Descent.of(machine.view(), machine.view(), summary);
         if (log == null || summary == null) {
             own = null;
-        } else if (own != null && own.at(summary).isSettled()) {
-            own = own.at(summary);
+        } else if (applied != null && own != null && own.at(summary).isSettled()) {
+            own = applied.isSettled() && applied.version() > own.version() ? applied : own.at(summary);
         } else if (!summary.equals(examined)) {
-            Descent applied = Descent.of(machine.view(), machine.view(), summary);
             own = applied != null && applied.isSettled() ? applied : replay(log, summary);
         }
         examined = summary;

@@ -86,7 +86,7 @@ public final class RaftConsensus implements Consensus {
                 loop, NodeSettings.address(settings), LINK_PATIENCE_TICKS * tickNs, this::onEnvelope);
         this.context = new RaftContext(loop, store, links, new Applier(machine), tickNs, entries);
         this.consent = new Consent(context);
-        this.origins = new OriginCheck(machine, context.applier(), this::image, host::halt);
+        this.origins = new OriginCheck(host, context, machine, this::image, () -> restart == null ? null : restart.retiredTo());
         this.self = new Voter(settings.get(NodeSettings.NODE_ID), NodeSettings.address(settings));
         links.seen(self.node(), self.address());
     }
@@ -127,7 +127,7 @@ public final class RaftConsensus implements Consensus {
         return true;
     }
 
-    private void onRead(Host host, LogFile.Found found, Image.@Nullable Summary roster) {
+    private void onRead(Host host, LogFile.Found found, @Nullable Roster roster) {
         if (found.damaged()) {
             LOG.warn("The root's log on node {} is damaged. It will be restored from the other voters", self.node());
         }
@@ -219,7 +219,7 @@ public final class RaftConsensus implements Consensus {
     private VoterSearch.Known knownVoters() {
         return restart != null
                 ? restart.knownVoters()
-                : Messages.known(self.node(), runningLog(), context.links()::address);
+                : Messages.known(self.node(), origins.origin(), runningLog(), context.links()::address);
     }
 
     private void onDeclare(NewLog.Declare declare, Reply<Done> reply) {
@@ -368,6 +368,16 @@ public final class RaftConsensus implements Consensus {
     @Override
     public int era() {
         return replica == null ? 0 : replica.instance().term() / Restart.ERA_TERMS;
+    }
+
+    @Override
+    public void beginEra() {
+        Leader leader = leading();
+        context.loop().execute(() -> {
+            if (replica != null && leader != null && leader == leading()) {
+                replica.instance().stepDown(ColdStart.firstTermAfter(era()));
+            }
+        });
     }
 
     private final class Lifecycle implements Replica.Owner {

@@ -65,7 +65,7 @@ final class Restart {
 
     /** What a node has. With {@code lost}, its log is missing or may lack what it has acknowledged. */
     record Holdings(
-            @Nullable Image image, boolean lost, @Nullable Summary roster) {}
+            @Nullable Image image, boolean lost, @Nullable Roster roster) {}
 
     private final RaftContext context;
     private final Loop loop;
@@ -85,7 +85,7 @@ final class Restart {
     private final Backoff naps;
     private SortedMap<Integer, Standing> previous = new TreeMap<>();
     private @Nullable Image image;
-    private @Nullable Summary roster;
+    private @Nullable Roster roster;
 
     /** The first log of a leader that has admitted this node. It had every entry that this node can have forgotten. */
     private @Nullable Summary confirmed;
@@ -135,17 +135,24 @@ final class Restart {
     }
 
     private @Nullable Summary shown() {
-        return image == null || isRetired() ? roster : image.summary();
+        Roster retired = retiredTo();
+        return retired != null ? retired.log() : image == null ? null : image.summary();
+    }
+
+    @Nullable
+    Roster retiredTo() {
+        return isRetired() ? roster : null;
     }
 
     /** Whether a leader has had no seat for this node since its log was written. */
     boolean isRetired() {
-        return roster != null && (image == null || roster.isBetterThan(image.summary()));
+        return roster != null && (image == null || roster.log().isBetterThan(image.summary()));
     }
 
     VoterSearch.Known knownVoters() {
         return Messages.known(
                 self.node(),
+                origins.origin(),
                 latest,
                 seat -> seat.node() == self.node()
                         ? self.address()
@@ -239,7 +246,7 @@ final class Restart {
         return sessions.to(new Endpoint(address, Service.RAFT));
     }
 
-    private void join(int leader, Summary leaderLog) {
+    private void join(int leader, Summary leaderLog, @Nullable Descent descent) {
         Session session = session(Objects.requireNonNull(contacts.get(leader)));
         session.call(
                 new JoinVoters(self.node(), boot, self.address()),
@@ -247,7 +254,7 @@ final class Restart {
                 admitted -> {
                     Identity identity = admitted.identity();
                     if (identity == null) {
-                        retire(leaderLog);
+                        retire(Roster.of(leaderLog, descent));
                     } else {
                         follow(leader, leaderLog, identity);
                     }
@@ -268,14 +275,14 @@ final class Restart {
         }
     }
 
-    private void retire(Summary leaderLog) {
-        if (leaderLog.members().names(self.node())) {
+    private void retire(Roster next) {
+        if (next.log().members().names(self.node())) {
             // It was removed between the two answers.
             pause();
-        } else if (isRosterFresh && roster != null && roster.members().equals(leaderLog.members())) {
+        } else if (isRosterFresh && roster != null && roster.isAsGoodAs(next)) {
             sleep();
         } else {
-            roster = leaderLog.asRoster();
+            roster = next;
             lost |= isRetired();
             context.store().writeRoster(roster, written -> {
                 isRosterFresh = written;
@@ -406,7 +413,7 @@ final class Restart {
             session.call(
                     new Survey(self.node(), self.address(), consent.leftNs()),
                     ANSWER_TICKS * context.tickNs(),
-                    standing -> origins.check(session, standing, verdict -> onChecked(address, standing, verdict)),
+                    standing -> origins.check(session, address, standing, (verdict, descent) -> onChecked(address, standing, verdict, descent)),
                     failure -> {
                         if (failure.code() == Failure.Code.FENCED) {
                             doubled.add(self.node());
@@ -416,9 +423,10 @@ final class Restart {
                     });
         }
 
-        private void onChecked(String address, Standing standing, OriginCheck.Verdict verdict) {
+        private void onChecked(String address, Standing standing, OriginCheck.Verdict verdict, @Nullable Descent descent) {
+            ended |= origins.isHalting();
             if (verdict == OriginCheck.Verdict.COMPARABLE) {
-                onAnswer(address, standing);
+                onAnswer(address, standing, descent);
             } else if (verdict == OriginCheck.Verdict.SUPERSEDED && !ended) {
                 LOG.warn("Node {} drops its root's log, which a later recovery has given up", self.node());
                 ended = true;
@@ -431,7 +439,7 @@ final class Restart {
             }
         }
 
-        private void onAnswer(String address, Standing standing) {
+        private void onAnswer(String address, Standing standing, @Nullable Descent descent) {
             int node = standing.node();
             Standing first = heard.get(node);
             if (first != null && first.boot() != standing.boot()) {
@@ -450,7 +458,7 @@ final class Restart {
                     ended = true;
                     previous = new TreeMap<>();
                     latest = standing.log();
-                    join(node, Objects.requireNonNull(standing.log()));
+                    join(node, Objects.requireNonNull(standing.log()), descent);
                 }
             }
             settle();

@@ -2,7 +2,6 @@ package io.weft.core.consensus;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.weft.core.consensus.Image.Summary;
 import io.weft.core.host.Disk;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Wire;
@@ -10,17 +9,17 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node without a seat stores in place of a log: a {@linkplain Summary#asRoster roster}, in one checksummed record. A
- * damaged one counts as missing, which is what an old disk would show. Every call blocks.
+ * A {@link Roster} in one checksummed record. A damaged one counts as missing, which is what an old disk would show. Every call
+ * blocks.
  */
 final class RosterFile {
     private static final String NAME = "roster";
     private static final String NEXT = "roster.next";
-    private static final long KEY = 0x524F_5354_4552L;
+    private static final long KEY = 0x524F_5354_4553L;
 
     private RosterFile() {}
 
-    static @Nullable Summary read(Disk folder) throws IOException {
+    static @Nullable Roster read(Disk folder) throws IOException {
         if (!folder.list().contains(NAME)) {
             return null;
         }
@@ -29,14 +28,14 @@ final class RosterFile {
             ByteBuf bytes = Unpooled.buffer(size);
             int length = file.read(0, bytes, size);
             return length > Records.HEADER_BYTES && new Records().isIntact(bytes, 0, length, KEY, 0)
-                    ? Wire.read(bytes.skipBytes(Records.HEADER_BYTES), Summary.class)
+                    ? Wire.read(bytes.skipBytes(Records.HEADER_BYTES), Roster.class)
                     : null;
         }
     }
 
-    static void write(Disk folder, Summary roster) throws IOException {
+    static void write(Disk folder, Roster roster) throws IOException {
         ByteBuf bytes = Unpooled.buffer().writeZero(Records.HEADER_BYTES);
-        Wire.write(bytes, Summary.class, roster);
+        Wire.write(bytes, Roster.class, roster);
         int length = bytes.readableBytes() - Records.HEADER_BYTES;
         Records.setHeader(bytes, 0, KEY, 0, length, new Records().crc(bytes, Records.HEADER_BYTES, length));
         try (Disk.File file = folder.open(NEXT)) {

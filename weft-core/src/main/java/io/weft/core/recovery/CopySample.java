@@ -16,6 +16,9 @@ import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
 import java.io.IOException;
+import io.weft.core.segment.SegmentInfo;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +36,18 @@ final class CopySample {
     /** The other holders may be down, or be making this very check. */
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** In rising order of weight. */
+    enum Finding {
+        NOTHING,
+        /** A first batch is the same, with its publisher and times. Other records may be alike in any two clusters. */
+        OWN,
+        FOREIGN;
+
+        Finding and(Finding other) {
+            return compareTo(other) >= 0 ? this : other;
+        }
+    }
+
     private final Cluster cluster;
     private final LocalCopies localCopies;
 
@@ -41,8 +56,8 @@ final class CopySample {
         this.localCopies = localCopies;
     }
 
-    /** False also if nothing could be compared. It fails if the root does not answer. */
-    CompletableFuture<Boolean> differs() {
+    /** It fails if the root does not answer. */
+    CompletableFuture<Finding> compare() {
         CompletableFuture<Fates> fates = new CompletableFuture<>();
         cluster.askRoot(
                 new AskFates(cluster.self().id(), spread(localCopies.segments(), MOST_ASKED)),
@@ -52,33 +67,41 @@ final class CopySample {
             long[] kept = LongStream.concat(
                             known.listed().stream().mapToLong(Closed::id), LongStream.of(known.unlisted()))
                     .toArray();
+            Set<Long> batches = known.listed().stream()
+                    .filter(closed -> closed.kind() == SegmentInfo.Kind.BATCHES)
+                    .map(Closed::id)
+                    .collect(Collectors.toSet());
+            long[] someBatches = spread(batches.stream().mapToLong(Long::longValue).toArray(), MOST_COMPARED);
             Fetcher fetcher = new Fetcher(cluster.loop(), cluster::askRoot);
-            return LongStream.of(spread(kept, MOST_COMPARED))
-                    .mapToObj(segment -> differs(fetcher, segment))
+            return LongStream.concat(LongStream.of(spread(kept, MOST_COMPARED)), LongStream.of(someBatches))
+                    .distinct()
+                    .mapToObj(segment -> compare(fetcher, segment, batches.contains(segment)))
                     .reduce(
-                            CompletableFuture.completedFuture(false),
-                            (some, next) -> some.thenCombine(next, Boolean::logicalOr))
+                            CompletableFuture.completedFuture(Finding.NOTHING),
+                            (some, next) -> some.thenCombine(next, Finding::and))
                     .whenComplete((found, thrown) -> cluster.loop().execute(fetcher::close));
         });
     }
 
-    private CompletableFuture<Boolean> differs(Fetcher fetcher, long segment) {
+    private CompletableFuture<Finding> compare(Fetcher fetcher, long segment, boolean hasBatches) {
         RecordRef start = new RecordRef(segment, 0, Records.MAX_BYTES);
         return Steps.fetch(cluster.loop(), fetcher, start, Records.HEADER_BYTES, PATIENCE_NS)
-                .handle((theirs, thrown) -> thrown == null && beginsOtherwise(segment, theirs));
+                .handle((theirs, thrown) -> thrown == null ? compareStart(segment, theirs, hasBatches) : Finding.NOTHING);
     }
 
     /** A record's header has its length and checksum. A copy that is damaged or unreadable says nothing. */
-    private boolean beginsOtherwise(long segment, ByteBuf theirs) {
+    private Finding compareStart(long segment, ByteBuf theirs, boolean hasBatches) {
         Copy copy = localCopies.pin(segment);
         if (copy == null) {
-            return false;
+            return Finding.NOTHING;
         }
         try (Disk.Reader file = localCopies.openUncached(copy)) {
             ByteBuf header = Unpooled.buffer(Records.HEADER_BYTES);
             file.read(SegmentFiles.HEADER_BYTES, header, Records.HEADER_BYTES);
-            return !header.equals(theirs.slice(0, Records.HEADER_BYTES))
-                    && StoredRecords.intactRun(
+            if (header.equals(theirs.slice(0, Records.HEADER_BYTES))) {
+                return hasBatches ? Finding.OWN : Finding.NOTHING;
+            }
+            boolean intact = StoredRecords.intactRun(
                                     file,
                                     cluster.loop().allocator(),
                                     SegmentFiles.HEADER_BYTES,
@@ -86,8 +109,9 @@ final class CopySample {
                                     0,
                                     Records.MAX_BYTES)
                             > 0;
+            return intact ? Finding.FOREIGN : Finding.NOTHING;
         } catch (IOException e) {
-            return false;
+            return Finding.NOTHING;
         } finally {
             localCopies.unpin(copy);
         }

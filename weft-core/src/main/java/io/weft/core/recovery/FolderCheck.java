@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * under a root of another {@link Origin}, or under one that has forgotten it.
  *
  * <p>A segment is written only after its registration has committed, and the view is from after this node joined. So a copy
- * that the root never registered proves that it has lost state, and would give positions out again.
+ * that the root never registered proves that it has lost state, and would give positions out again. That holds only for a folder
+ * that is known to be this cluster's. Any other stops its own node and nothing else.
  */
 public final class FolderCheck {
     private static final Logger LOG = LoggerFactory.getLogger(FolderCheck.class);
@@ -51,7 +52,7 @@ public final class FolderCheck {
         onDisk(() -> {
             Origin mark = FolderMark.read(folder);
             if (localCopies.size() == 0 || (mark != null && mark.isSameAs(origin))) {
-                checkForRollback(origin);
+                checkForRollback(origin, true);
             } else if (mark != null || origin.marked()) {
                 refuse(mark == null ? UNMARKED : mark.describe(), origin);
             } else {
@@ -62,14 +63,14 @@ public final class FolderCheck {
 
     private void compareCopies(Origin origin) {
         new CopySample(cluster, localCopies)
-                .differs()
-                .whenComplete((differs, thrown) -> cluster.loop().execute(() -> {
+                .compare()
+                .whenComplete((found, thrown) -> cluster.loop().execute(() -> {
                     if (thrown != null) {
                         cluster.loop().schedule(RETRY_NS, this::start);
-                    } else if (differs) {
+                    } else if (found == CopySample.Finding.FOREIGN) {
                         refuse(UNMARKED, origin);
                     } else {
-                        onDisk(() -> checkForRollback(origin));
+                        onDisk(() -> checkForRollback(origin, found == CopySample.Finding.OWN));
                     }
                 }));
     }
@@ -93,7 +94,7 @@ public final class FolderCheck {
         }
     }
 
-    private void checkForRollback(Origin origin) throws IOException {
+    private void checkForRollback(Origin origin, boolean isOwn) throws IOException {
         ClusterView view = cluster.view();
         long[] forgotten = SkippedSegments.unregistered(view, localCopies.segments());
         boolean accepted = host.settings().get(StoreSettings.ACCEPT_LOSS);
@@ -114,15 +115,19 @@ public final class FolderCheck {
             }
             localCopies.tend(0);
             mark(origin);
+        } else if (!isOwn) {
+            host.halt("the root does not know " + forgotten.length + " segments that this broker has, in a folder that"
+                    + " an earlier release left. None has been deleted. If it is of another cluster, give the node its"
+                    + " own folders or empty ones. If it is its own, the root has forgotten them: bring back the voters'"
+                    + " latest disks, or start once with accept.root.loss=true to give those messages up");
         } else {
             Rollback.report(
                     cluster.loop(),
-                    view,
-                    cluster.self().id(),
+                    Rollback.reportOf(view, cluster.self().id()),
                     cluster::rootLeader,
                     () -> host.halt("the root has forgotten " + forgotten.length + " segments that this broker has, so"
-                            + " all its voters were restored from old copies. Bring back the voters' latest disks, or"
-                            + " start once with accept.root.loss=true to give those messages up"));
+                            + " all its voters were restored from old copies. Stop them and bring back their latest"
+                            + " disks, or start once with accept.root.loss=true to give those messages up"));
         }
     }
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.MemberMessages.AcceptRollback;
 import io.weft.core.cluster.Origin;
+import io.weft.core.cluster.Rollback;
 import io.weft.core.cluster.SkippedSegments;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
@@ -17,6 +18,9 @@ import java.util.Objects;
 /**
  * Begins the cluster's histories: one with the cluster, and one whenever the root's log has been recovered. It keeps true
  * that a recovered root serves nothing in the earlier history, and uses no identity or segment id of that again.
+ *
+ * <p>An accepted rollback begins an era too. The forgotten entries may have higher terms than any since, and a node that still has
+ * them must lose to the new history.
  */
 final class Histories implements RootPart {
 
@@ -60,6 +64,11 @@ final class Histories implements RootPart {
     private int era;
     private boolean pending;
 
+    /** On the leader: the loss was accepted in this leader term under format 2, which keeps no record of that. */
+    private boolean acceptedInFormat2;
+
+    private Runnable beginEra = () -> {};
+
     Histories(RootMachine machine, Members members, Shards shards) {
         this.shards = shards;
         this.machine = machine;
@@ -79,21 +88,35 @@ final class Histories implements RootPart {
             machine.change(ViewChange.FactSet.of(command.origin));
             return new Done();
         });
-        requests.command(AcceptRollback.class, command -> {
-            if (Lineage.of(machine.view(), members.clusterId()).history().equals(command.ending())) {
-                branch(command.random());
-                if (machine.view().hasFormat(3)) {
-                    Rollbacks.skipTo(machine, machine.view().nextSegment() + SEGMENTS_AFTER_ROLLBACK);
-                }
-            }
-            return new Done();
-        });
+        requests.command(AcceptRollback.class, this::accept);
     }
 
-    /** Call it before {@link #lead}, with the era of the leader's term. */
-    void onElected(int leaderEra) {
+    private Done accept(AcceptRollback command) {
+        if (!Lineage.of(machine.view(), members.clusterId()).history().equals(command.ending())) {
+            return new Done();
+        }
+        Rollback found = Rollback.in(machine.view());
+        if (!machine.view().hasFormat(3)) {
+            branch(command.random());
+            acceptedInFormat2 = true;
+        } else if (!isAccepted()) {
+            machine.change(
+                    ViewChange.FactSet.of(new Rollback(command.ending(), found == null ? 0 : found.witness(), true)));
+        }
+        return new Done();
+    }
+
+    private boolean isAccepted() {
+        Rollback found = Rollback.in(machine.view());
+        return found != null && found.accepted();
+    }
+
+    /** Call it before {@link #lead}. */
+    void onElected(Consensus consensus) {
         Lineage known = machine.view().fact(Lineage.class);
-        era = leaderEra;
+        era = consensus.era();
+        beginEra = consensus::beginEra;
+        acceptedInFormat2 = false;
         pending = known == null ? isNew() || era >= Consensus.FIRST_OWN_ERA : known.era() < era;
     }
 
@@ -112,6 +135,8 @@ final class Histories implements RootPart {
                         pending && unnamed && !isNew()
                                 ? new BeginRecoveredHistory(era, log)
                                 : new BeginHistory(era, log));
+            } else if (acceptedInFormat2 || isAccepted()) {
+                beginEra.run();
             }
         };
         check.run();
@@ -140,6 +165,9 @@ final class Histories implements RootPart {
                 // Release 0.2 recovered it during the upgrade, when no history could be stored.
                 branch(command.log);
             }
+        } else if (known.era() < command.era && isAccepted()) {
+            branch(command.era, command.log);
+            Rollbacks.skipTo(machine, machine.view().nextSegment() + SEGMENTS_AFTER_ROLLBACK);
         } else if (known.era() < command.era) {
             follow(known, history, command.era, command.log);
             members.endAll();
@@ -160,9 +188,13 @@ final class Histories implements RootPart {
 
     /** From a command: begins a history that the nodes follow without stopping. It is drawn, in case this is a restored copy. */
     void branch(long random) {
+        branch(Objects.requireNonNull(machine.view().fact(Lineage.class)).era(), random);
+    }
+
+    private void branch(int nextEra, long random) {
         Lineage known = Objects.requireNonNull(machine.view().fact(Lineage.class));
         int branch = (int) ((known.history().branch() + random % (BRANCHES - 1)) % BRANCHES) + 1;
-        follow(known, new History(known.history().log(), branch), known.era(), random);
+        follow(known, new History(known.history().log(), branch), nextEra, random);
         shards.renewAll();
     }
 

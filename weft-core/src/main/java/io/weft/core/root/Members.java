@@ -1,6 +1,7 @@
 package io.weft.core.root;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.LeaderTerms;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.MemberMessages.DeclareDead;
 import io.weft.core.cluster.MemberMessages.Depart;
@@ -199,7 +200,12 @@ final class Members implements RootPart {
         }
         // The time of day keeps leader terms rising even past a recovery that has lost the latest ones.
         long leaderTerm = Math.max(earlier + 1, machine.wallMs());
-        return new Led(leaderTerm, machine.change(new ViewChange.TermBegan(leaderTerm, command.node)));
+        LeaderTerms before = LeaderTerms.in(machine.view());
+        long version = machine.change(new ViewChange.TermBegan(leaderTerm, command.node));
+        if (machine.view().hasFormat(3)) {
+            machine.change(ViewChange.FactSet.of(before.plus(leaderTerm, version)));
+        }
+        return new Led(leaderTerm, version);
     }
 
     private Joined join(Join join) {

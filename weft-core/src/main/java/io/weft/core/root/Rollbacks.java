@@ -91,7 +91,7 @@ final class Rollbacks implements RootPart {
     private Done onReport(Rollback.Report report) {
         History history = historyOf(report);
         if (history != null && rollback() == null) {
-            state.change(ViewChange.FactSet.of(new Rollback(history, report.witness())));
+            state.change(ViewChange.FactSet.of(new Rollback(history, report.witness(), false)));
         }
         return new Done();
     }

@@ -319,7 +319,7 @@ public final class Root implements Requests, LocalRoot {
                 new LeaderTerm(loop, consensus, machine, host.metrics().timer("weft.root.commit"));
         leaderTerm = leading;
         adminLine = new AdminLine(leading, ledger);
-        histories.onElected(consensus.era());
+        histories.onElected(consensus);
         announce(leading, consensus);
         long timeoutNs = settings.get(ClusterSettings.FAILURE_TIMEOUT);
         FailureDetector detector = new FailureDetector(

@@ -4,7 +4,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.weft.core.cluster.VoterSearch;
 import io.weft.core.host.Disk;
+import io.weft.protocol.net.Loop;
+import java.util.concurrent.CompletableFuture;
 import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.formats.StoredCluster;
@@ -119,6 +122,72 @@ class ForeignFolderTest {
         upgraded.start(3);
         upgraded.awaitHealthy();
         StoredCluster.check(upgraded);
+    }
+
+    /** No segment of the folder has an id that the upgraded cluster knows, so there is nothing to compare. */
+    @Test
+    void anUnmarkedFolderWithUnknownSegmentsStopsOnlyItsOwnNode() throws IOException {
+        cluster.start();
+        site.publish("old", 60);
+        site.restartAll();
+        site.killAll();
+        SimCluster upgraded = StoredCluster.restore(StoredCluster.files(StoredCluster.FOLDER.resolve("a0de73b.zip")));
+        upgraded.awaitHealthy();
+        upgraded.world().run(ofSeconds(2));
+        upgraded.stop(3);
+        Site operator = new Site(upgraded);
+        operator.disk(3).restore(site.disk(3).backUp());
+        for (String path : operator.disk(3).paths()) {
+            if (path.startsWith("root/raft/") || path.contains("/origin.")) {
+                int name = path.lastIndexOf('/');
+                operator.disk(3).folder(path.substring(0, name)).delete(path.substring(name + 1));
+            }
+        }
+
+        operator.assertRefused(3, "this broker has");
+
+        assertThat(operator.publish("on", 1)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSparesRosterOfAnEarlierClusterIsRefused(boolean coldStart) {
+        cluster.addNode("root");
+        cluster.start();
+        SimDisk.Backup earlier = startAfresh(4);
+        SortedMap<Long, String> acknowledged = site.publish("new", 50);
+        cluster.machine(3).kill();
+        if (coldStart) {
+            site.killAll();
+            List.of(1, 2, 4).forEach(cluster::start);
+        }
+        site.disk(3).restore(earlier);
+        cluster.machine(3).expectHalt();
+        cluster.start(3);
+
+        assertThat(site.awaitHalt(3)).contains(LOG);
+
+        assertWholeOnceEmptied(3, acknowledged);
+    }
+
+    /** In the earlier cluster, nodes 2 and 3 had retired for the spares. */
+    @Test
+    void aSearchForTheVotersDoesNotBelieveAForeignRoster() {
+        List.of(4, 5).forEach(node -> cluster.addNode("broker,root"));
+        cluster.start();
+        List.of(2, 3).forEach(node -> cluster.await(site.client().admin().drain(node)));
+        cluster.world().run(ofSeconds(10));
+        SimDisk.Backup earlier = startAfresh(3);
+        site.killAll();
+        site.disk(3).restore(earlier);
+        List.of(1, 2, 3).forEach(cluster::start);
+        cluster.world().run(ofSeconds(2));
+
+        CompletableFuture<SortedMap<Integer, String>> found = new CompletableFuture<>();
+        Loop loop = cluster.clientMachine("operator").newLoop();
+        loop.execute(() -> VoterSearch.find(loop, List.of("n1:7400", "n3:7400"), ofSeconds(1).toNanos(), found::complete));
+
+        assertThat(cluster.await(found)).containsOnlyKeys(1, 2, 3);
     }
 
     @Test

@@ -87,13 +87,16 @@ final class Site {
         return Objects.requireNonNull(Objects.requireNonNull(machine.host()).haltReason());
     }
 
-    /** Starts a node, which must stop for a cause and keep its files. */
+    /** Starts a node, which must stop for a cause and keep its files. A voter that had no log may have copied one by then. */
     void assertRefused(int node, String cause) {
         List<String> before = keptFiles(node);
         cluster.machine(node).expectHalt();
         cluster.start(node);
         assertThat(awaitHalt(node)).contains(cause);
-        assertThat(keptFiles(node)).isNotEmpty().isEqualTo(before);
+        boolean hadLog = before.stream().anyMatch(path -> path.contains("/log-"));
+        assertThat(keptFiles(node).stream().filter(path -> hadLog || !path.contains("/log-")).toList())
+                .isNotEmpty()
+                .isEqualTo(before);
     }
 
     Snapshot backUp(String name) {

@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Whole clusters whose voters are no longer their seeds. */
 class VoterChangesTest {
@@ -118,6 +120,38 @@ class VoterChangesTest {
         cluster.world().run(ofSeconds(1));
 
         assertThat(cluster.machine(3).disk().paths()).anyMatch(path -> path.endsWith("raft/roster"));
+    }
+
+    /** They know only each other, and no election tells them of a leader. */
+    @ParameterizedTest
+    @CsvSource({"'broker,sequencer,root', false", "'broker,sequencer,root', true", "broker, false"})
+    void retiredSeedsThatRestartTogetherJoinAgain(String roles, boolean emptied) {
+        SimCluster cluster = withRetiredSeeds();
+        cluster.awaitHealthy();
+        SEEDS.forEach(cluster::stop);
+        cluster.world().run(ofSeconds(5));
+        for (int id : SEEDS) {
+            if (emptied) {
+                cluster.machine(id).disk().wipe();
+            }
+            cluster.set(id, "roles", roles).start(id);
+        }
+
+        cluster.awaitHealthy();
+    }
+
+    @Test
+    void aMemberJoinsAgainThoughAllItsSeedsAreGone() {
+        SimCluster cluster = withRetiredSeeds();
+        SEEDS.forEach(cluster::stop);
+        int follower = cluster.status().rootLeader() == 4 ? 5 : 4;
+        cluster.stop(follower);
+        cluster.world().run(ofSeconds(5));
+
+        cluster.start(follower);
+
+        cluster.awaitStatus(
+                "it is up", report -> report.nodes().stream().anyMatch(node -> node.id() == follower && node.up()));
     }
 
     private static SimCluster withRetiredSeeds() {
