@@ -238,8 +238,9 @@ public final class NodeAgent implements Agent {
             return;
         }
         halting = true;
-        Runnable halt = () -> host.halt("the root has lost changes that this node has seen, or may have, as after"
-                + " `weft admin recover` or a change of the voters' disks. Start this node again to go on without them");
+        Runnable halt = () -> host.halt(
+                "the root has lost changes that this node has seen, or may have, as after"
+                        + " `weft admin recover` or a change of the voters' disks. Start this node again to go on without them");
         if (joiner.self().incarnation() == 0) {
             halt.run();
         } else {

@@ -2,8 +2,8 @@ package io.weft.core.cluster;
 
 import io.weft.core.cluster.PeerMessages.FollowView;
 import io.weft.core.cluster.PeerMessages.FollowViewFrom;
-import io.weft.core.cluster.PeerMessages.ViewsDiffer;
 import io.weft.core.cluster.PeerMessages.News;
+import io.weft.core.cluster.PeerMessages.ViewsDiffer;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
@@ -42,8 +42,10 @@ final class ViewFollower {
     private final LeaderFinder finder;
     private final HistoryGate gate;
     private final Runnable onReplaced;
-    private final Routes routes =
-            new Routes().onNotice(News.class, this::onNews).onNotice(ViewsDiffer.class, (from, notice) -> onOtherRoot()).onClose(this::onClose);
+    private final Routes routes = new Routes()
+            .onNotice(News.class, this::onNews)
+            .onNotice(ViewsDiffer.class, (from, notice) -> onOtherRoot())
+            .onClose(this::onClose);
     private final Map<String, Long> shunnedUntilTick = new TreeMap<>();
     private SortedMap<Integer, Member> members = ClusterView.EMPTY.members();
     private @Nullable List<String> ancestors;

@@ -2,8 +2,8 @@ package io.weft.core.cluster;
 
 import io.weft.core.cluster.PeerMessages.FollowView;
 import io.weft.core.cluster.PeerMessages.FollowViewFrom;
-import io.weft.core.cluster.PeerMessages.ViewsDiffer;
 import io.weft.core.cluster.PeerMessages.Leader;
+import io.weft.core.cluster.PeerMessages.ViewsDiffer;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
 import java.util.LinkedHashMap;

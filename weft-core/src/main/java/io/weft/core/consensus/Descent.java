@@ -2,9 +2,9 @@ package io.weft.core.consensus;
 
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.LeaderTerms;
-import io.weft.core.cluster.Rollback;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.Origin;
+import io.weft.core.cluster.Rollback;
 import io.weft.core.consensus.Image.Summary;
 import io.weft.protocol.net.History;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,14 @@ import org.jspecify.annotations.Nullable;
  * @param version that of the view which the committed entries lead to
  * @param ifLost what to tell a root that has lost that view, with no witness yet
  */
-record Descent(Origin origin, @Nullable Lineage lineage, long latestLog, LeaderTerms terms, long version, Rollback.@Nullable Report ifLost, Summary log) {
+record Descent(
+        Origin origin,
+        @Nullable Lineage lineage,
+        long latestLog,
+        LeaderTerms terms,
+        long version,
+        Rollback.@Nullable Report ifLost,
+        Summary log) {
     /** Null if nothing has been stored. */
     static @Nullable Descent of(ClusterView committed, ClusterView latest, Summary log) {
         Origin origin = Origin.of(committed);
@@ -52,7 +59,10 @@ record Descent(Origin origin, @Nullable Lineage lineage, long latestLog, LeaderT
         } else if (log.era() == other.log.era()) {
             return (latestLog != other.latestLog && (isRivalOf(other) || other.isRivalOf(this)))
                     || (isSettled() && other.isSettled() && (hasLost(other) || other.hasLost(this)))
-                    || (isSettled() && other.isSettled() && !lineage.includes(other.lineage) && !other.lineage.includes(lineage));
+                    || (isSettled()
+                            && other.isSettled()
+                            && !lineage.includes(other.lineage)
+                            && !other.lineage.includes(lineage));
         }
         return log.era() < other.log.era() ? !other.lineage.includes(lineage) : !lineage.includes(other.lineage);
     }

@@ -18,7 +18,8 @@ final class Messages {
     private Messages() {}
 
     /** The answer to {@link VoterSearch.AskVoters}, from the latest log that a node has heard of. */
-    static VoterSearch.Known known(int node, @Nullable Origin origin, Image.@Nullable Summary log, Function<Identity, String> address) {
+    static VoterSearch.Known known(
+            int node, @Nullable Origin origin, Image.@Nullable Summary log, Function<Identity, String> address) {
         if (log == null) {
             return new VoterSearch.Known(node, null, 0, 0, List.of());
         }

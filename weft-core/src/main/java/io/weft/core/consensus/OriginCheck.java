@@ -1,17 +1,17 @@
 package io.weft.core.consensus;
 
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.Origin;
+import io.weft.core.cluster.Rollback;
 import io.weft.core.consensus.Change.Entry;
 import io.weft.core.consensus.Image.Summary;
 import io.weft.core.consensus.Messages.Standing;
-import io.weft.core.cluster.Origin;
-import io.weft.core.cluster.Rollback;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
@@ -60,7 +60,12 @@ final class OriginCheck {
     private boolean halting;
 
     /** {@code roster} gives the one that this node shows in place of its log, if any. */
-    OriginCheck(Host host, RaftContext context, Consensus.StateMachine machine, Supplier<@Nullable Image> image, Supplier<@Nullable Roster> roster) {
+    OriginCheck(
+            Host host,
+            RaftContext context,
+            Consensus.StateMachine machine,
+            Supplier<@Nullable Image> image,
+            Supplier<@Nullable Roster> roster) {
         this.host = host;
         this.loop = context.loop();
         this.machine = machine;
@@ -76,14 +81,20 @@ final class OriginCheck {
     /** Compares this node's log with that of the process which has just answered on a session, and passes on the latter's descent. */
     void check(Session session, String address, Standing peer, BiConsumer<Verdict, @Nullable Descent> onVerdict) {
         strangers.remove(peer.node());
-        if ((own() == null && !peer.leads()) || peer.log() == null || session.connection().peerRelease() < FIRST_RELEASE) {
+        if ((own() == null && !peer.leads())
+                || peer.log() == null
+                || session.connection().peerRelease() < FIRST_RELEASE) {
             onVerdict.accept(Verdict.COMPARABLE, null);
             return;
         }
-        session.call(new AskOrigin(), ANSWER_NS, theirs -> onVerdict.accept(judge(address, peer, theirs.descent), theirs.descent), failure -> {
-            session.close();
-            onVerdict.accept(Verdict.MISSING, null);
-        });
+        session.call(
+                new AskOrigin(),
+                ANSWER_NS,
+                theirs -> onVerdict.accept(judge(address, peer, theirs.descent), theirs.descent),
+                failure -> {
+                    session.close();
+                    onVerdict.accept(Verdict.MISSING, null);
+                });
     }
 
     @Nullable
@@ -96,7 +107,8 @@ final class OriginCheck {
     String remark() {
         return strangers.isEmpty()
                 ? ""
-                : ". Nodes " + strangers + " have the log of another cluster, run of a backup or recovery, or of voters that were rolled back";
+                : ". Nodes " + strangers
+                        + " have the log of another cluster, run of a backup or recovery, or of voters that were rolled back";
     }
 
     /** Whether this node is about to stop, and must change nothing more. */

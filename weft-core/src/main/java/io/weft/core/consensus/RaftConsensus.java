@@ -86,7 +86,8 @@ public final class RaftConsensus implements Consensus {
                 loop, NodeSettings.address(settings), LINK_PATIENCE_TICKS * tickNs, this::onEnvelope);
         this.context = new RaftContext(loop, store, links, new Applier(machine), tickNs, entries);
         this.consent = new Consent(context);
-        this.origins = new OriginCheck(host, context, machine, this::image, () -> restart == null ? null : restart.retiredTo());
+        this.origins = new OriginCheck(
+                host, context, machine, this::image, () -> restart == null ? null : restart.retiredTo());
         this.self = new Voter(settings.get(NodeSettings.NODE_ID), NodeSettings.address(settings));
         links.seen(self.node(), self.address());
     }

@@ -413,7 +413,11 @@ final class Restart {
             session.call(
                     new Survey(self.node(), self.address(), consent.leftNs()),
                     ANSWER_TICKS * context.tickNs(),
-                    standing -> origins.check(session, address, standing, (verdict, descent) -> onChecked(address, standing, verdict, descent)),
+                    standing -> origins.check(
+                            session,
+                            address,
+                            standing,
+                            (verdict, descent) -> onChecked(address, standing, verdict, descent)),
                     failure -> {
                         if (failure.code() == Failure.Code.FENCED) {
                             doubled.add(self.node());
@@ -423,7 +427,8 @@ final class Restart {
                     });
         }
 
-        private void onChecked(String address, Standing standing, OriginCheck.Verdict verdict, @Nullable Descent descent) {
+        private void onChecked(
+                String address, Standing standing, OriginCheck.Verdict verdict, @Nullable Descent descent) {
             ended |= origins.isHalting();
             if (verdict == OriginCheck.Verdict.COMPARABLE) {
                 onAnswer(address, standing, descent);

@@ -12,16 +12,16 @@ import io.weft.core.host.StoredRecords;
 import io.weft.core.replica.Copy;
 import io.weft.core.replica.LocalCopies;
 import io.weft.core.replica.SegmentFiles;
+import io.weft.core.segment.SegmentInfo;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
 import java.io.IOException;
-import io.weft.core.segment.SegmentInfo;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -71,7 +71,8 @@ final class CopySample {
                     .filter(closed -> closed.kind() == SegmentInfo.Kind.BATCHES)
                     .map(Closed::id)
                     .collect(Collectors.toSet());
-            long[] someBatches = spread(batches.stream().mapToLong(Long::longValue).toArray(), MOST_COMPARED);
+            long[] someBatches =
+                    spread(batches.stream().mapToLong(Long::longValue).toArray(), MOST_COMPARED);
             Fetcher fetcher = new Fetcher(cluster.loop(), cluster::askRoot);
             return LongStream.concat(LongStream.of(spread(kept, MOST_COMPARED)), LongStream.of(someBatches))
                     .distinct()
@@ -86,7 +87,8 @@ final class CopySample {
     private CompletableFuture<Finding> compare(Fetcher fetcher, long segment, boolean hasBatches) {
         RecordRef start = new RecordRef(segment, 0, Records.MAX_BYTES);
         return Steps.fetch(cluster.loop(), fetcher, start, Records.HEADER_BYTES, PATIENCE_NS)
-                .handle((theirs, thrown) -> thrown == null ? compareStart(segment, theirs, hasBatches) : Finding.NOTHING);
+                .handle((theirs, thrown) ->
+                        thrown == null ? compareStart(segment, theirs, hasBatches) : Finding.NOTHING);
     }
 
     /** A record's header has its length and checksum. A copy that is damaged or unreadable says nothing. */
@@ -102,13 +104,8 @@ final class CopySample {
                 return hasBatches ? Finding.OWN : Finding.NOTHING;
             }
             boolean intact = StoredRecords.intactRun(
-                                    file,
-                                    cluster.loop().allocator(),
-                                    SegmentFiles.HEADER_BYTES,
-                                    segment,
-                                    0,
-                                    Records.MAX_BYTES)
-                            > 0;
+                            file, cluster.loop().allocator(), SegmentFiles.HEADER_BYTES, segment, 0, Records.MAX_BYTES)
+                    > 0;
             return intact ? Finding.FOREIGN : Finding.NOTHING;
         } catch (IOException e) {
             return Finding.NOTHING;

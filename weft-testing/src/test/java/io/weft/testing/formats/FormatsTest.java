@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Weft;
 import io.weft.protocol.net.History;
+import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,6 +102,35 @@ class FormatsTest {
         assertThat(cluster.await(early.log().boundsAsync()).end()).isPositive();
         assertThat(cluster.node(3).format()).isEqualTo(3);
         StoredCluster.check(cluster);
+    }
+
+    /** Node 3 votes but never joins, so the upgrade has not ended when the client meets the cluster. */
+    @Test
+    void aClientOfTheInheritedHistoryIsRefusedAfterARecoveryDuringAnUpgrade() throws IOException {
+        SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0.1.0.zip")));
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.from() == cluster.machine(3) && frame.service() != Service.RAFT
+                        ? SimNetwork.Verdict.DROP
+                        : SimNetwork.Verdict.DELIVER);
+        cluster.ids().forEach(cluster::start);
+        cluster.world().run(Duration.ofSeconds(2));
+        cluster.machine(3).kill();
+        cluster.awaitStatus("the other two go on", report -> report.ready());
+        Weft early = cluster.client("early");
+        assertThat(cluster.await(early.historyAsync()))
+                .isEqualTo(History.inherited("simulated").toString());
+        assertThat(cluster.await(early.log().boundsAsync()).end()).isPositive();
+        assertThat(cluster.node(1).format()).isOne();
+
+        List.of(1, 2).forEach(node -> cluster.machine(node).kill());
+        List.of(1, 2).forEach(cluster::start);
+        cluster.world().run(Duration.ofSeconds(2));
+        cluster.await(cluster.client("operator").admin().recover());
+        cluster.awaitStatus("it has recovered", report -> report.ready());
+
+        assertThatThrownBy(() -> cluster.await(early.log().boundsAsync()))
+                .hasMessageContaining("replaced or recovered");
     }
 
     @Test

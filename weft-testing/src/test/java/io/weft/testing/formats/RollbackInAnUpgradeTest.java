@@ -16,7 +16,9 @@ class RollbackInAnUpgradeTest {
     @Test
     void acceptingTheLossBeginsAnEra() throws IOException {
         SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("a0de73b.zip")));
-        List<SimDisk.Backup> old = VOTERS.stream().map(node -> cluster.machine(node).disk().backUp()).toList();
+        List<SimDisk.Backup> old = VOTERS.stream()
+                .map(node -> cluster.machine(node).disk().backUp())
+                .toList();
         int broker = cluster.addNode("broker");
         cluster.machine(3).speakRelease(2);
         cluster.ids().forEach(cluster::start);
@@ -37,7 +39,9 @@ class RollbackInAnUpgradeTest {
         // As after any recovery, the nodes stop once: the voters first, and the broker when it meets them again.
         for (int round = 0; round < 2; round++) {
             cluster.world().run(ofSeconds(15));
-            cluster.ids().stream().filter(node -> !cluster.machine(node).isRunning()).forEach(cluster::start);
+            cluster.ids().stream()
+                    .filter(node -> !cluster.machine(node).isRunning())
+                    .forEach(cluster::start);
         }
 
         cluster.awaitHealthy();

@@ -6,9 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.VoterSearch;
 import io.weft.core.host.Disk;
-import io.weft.protocol.net.Loop;
-import java.util.concurrent.CompletableFuture;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.net.Loop;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.formats.StoredCluster;
 import io.weft.testing.sim.SimDisk;
@@ -16,6 +15,7 @@ import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -185,7 +185,8 @@ class ForeignFolderTest {
 
         CompletableFuture<SortedMap<Integer, String>> found = new CompletableFuture<>();
         Loop loop = cluster.clientMachine("operator").newLoop();
-        loop.execute(() -> VoterSearch.find(loop, List.of("n1:7400", "n3:7400"), ofSeconds(1).toNanos(), found::complete));
+        loop.execute(() -> VoterSearch.find(
+                loop, List.of("n1:7400", "n3:7400"), ofSeconds(1).toNanos(), found::complete));
 
         assertThat(cluster.await(found)).containsOnlyKeys(1, 2, 3);
     }

@@ -94,7 +94,9 @@ final class Site {
         cluster.start(node);
         assertThat(awaitHalt(node)).contains(cause);
         boolean hadLog = before.stream().anyMatch(path -> path.contains("/log-"));
-        assertThat(keptFiles(node).stream().filter(path -> hadLog || !path.contains("/log-")).toList())
+        assertThat(keptFiles(node).stream()
+                        .filter(path -> hadLog || !path.contains("/log-"))
+                        .toList())
                 .isNotEmpty()
                 .isEqualTo(before);
     }

@@ -79,7 +79,8 @@ class TwoTimelinesTest {
         cluster.world().run(ofSeconds(5));
         // The forgotten leaders may have deleted checkpoints that the old disks still refer to.
         if (cluster.status().waitingFor().contains("lost all their copies")) {
-            cluster.await(cluster.await(site.client().admin().planRecovery(work -> {})).accept());
+            cluster.await(cluster.await(site.client().admin().planRecovery(work -> {}))
+                    .accept());
         }
         cluster.awaitStatus("it goes on", Status.Report::ready);
         BROKERS.forEach(node -> cluster.set(node, "accept.root.loss", "false"));
@@ -122,7 +123,9 @@ class TwoTimelinesTest {
         if (coldStart) {
             site.killAll();
         }
-        cluster.ids().stream().filter(node -> !cluster.machine(node).isRunning()).forEach(cluster::start);
+        cluster.ids().stream()
+                .filter(node -> !cluster.machine(node).isRunning())
+                .forEach(cluster::start);
 
         assertKeptThroughRestarts(history, acknowledged);
     }
