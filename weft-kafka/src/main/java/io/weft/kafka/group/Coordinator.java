@@ -1,5 +1,7 @@
 package io.weft.kafka.group;
 
+import org.apache.kafka.common.errors.FencedInstanceIdException;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.GroupInfo;
@@ -86,10 +88,13 @@ public final class Coordinator {
                 request.protocols().stream()
                         .map(offered -> new Member.Protocol(offered.name(), offered.metadata()))
                         .toList());
-        return with(caller, request.groupId(), true, group -> {
+        Function<Group, CompletableFuture<JoinGroupResponseData>> join = group -> {
             reserve(terms.bytes(), request.memberId().isEmpty());
             return group.join(caller, request, terms, memberIds);
-        });
+        };
+        // An id from a deposed coordinator could look older than the one that it replaces.
+        boolean newRun = request.memberId().isEmpty() && !terms.instanceId().isEmpty();
+        return with(caller, request.groupId(), true, newRun ? group -> ifStillHeld(group, join) : join);
     }
 
     public CompletableFuture<SyncGroupResponseData> sync(Caller caller, SyncGroupRequestData request) {
@@ -168,6 +173,7 @@ public final class Coordinator {
                     result.whenComplete((value, thrown) -> started.cancel(false));
                     return started;
                 })
+                .exceptionallyCompose(thrown -> confirmed(name, thrown))
                 .whenComplete((value, thrown) -> {
                     if (thrown == null) {
                         result.complete(value);
@@ -176,6 +182,30 @@ public final class Coordinator {
                     }
                 });
         return result;
+    }
+
+    /** Does the work once the cluster has said that the group is still held here. Cancelling the result cancels the work. */
+    private static <T> CompletableFuture<T> ifStillHeld(Group group, Function<Group, CompletableFuture<T>> work) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Futures.pipe(
+                group.flush().thenCompose(held -> {
+                    if (group.isDeposed() || result.isDone()) {
+                        throw Errors.NOT_COORDINATOR.exception();
+                    }
+                    CompletableFuture<T> started = work.apply(group);
+                    result.whenComplete((value, thrown) -> started.cancel(false));
+                    return started;
+                }),
+                result);
+        return result;
+    }
+
+    /** A fence ends a consumer, and a coordinator that was deposed unawares does not know its instance's latest id. */
+    private <T> CompletableFuture<T> confirmed(String name, Throwable thrown) {
+        Group group = groups.get(name);
+        return group != null && Futures.cause(thrown) instanceof FencedInstanceIdException
+                ? ifStillHeld(group, held -> failedFuture(thrown))
+                : failedFuture(thrown);
     }
 
     boolean coordinates(String name) {

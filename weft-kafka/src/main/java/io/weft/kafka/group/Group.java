@@ -122,6 +122,7 @@ final class Group {
             }
             member = new Member(ids.next(generation), terms, loop.nowNs());
             member.sinceNs = caller.connectedNs();
+            member.predecessor = replaced == null ? "" : replaced.id;
             members.put(member.id, member);
         }
         member.refuse(Errors.REBALANCE_IN_PROGRESS);
@@ -444,9 +445,10 @@ final class Group {
         Member member = members.get(id);
         if (member == null) {
             Member holder = instance(instanceId);
-            boolean rejoins = holder == null || (holder.resumed && MemberIds.isNewerThan(id, resumedGeneration));
-            throw (rejoins ? Errors.UNKNOWN_MEMBER_ID : Errors.FENCED_INSTANCE_ID).exception();
+            boolean fenced = holder != null && holder.succeeds(id, resumedGeneration);
+            throw (fenced ? Errors.FENCED_INSTANCE_ID : Errors.UNKNOWN_MEMBER_ID).exception();
         }
+        member.hasUsedId = true;
         return member;
     }
 

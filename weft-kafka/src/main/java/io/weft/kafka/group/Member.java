@@ -18,6 +18,10 @@ final class Member {
     boolean introduced;
     /** Whether it came from a stored roster, which may be older than its instance's last start. */
     boolean resumed;
+    /** Whether a request has named it. Until then its join may be one that its client had given up. */
+    boolean hasUsedId;
+    /** The id that its instance had here when it came, if any. */
+    String predecessor = "";
     /** When the connection of its first join was made, or else when it was resumed, by {@link System#nanoTime}. */
     long sinceNs = System.nanoTime();
 
@@ -62,6 +66,11 @@ final class Member {
                 .map(Protocol::metadata)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Whether it is surely a later run of its instance than the one with that id. {@code generation} is the resumed one. */
+    boolean succeeds(String otherId, int generation) {
+        return resumed ? MemberIds.isOlderThan(otherId, generation) : hasUsedId || predecessor.equals(otherId);
     }
 
     /** Whether its client waits for the answer to a join. One whose connection has closed does not. */

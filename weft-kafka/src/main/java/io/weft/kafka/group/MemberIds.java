@@ -25,10 +25,10 @@ final class MemberIds {
         return UUID.randomUUID() + "." + generation + SEPARATOR + gate.history();
     }
 
-    /** Whether an id was given out too late for a generation's roster. Those of earlier releases do not say. */
-    static boolean isNewerThan(String id, int generation) {
+    /** Whether an id was given out in time for a generation's roster. Those of earlier releases do not say. */
+    static boolean isOlderThan(String id, int generation) {
         Matcher issued = GENERATION.matcher(id);
-        return issued.find() && Long.parseLong(issued.group(1)) >= generation;
+        return issued.find() && Long.parseLong(issued.group(1)) < generation;
     }
 
     /** Throws {@code error} for a member of another history. An id of release 0.1 names none. */

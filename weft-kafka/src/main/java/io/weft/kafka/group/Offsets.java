@@ -1,5 +1,6 @@
 package io.weft.kafka.group;
 
+import io.weft.kafka.common.Software;
 import io.weft.client.GroupInfo;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Groups;
@@ -88,7 +89,7 @@ public final class Offsets {
                         request.generationIdOrMemberEpoch() < 0,
                         group -> group.commit(caller, request, offsets))
                 .handle((done, thrown) -> {
-                    Errors error = thrown == null ? Errors.NONE : Coordinator.error(thrown);
+                    Errors error = thrown == null ? Errors.NONE : commitError(caller, thrown);
                     accepted.forEach(answer -> answer.setErrorCode(error.code()));
                     return response;
                 });
@@ -103,6 +104,14 @@ public final class Offsets {
                 .handle((group, thrown) -> thrown == null
                         ? answer(caller, request, group.map(GroupInfo::offsets).orElse(Map.of()), Errors.NONE)
                         : answer(caller, request, Map.of(), fetchError(thrown)));
+    }
+
+    /** librdkafka retries a commit under the id that it had then, and a fence for that would end it. A heartbeat tells of a real one. */
+    private static Errors commitError(Caller caller, Throwable thrown) {
+        Errors error = Coordinator.error(thrown);
+        return error == Errors.FENCED_INSTANCE_ID && caller.software() == Software.PERHAPS_LIBRDKAFKA
+                ? Errors.REBALANCE_IN_PROGRESS
+                : error;
     }
 
     private static Errors fetchError(Throwable thrown) {

@@ -1,5 +1,7 @@
 package io.weft.testing.kafka;
 
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -118,6 +120,58 @@ class KafkaAbandonedRequestsTest extends OnThreeListeners {
             assertThat(heartbeat(line, group, third)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
             assertThat(heartbeat(line, group, first)).isEqualTo(Errors.FENCED_INSTANCE_ID);
             assertThat(heartbeat(line, group, second)).isEqualTo(Errors.NONE);
+        }
+    }
+
+    @Test
+    void aDeposedCoordinatorDoesNotFenceAMemberThatItsSuccessorTookIn() throws Exception {
+        String group = "stale";
+        try (Line line = greeted(newGroup(group))) {
+            JoinGroupResponseData first = joinAndSync(line, group);
+            fenceCoordinator(group);
+            JoinGroupResponseData later = first.duplicate().setMemberId("later." + first.memberId().split("\\.", 2)[1]);
+
+            assertThat(heartbeat(line, group, later)).isEqualTo(Errors.NOT_COORDINATOR);
+        }
+    }
+
+    @Test
+    void aDeposedCoordinatorGivesAStaticMemberNoId() throws Exception {
+        String group = "deposed";
+        try (Line line = greeted(newGroup(group))) {
+            joinAndSync(line, group);
+            fenceCoordinator(group);
+
+            assertThat(line.call(staticJoin(group), 7, JoinGroupResponseData.class).errorCode()).isEqualTo(Errors.NOT_COORDINATOR.code());
+        }
+    }
+
+    @Test
+    void aJoinThatWasGivenUpDoesNotFenceTheRunThatFollowedIt() throws Exception {
+        String group = "given-up";
+        int node = newGroup(group);
+        try (Line old = greeted(node);
+                Line fresh = greeted(node)) {
+            JoinGroupResponseData member = fresh.call(staticJoin(group), 7, JoinGroupResponseData.class);
+            fenceCoordinator(group);
+            assertThat(sync(fresh, group, member)).isEqualTo(Errors.NOT_COORDINATOR);
+            assertThat(old.call(staticJoin(group), 7, JoinGroupResponseData.class).errorCode()).isZero();
+
+            assertThat(heartbeat(fresh, group, member)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+        }
+    }
+
+    @Test
+    void librdkafkaIsNotFencedForACommitUnderItsFormerId() throws Exception {
+        String group = "former";
+        try (Line line = line(newGroup(group))) {
+            line.call(new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2"), 3, ApiVersionsResponseData.class);
+            JoinGroupResponseData former = joinAndSync(line, group);
+            joinAndSync(line, group);
+            OffsetCommitRequestData retry = commitOf(group, former, 1).setGroupInstanceId("one");
+
+            assertThat(error(line.call(retry, 8, OffsetCommitResponseData.class))).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+            assertThat(heartbeat(line, group, former)).isEqualTo(Errors.FENCED_INSTANCE_ID);
         }
     }
 
