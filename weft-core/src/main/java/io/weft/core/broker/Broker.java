@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Wires the serving side of publishing into a node: lanes for batches, and publishers' requests at the front. */
 public final class Broker {
+    private static final String RESERVED_NAMES = "names that start with __weft_, or have the form kafka/USER/PRODUCER/TOPIC/PARTITION, are Weft's own";
+
     private @Nullable ShardRouter router;
 
     private Broker() {}
@@ -74,8 +76,8 @@ public final class Broker {
         if (!sender(reply).mayAny(Right.PUBLISH)) {
             reply.fail(Failure.Code.DENIED, "these credentials may publish to no topic. Ask for some with --publish");
             return;
-        } else if (request.name().startsWith(OpenPublisher.RESERVED) && sender(reply) != Principal.TRUSTED) {
-            reply.fail(Failure.Code.DENIED, "names that start with __weft_ are Weft's own: use another");
+        } else if (OpenPublisher.isReserved(request.name()) && sender(reply) != Principal.TRUSTED) {
+            reply.fail(Failure.Code.DENIED, RESERVED_NAMES + ": use another");
             return;
         }
         ShardRequests.Open open = new ShardRequests.Open(sender(reply).id(), request);
@@ -91,8 +93,8 @@ public final class Broker {
     }
 
     private void delete(Cluster cluster, DeleteName request, Reply<DeleteName.Remaining> reply) {
-        if (request.name().startsWith(OpenPublisher.RESERVED)) {
-            reply.fail(Failure.Code.DENIED, "names that start with __weft_ are Weft's own, and expire by themselves");
+        if (OpenPublisher.isReserved(request.name())) {
+            reply.fail(Failure.Code.DENIED, RESERVED_NAMES + ", and expire by themselves");
             return;
         }
         Principal sender = sender(reply);

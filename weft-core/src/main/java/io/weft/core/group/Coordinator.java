@@ -243,7 +243,7 @@ public final class Coordinator implements Tenant<GroupTable> {
         boolean forgets = group.has(KafkaGroups.IDLE)
                 && bucket.state().deletedGroups() >= OWN_FENCES
                 && upgraded.getAsBoolean()
-                && GroupTable.forgets(forget, group);
+                && bucket.state().mayShareFence(forget, group);
         return recordIf(group.changedAt() <= delete.revision(), bucket, forgets ? forget : delete);
     }
 
@@ -268,10 +268,13 @@ public final class Coordinator implements Tenant<GroupTable> {
                 || commit.offsets().isEmpty()) {
             checkQuota(bucket, commit.group(), false, List.of(), commit.offsets());
         }
-        return recordIf(
-                bucket.state().raisesFence(commit) || group.changedAt(commit.offsets()) <= commit.revision(),
-                bucket,
-                commit);
+        boolean current = bucket.state().raisesFence(commit) || group.changedAt(commit.offsets()) <= commit.revision();
+        if (current && GroupTable.asksToForget(commit, group) && !bucket.state().mayShareFence(commit, group)) {
+            // It ends all the same, and keeps its fence to itself.
+            record(bucket, new CommitOffsets(commit.group(), commit.fence(), List.of(), commit.revision()));
+            return recordIf(true, bucket, new DeleteGroup(commit.group(), commit.revision()));
+        }
+        return recordIf(current, bucket, commit);
     }
 
     private static GroupState describe(Owned<GroupTable> bucket, DescribeGroup describe) {

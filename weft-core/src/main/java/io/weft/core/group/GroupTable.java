@@ -52,6 +52,9 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     /** Deletes nothing, since no group has this name. Like any deletion, it stops earlier requests from creating a group. */
     static final DeleteGroup DELETE_NONE = new DeleteGroup("\0", 0);
 
+    /** That is 4,096 terms of Kafka's coordinators, and a thousandth of the fences that can be shared. */
+    private static final long MAX_FENCE_LEAP = 1L << 52;
+
     private static final int LEAVE_MARKS = 64;
 
     private final SortedMap<String, Group> groups = new TreeMap<>();
@@ -256,9 +259,17 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     }
 
     /** A fence near the top would leave none for the bucket's other groups. */
-    static boolean forgets(CommitOffsets commit, Group group) {
+    private static boolean forgets(CommitOffsets commit, Group group) {
+        return asksToForget(commit, group) && commit.fence() < Long.MAX_VALUE / 2;
+    }
+
+    /** Whether a group can be forgotten without using up much of the fences that the bucket's later groups need. */
+    boolean mayShareFence(CommitOffsets commit, Group group) {
+        return forgets(commit, group) && commit.fence() - fence(FORGOTTEN) <= MAX_FENCE_LEAP;
+    }
+
+    static boolean asksToForget(CommitOffsets commit, Group group) {
         return commit.offsets().stream().anyMatch(offset -> offset.name().equals(GroupMessages.FORGET))
-                && commit.fence() < Long.MAX_VALUE / 2
                 && group.lowestPosition() == GroupMessages.NO_POSITION
                 && !GroupMessages.isReserved(commit.group());
     }

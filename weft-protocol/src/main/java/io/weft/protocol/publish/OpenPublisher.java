@@ -1,5 +1,6 @@
 package io.weft.protocol.publish;
 
+import java.util.regex.Pattern;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
@@ -30,6 +31,9 @@ public record OpenPublisher(String name, long nonce, long replaces, boolean stop
     /** Only nodes may open a name that starts with this. */
     public static final String RESERVED = "__weft_";
 
+    /** Listeners of every release must agree on these names, so they stay outside {@link #RESERVED}. */
+    private static final Pattern KAFKA_PRODUCER = Pattern.compile("kafka/[0-9a-f]+/\\d+/[^/]+/\\d+");
+
     public OpenPublisher {
         if (name.length() > MAX_NAME_CHARS) {
             throw new IllegalArgumentException("a publisher's name has at most " + MAX_NAME_CHARS + " characters");
@@ -38,6 +42,16 @@ public record OpenPublisher(String name, long nonce, long replaces, boolean stop
 
     public OpenPublisher(String name, long nonce, long replaces, boolean stopAtLoss) {
         this(name, nonce, replaces, stopAtLoss, 0);
+    }
+
+    /** Whether only nodes may open a name, and nobody may delete it. */
+    public static boolean isReserved(String name) {
+        return name.startsWith(RESERVED) || isKafkaProducers(name);
+    }
+
+    /** Whether a listener keeps one producer's or client's partition under a name. */
+    public static boolean isKafkaProducers(String name) {
+        return name.startsWith(RESERVED + "kafka/@") || KAFKA_PRODUCER.matcher(name).matches();
     }
 
     public int bucket() {

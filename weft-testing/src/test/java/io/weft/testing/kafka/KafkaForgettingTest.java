@@ -84,15 +84,16 @@ class KafkaForgettingTest {
         }
     }
 
-    /** The client's own id is too young to be forgotten, so its name is deleted by hand. */
+    /** The client's own id is too young to be forgotten, so it is given an old one. */
     @Test
     void javasProducerCarriesOnAfterItsNameIsGone() throws Exception {
         cluster.create("seldom", 1);
         try (KafkaProducer<String, String> producer = cluster.producer()) {
-            producer.send(new ProducerRecord<>("seldom", "before")).get();
-            String name = "kafka/0/" + producerId(producer) + "/seldom/0";
-            assertThat(orderedUnder(name)).isOne();
-            cluster.weft.deletePublisherName(name);
+            producer.send(new ProducerRecord<>("started", "it has an id now")).get();
+            setProducerId(producer, 7);
+            producer.send(new ProducerRecord<>("seldom", 0, LONG_AGO, null, "before")).get();
+            assertThat(orderedUnder("kafka/0/7/seldom/0")).isOne();
+            awaitExpiry("seldom");
 
             producer.send(new ProducerRecord<>("seldom", "after")).get();
         }
@@ -123,7 +124,10 @@ class KafkaForgettingTest {
         cluster.create("doubted", 1);
         try (Line line = new Line(cluster.port(1))) {
             assertThat(line.append("doubted", record(0, 1, LONG_AGO))).isNotInstanceOf(Long.class);
-            cluster.weft.deletePublisherName("kafka/0/7/doubted/0");
+            // The gap is noted with the name, and goes with it.
+            do {
+                Thread.sleep(2_000);
+            } while (hasNote("kafka/0/7/doubted/0"));
 
             Object outcome = line.append("doubted", record(0, 0, System.currentTimeMillis()));
 
@@ -318,11 +322,17 @@ class KafkaForgettingTest {
         }
     }
 
-    private static long producerId(KafkaProducer<?, ?> producer) throws ReflectiveOperationException {
+    private static boolean hasNote(String name) {
+        try (Publisher probe = cluster.weft.publisher().name(name).term(1).open()) {
+            return probe.note().isPresent();
+        }
+    }
+
+    private static void setProducerId(KafkaProducer<?, ?> producer, long id) throws ReflectiveOperationException {
         Field manager = KafkaProducer.class.getDeclaredField("transactionManager");
-        Method id = TransactionManager.class.getDeclaredMethod("producerIdAndEpoch");
-        AccessibleObject.setAccessible(new AccessibleObject[] {manager, id}, true);
-        return ((ProducerIdAndEpoch) id.invoke(manager.get(producer))).producerId;
+        Method set = TransactionManager.class.getDeclaredMethod("setProducerIdAndEpoch", ProducerIdAndEpoch.class);
+        AccessibleObject.setAccessible(new AccessibleObject[] {manager, set}, true);
+        set.invoke(manager.get(producer), new ProducerIdAndEpoch(id, (short) 0));
     }
 
     private static MemoryRecords record(int epoch, int sequence, long timestamp) {

@@ -75,7 +75,6 @@ class KafkaRefusalsTest extends OnThreeListeners {
     }
 
     @Test
-    @ExpectedToFail("leads-kafka-names-deletable")
     void anIdempotentProducersNameCannotBeDeleted() throws Exception {
         cluster.create("named", 1);
         try (Line line = line(1)) {

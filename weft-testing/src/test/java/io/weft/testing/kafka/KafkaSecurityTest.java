@@ -1,5 +1,7 @@
 package io.weft.testing.kafka;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -63,14 +65,15 @@ class KafkaSecurityTest {
         }
     }
 
-    @Test
-    void noUserCanTakeTheNameUnderWhichListenersWriteAPartition() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"__weft_kafka/orders/0", "kafka/1f/12345/orders/0"})
+    void noUserCanTakeTheNameUnderWhichListenersWriteAPartition(String name) throws Exception {
         Path file = Files.writeString(file("shop.token"), shop);
         Cli user = Cli.at(cluster.nodes.servers())
                 .with("WEFT_CA_FILE", file("ca.pem"))
                 .with("WEFT_TOKEN_FILE", file);
 
-        assertThat(user.run("publish --topic orders --name __weft_kafka/orders/0")
+        assertThat(user.run("publish --topic orders --name " + name)
                         .expect(1)
                         .err())
                 .contains("Weft's own");

@@ -1,5 +1,10 @@
 package io.weft.testing.read;
 
+import io.weft.protocol.group.GroupMessages;
+import io.weft.protocol.front.Buckets;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.GroupInfo.Member;
@@ -58,6 +63,22 @@ class KafkaGroupNamesTest {
         cluster.await(weft.groups().resetAsync("native", 0));
 
         assertRefused(weft.groups().commitOffsetsAsync("native", 1, Map.of(KafkaGroups.IDLE, new Offset(0, ""))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MAX_VALUE / 2 - 1, Long.MAX_VALUE - 5})
+    void aGroupThatEndsUnderAHugeFenceLeavesTheFencesOfItsBucketAlone(long fence) {
+        String neighbour = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "g" + i)
+                .filter(name -> Buckets.ofName(name) == Buckets.ofName(GROUP))
+                .findFirst()
+                .orElseThrow();
+
+        cluster.await(weft.groups().commitOffsetsAsync(neighbour, fence, Map.of(GroupMessages.FORGET, new Offset(0, ""))));
+
+        assertThat(cluster.await(weft.groups().listAsync())).containsExactly(GROUP);
+        assertThat(cluster.await(weft.groups().fenceAsync(neighbour))).isGreaterThan(fence);
+        assertThat(cluster.await(weft.groups().fenceAsync(GROUP))).isOne();
     }
 
     private void assertRefused(CompletableFuture<?> call) {
