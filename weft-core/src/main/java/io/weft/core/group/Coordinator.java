@@ -51,7 +51,6 @@ public final class Coordinator implements Tenant<GroupTable> {
     static final int BUCKET_BYTES = 1 << 20;
 
     static final int MAX_MEMBERS = Slots.COUNT;
-    private static final int MAX_RECORD_BYTES = 512 << 10;
     private static final Done DONE = new Done();
 
     /** New groups get only this much of a shard's memory for groups, so that those which exist can still be joined. */
@@ -309,8 +308,8 @@ public final class Coordinator implements Tenant<GroupTable> {
 
     private static void record(Owned<GroupTable> bucket, Change change) {
         byte[] record = GroupTable.encode(change);
-        if (record.length > MAX_RECORD_BYTES) {
-            throw new Refusal(Failure.Code.INVALID, "too many offsets in one commit: send them in parts of 512 KiB");
+        if (record.length > BUCKET_BYTES) {
+            throw new Refusal(Failure.Code.INVALID, "too many offsets in one commit: send them in parts of 1 MiB");
         }
         bucket.record(record);
     }

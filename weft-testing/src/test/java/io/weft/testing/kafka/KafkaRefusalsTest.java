@@ -122,7 +122,6 @@ class KafkaRefusalsTest extends OnThreeListeners {
     }
 
     @Test
-    @ExpectedToFail("kleads-wide-group-cannot-commit")
     void aGroupCommitsNineThousandPartitions() throws Exception {
         List<OffsetCommitRequestTopic> topics = new ArrayList<>();
         for (int i = 0; i < 9; i++) {
