@@ -8,8 +8,9 @@
 
 **Fix.** The shard refuses both for a group that a Kafka listener has stored and that has no position.
 
-**Open.** The reverse is not refused: a Kafka consumer that joins under the name of one of Weft's groups has its lag hidden. Groups that are already mixed stay so.
+The reverse hid the lag too, so a listener refuses a group that has a position with `INVALID_GROUP_ID`, and the shard takes no listener's first write to
+one. Groups that an earlier release let mix keep working for both, with the lag of Weft's readers, until they are deleted.
 
-**Test.** `KafkaGroupNamesTest.noReaderJoinsIt` and `itIsNotReset`. `aListenerDoesNotTakeOverOneOfWeftsGroups` shows what is open.
+**Test.** `KafkaGroupNamesTest`, and `KafkaRefusalsTest.aGroupOfWeftsReadersTakesNoKafkaConsumerUntilItIsDeleted`.
 
-**Cost.** No format changes. A program that moves from Kafka's client to Weft's must use another name, or delete the group first.
+**Cost.** No format changes. A program that moves between Kafka's client and Weft's must use another name, or delete the group first.

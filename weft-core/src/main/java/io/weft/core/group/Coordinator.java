@@ -256,6 +256,7 @@ public final class Coordinator implements Tenant<GroupTable> {
                     Failure.Code.FENCED,
                     "group " + commit.group() + " has a later fence, or was deleted under this one");
         }
+        KafkaUse.checkMayCommit(commit, group);
         if (GroupMessages.isReserved(commit.group())
                 && commit.offsets().stream().anyMatch(group::wouldChange)) {
             throw new Refusal(

@@ -1,5 +1,6 @@
 package io.weft.kafka.group;
 
+import io.weft.client.KafkaGroups;
 import org.apache.kafka.common.errors.FencedInstanceIdException;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -258,10 +259,22 @@ public final class Coordinator {
     }
 
     private CompletableFuture<Void> takeOver(String name, boolean create) {
-        return FencedOffsets.read(store, name)
-                .thenCompose(seen -> seen.isEmpty() && !create
-                        ? completedFuture(null)
-                        : FencedOffsets.take(store, name, listeners.selfId()).thenAccept(taken -> hold(name, taken)));
+        return FencedOffsets.read(store, name).thenCompose(seen -> {
+            if (seen.filter(Coordinator::isWeftsOwn).isPresent() && create) {
+                LOG.warn("Kafka's clients were refused group {}, which Weft's readers use: give them another name", name);
+                throw Errors.INVALID_GROUP_ID.exception();
+            }
+            return seen.filter(info -> !isWeftsOwn(info)).isEmpty() && !create
+                    ? completedFuture(null)
+                    : FencedOffsets.take(store, name, listeners.selfId()).thenAccept(taken -> hold(name, taken));
+        });
+    }
+
+    /** Its position would hide the lag of Kafka's consumers, so the shard takes no listener's write to it. */
+    static boolean isWeftsOwn(GroupInfo group) {
+        return group.position().isPresent()
+                && !group.offsets().containsKey(KafkaGroups.IDLE)
+                && !group.offsets().containsKey(Roster.NAME);
     }
 
     private void hold(String name, FencedOffsets.Taken taken) {

@@ -70,8 +70,7 @@ public final class GroupAdmin {
     public CompletableFuture<DeleteGroupsResponseData> delete(Caller caller, DeleteGroupsRequestData request) {
         return each(
                         request.groupsNames(),
-                        name -> coordinator
-                                .with(caller, name, false, group -> delete(caller, group))
+                        name -> delete(caller, name)
                                 .handle((done, thrown) -> thrown == null ? Errors.NONE : Coordinator.error(thrown))
                                 .thenApply(error -> new DeletableGroupResult()
                                         .setGroupId(name)
@@ -94,8 +93,12 @@ public final class GroupAdmin {
         });
     }
 
-    private static CompletableFuture<Void> delete(Caller caller, Group group) {
-        return group.delete(caller)
+    /** One of Weft's own groups has no coordinator, and is deleted as Weft's tools do it. */
+    private CompletableFuture<Void> delete(Caller caller, String name) {
+        return Coordinator.read(store, caller, name)
+                .thenCompose(seen -> seen.filter(Coordinator::isWeftsOwn).isPresent()
+                        ? store.deleteAsync(name)
+                        : coordinator.with(caller, name, false, group -> group.delete(caller)))
                 .exceptionallyCompose(thrown -> failedFuture(
                         Futures.is(thrown, Failure.Code.INVALID) ? Errors.NON_EMPTY_GROUP.exception() : thrown));
     }

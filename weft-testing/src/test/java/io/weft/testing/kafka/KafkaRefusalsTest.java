@@ -1,5 +1,7 @@
 package io.weft.testing.kafka;
 
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.clients.admin.Admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -139,6 +141,21 @@ class KafkaRefusalsTest extends OnThreeListeners {
 
             assertThat(error(line.call(request, 8, OffsetCommitResponseData.class)))
                     .isEqualTo(Errors.NONE);
+        }
+    }
+
+    @Test
+    void aGroupOfWeftsReadersTakesNoKafkaConsumerUntilItIsDeleted() throws Exception {
+        cluster.create("native", 1);
+        cluster.weft.groups().reset("native", 0);
+        try (Line line = line(coordinator(coordinator(1, 0, "native"), 0, "native"));
+                Admin admin = cluster.admin()) {
+            assertThat(commit(line, "native", new JoinGroupResponseData(), 0)).isEqualTo(Errors.INVALID_GROUP_ID);
+            assertThat(cluster.weft.groups().describe("native").offsets()).isEmpty();
+
+            admin.deleteConsumerGroups(List.of("native")).all().get();
+            assertThat(cluster.weft.groups().list()).doesNotContain("native");
+            assertThat(join(line, "native", "").errorCode()).isZero();
         }
     }
 

@@ -18,7 +18,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Weft's own calls meet a group that a Kafka listener has stored, with one member. */
 class KafkaGroupNamesTest {
@@ -58,7 +57,6 @@ class KafkaGroupNamesTest {
     }
 
     @Test
-    @ExpectedToFail("clients-weft-reader-hides-kafka-group")
     void aListenerDoesNotTakeOverOneOfWeftsGroups() {
         cluster.await(weft.groups().resetAsync("native", 0));
 
