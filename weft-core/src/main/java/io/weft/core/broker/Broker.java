@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Wires the serving side of publishing into a node: lanes for batches, and publishers' requests at the front. */
 public final class Broker {
-    private static final String RESERVED_NAMES = "names that start with __weft_, or have the form kafka/USER/PRODUCER/TOPIC/PARTITION, are Weft's own";
+    private static final String RESERVED_NAMES =
+            "names that start with __weft_, or have the form kafka/USER/PRODUCER/TOPIC/PARTITION, are Weft's own";
 
     private @Nullable ShardRouter router;
 

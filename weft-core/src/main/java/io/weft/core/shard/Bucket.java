@@ -31,6 +31,7 @@ final class Bucket {
     private final Map<String, Name> names = new LinkedHashMap<>();
     private final Int2ObjectMap<Name> namesBySlot = new Int2ObjectOpenHashMap<>(0);
     private Tenant.@Nullable State<?> tenantState;
+    private int kafkaNames;
 
     /**
      * A name, which keeps one row for all its identities.
@@ -68,6 +69,11 @@ final class Bucket {
 
     int names() {
         return names.size();
+    }
+
+    /** How many of them are for Kafka's producers. */
+    int kafkaNames() {
+        return kafkaNames;
     }
 
     /** Those that are not temporary. */
@@ -168,6 +174,7 @@ final class Bucket {
                 throw new IllegalStateException("a record deletes the unknown name " + deleted.name());
             }
             history.onDeleted(name.text, name.term, name.stamp());
+            kafkaNames -= OpenPublisher.isKafkaProducers(name.text) ? 1 : 0;
             notes.drop(name.firstId);
             namesBySlot.remove(Buckets.slot(name.firstId));
             publishers.remove(row(name));
@@ -263,7 +270,9 @@ final class Bucket {
     }
 
     private void put(Name name) {
-        names.put(name.text, name);
+        if (names.put(name.text, name) == null && OpenPublisher.isKafkaProducers(name.text)) {
+            kafkaNames++;
+        }
         namesBySlot.put(Buckets.slot(name.firstId), name);
     }
 }

@@ -52,6 +52,7 @@ final class Identities {
 
     private int publishers;
     private int names;
+    private int kafkaNames;
     /** The shortest expiry by which this generation has ended a publisher. */
     private long shortestExpiryNs = Long.MAX_VALUE;
 
@@ -107,10 +108,16 @@ final class Identities {
             memory.onRefused(false);
             revisions.remove(bucket.number);
             refuse(reply, Failure.Code.FULL, "too many publishers: close some, or raise shard.publishers" + MORE_ROOM);
-        } else if (name == null && named && (names >= memory.maxNames() || bucket.names() == MAX_NAMES_IN_BUCKET)) {
+        } else if (name == null && named && !hasRoomFor(bucket, request.name())) {
             memory.onRefused(true);
             revisions.remove(bucket.number);
-            refuse(reply, Failure.Code.FULL, "too many publisher names: delete some, or raise shard.names" + MORE_ROOM);
+            refuse(
+                    reply,
+                    Failure.Code.FULL,
+                    (OpenPublisher.isKafkaProducers(request.name())
+                                    ? "too many producers' partitions: reuse producers"
+                                    : "too many publisher names: delete some")
+                            + ", or raise shard.names" + MORE_ROOM);
         } else if (named && request.replaces() != current) {
             slices.reply(reply, () -> new OpenPublisher.Conflict(current));
         } else {
@@ -234,6 +241,14 @@ final class Identities {
         return stamp == Stamps.NONE || (roomWanted && isPast(stamp, graceMs));
     }
 
+    /** Kafka's producers take names unasked and leave them behind, so they must leave an eighth of the room to others. */
+    private boolean hasRoomFor(Bucket bucket, String name) {
+        boolean inShare = kafkaNames < memory.maxNames() * 7 / 8 && bucket.kafkaNames() < MAX_NAMES_IN_BUCKET / 8 * 7;
+        return names < memory.maxNames()
+                && bucket.names() < MAX_NAMES_IN_BUCKET
+                && (inShare || !OpenPublisher.isKafkaProducers(name));
+    }
+
     private void expire(int row) {
         shortestExpiryNs = Math.min(shortestExpiryNs, settings().expiryNs());
         if (expiredAt.size() == MAX_EXPIRED) {
@@ -312,5 +327,6 @@ final class Identities {
     private void count(Bucket bucket, int sign) {
         publishers += sign * table.size(bucket.number);
         names += sign * bucket.names();
+        kafkaNames += sign * bucket.kafkaNames();
     }
 }

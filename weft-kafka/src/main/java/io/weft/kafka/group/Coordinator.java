@@ -1,12 +1,11 @@
 package io.weft.kafka.group;
 
-import io.weft.client.KafkaGroups;
-import org.apache.kafka.common.errors.FencedInstanceIdException;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
+import io.weft.client.KafkaGroups;
 import io.weft.client.WeftException;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.FencedOffsets;
@@ -26,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.FencedInstanceIdException;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -261,7 +261,9 @@ public final class Coordinator {
     private CompletableFuture<Void> takeOver(String name, boolean create) {
         return FencedOffsets.read(store, name).thenCompose(seen -> {
             if (seen.filter(Coordinator::isWeftsOwn).isPresent() && create) {
-                LOG.warn("Kafka's clients were refused group {}, which Weft's readers use: give them another name", name);
+                LOG.warn(
+                        "Kafka's clients were refused group {}, which Weft's readers use: give them another name",
+                        name);
                 throw Errors.INVALID_GROUP_ID.exception();
             }
             return seen.filter(info -> !isWeftsOwn(info)).isEmpty() && !create

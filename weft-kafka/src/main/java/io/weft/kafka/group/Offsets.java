@@ -1,6 +1,5 @@
 package io.weft.kafka.group;
 
-import io.weft.kafka.common.Software;
 import io.weft.client.GroupInfo;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Groups;
@@ -8,6 +7,7 @@ import io.weft.client.WeftException;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.LeaderEpochs;
+import io.weft.kafka.common.Software;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal.Right;

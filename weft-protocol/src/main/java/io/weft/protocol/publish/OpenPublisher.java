@@ -1,10 +1,10 @@
 package io.weft.protocol.publish;
 
-import java.util.regex.Pattern;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Asks, through any broker, for a publisher's identity. It may be repeated after a passing failure. It fails as full at
@@ -51,7 +51,8 @@ public record OpenPublisher(String name, long nonce, long replaces, boolean stop
 
     /** Whether a listener keeps one producer's or client's partition under a name. */
     public static boolean isKafkaProducers(String name) {
-        return name.startsWith(RESERVED + "kafka/@") || KAFKA_PRODUCER.matcher(name).matches();
+        return name.startsWith(RESERVED + "kafka/@")
+                || KAFKA_PRODUCER.matcher(name).matches();
     }
 
     public int bucket() {

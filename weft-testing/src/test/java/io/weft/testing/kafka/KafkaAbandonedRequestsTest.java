@@ -1,7 +1,5 @@
 package io.weft.testing.kafka;
 
-import org.apache.kafka.common.message.OffsetCommitResponseData;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +19,8 @@ import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProt
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -129,7 +129,8 @@ class KafkaAbandonedRequestsTest extends OnThreeListeners {
         try (Line line = greeted(newGroup(group))) {
             JoinGroupResponseData first = joinAndSync(line, group);
             fenceCoordinator(group);
-            JoinGroupResponseData later = first.duplicate().setMemberId("later." + first.memberId().split("\\.", 2)[1]);
+            JoinGroupResponseData later =
+                    first.duplicate().setMemberId("later." + first.memberId().split("\\.", 2)[1]);
 
             assertThat(heartbeat(line, group, later)).isEqualTo(Errors.NOT_COORDINATOR);
         }
@@ -142,7 +143,9 @@ class KafkaAbandonedRequestsTest extends OnThreeListeners {
             joinAndSync(line, group);
             fenceCoordinator(group);
 
-            assertThat(line.call(staticJoin(group), 7, JoinGroupResponseData.class).errorCode()).isEqualTo(Errors.NOT_COORDINATOR.code());
+            assertThat(line.call(staticJoin(group), 7, JoinGroupResponseData.class)
+                            .errorCode())
+                    .isEqualTo(Errors.NOT_COORDINATOR.code());
         }
     }
 
@@ -155,7 +158,9 @@ class KafkaAbandonedRequestsTest extends OnThreeListeners {
             JoinGroupResponseData member = fresh.call(staticJoin(group), 7, JoinGroupResponseData.class);
             fenceCoordinator(group);
             assertThat(sync(fresh, group, member)).isEqualTo(Errors.NOT_COORDINATOR);
-            assertThat(old.call(staticJoin(group), 7, JoinGroupResponseData.class).errorCode()).isZero();
+            assertThat(old.call(staticJoin(group), 7, JoinGroupResponseData.class)
+                            .errorCode())
+                    .isZero();
 
             assertThat(heartbeat(fresh, group, member)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
         }
@@ -165,12 +170,18 @@ class KafkaAbandonedRequestsTest extends OnThreeListeners {
     void librdkafkaIsNotFencedForACommitUnderItsFormerId() throws Exception {
         String group = "former";
         try (Line line = line(newGroup(group))) {
-            line.call(new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2"), 3, ApiVersionsResponseData.class);
+            line.call(
+                    new ApiVersionsRequestData()
+                            .setClientSoftwareName("librdkafka")
+                            .setClientSoftwareVersion("2"),
+                    3,
+                    ApiVersionsResponseData.class);
             JoinGroupResponseData former = joinAndSync(line, group);
             joinAndSync(line, group);
             OffsetCommitRequestData retry = commitOf(group, former, 1).setGroupInstanceId("one");
 
-            assertThat(error(line.call(retry, 8, OffsetCommitResponseData.class))).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+            assertThat(error(line.call(retry, 8, OffsetCommitResponseData.class)))
+                    .isEqualTo(Errors.REBALANCE_IN_PROGRESS);
             assertThat(heartbeat(line, group, former)).isEqualTo(Errors.FENCED_INSTANCE_ID);
         }
     }

@@ -91,7 +91,8 @@ class KafkaForgettingTest {
         try (KafkaProducer<String, String> producer = cluster.producer()) {
             producer.send(new ProducerRecord<>("started", "it has an id now")).get();
             setProducerId(producer, 7);
-            producer.send(new ProducerRecord<>("seldom", 0, LONG_AGO, null, "before")).get();
+            producer.send(new ProducerRecord<>("seldom", 0, LONG_AGO, null, "before"))
+                    .get();
             assertThat(orderedUnder("kafka/0/7/seldom/0")).isOne();
             awaitExpiry("seldom");
 

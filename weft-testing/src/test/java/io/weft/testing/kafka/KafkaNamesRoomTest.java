@@ -8,14 +8,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The room that Kafka's producers leave for the names of Weft's own publishers. */
 @Timeout(180)
 @Isolated
 class KafkaNamesRoomTest {
     @Test
-    @ExpectedToFail("clients-kafka-producers-use-up-names")
     void producersThatHaveGoneLeaveRoomForANamedPublisher(@TempDir Path folder) throws Exception {
         try (KafkaCluster cluster = new KafkaCluster(folder, 1, false, "shard.names=9")) {
             cluster.create("job", 1);

@@ -1,7 +1,5 @@
 package io.weft.testing.kafka;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -42,6 +40,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kafka's clients get the rights of their Weft tokens, and no more. */
 @Timeout(180)
@@ -73,9 +73,7 @@ class KafkaSecurityTest {
                 .with("WEFT_CA_FILE", file("ca.pem"))
                 .with("WEFT_TOKEN_FILE", file);
 
-        assertThat(user.run("publish --topic orders --name " + name)
-                        .expect(1)
-                        .err())
+        assertThat(user.run("publish --topic orders --name " + name).expect(1).err())
                 .contains("Weft's own");
     }
 

@@ -1,23 +1,23 @@
 package io.weft.testing.read;
 
-import io.weft.protocol.group.GroupMessages;
-import io.weft.protocol.front.Buckets;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.GroupInfo.Member;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Weft;
+import io.weft.protocol.front.Buckets;
+import io.weft.protocol.group.GroupMessages;
 import io.weft.testing.cluster.SimCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Weft's own calls meet a group that a Kafka listener has stored, with one member. */
 class KafkaGroupNamesTest {
@@ -72,7 +72,8 @@ class KafkaGroupNamesTest {
                 .findFirst()
                 .orElseThrow();
 
-        cluster.await(weft.groups().commitOffsetsAsync(neighbour, fence, Map.of(GroupMessages.FORGET, new Offset(0, ""))));
+        cluster.await(
+                weft.groups().commitOffsetsAsync(neighbour, fence, Map.of(GroupMessages.FORGET, new Offset(0, ""))));
 
         assertThat(cluster.await(weft.groups().listAsync())).containsExactly(GROUP);
         assertThat(cluster.await(weft.groups().fenceAsync(neighbour))).isGreaterThan(fence);
