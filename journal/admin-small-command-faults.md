@@ -17,6 +17,3 @@ joined, once all its other seeds turn it away.
 
 **Cost.** A node that has yet to join calls each seed every 5 s. One that starts while all its seeds' addresses belong to another
 cluster stops.
-
-**Left.** The standby's check is the command's. A program's `untilEnd` reader that is a standby finishes only when it becomes
-active.

@@ -10,6 +10,6 @@
 
 **Test.** `FarClientsTest`.
 
-**Cost.** A far admin holds the others up for one round trip, and a late copy for up to a second. An admin that is about a second away, or runs release 0.1 or 0.2, gets no turn and can still lose to constant changes. A bucket takes 512 bytes more after its first leave. No format changes. Reasoned, not measured.
+**Cost.** A far admin holds the others up for one round trip, and a late copy for up to a second. Admins that are about a second away, or run release 0.1 or 0.2, [got their turn later](old-or-very-far-admin-starved.md). A bucket takes 512 bytes more after its first leave. No format changes. Reasoned, not measured.
 
 **Tried and failed.** A revision for each subject was dropped on paper: two admins that change the same setting, as here, would still starve each other.

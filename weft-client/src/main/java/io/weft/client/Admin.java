@@ -237,7 +237,7 @@ public final class Admin {
                 () -> Weft.start(context.loop(), (onMade, onFailure) -> {
                     // Learns of the present nodes too, so that this client outlasts the ones that it was first given.
                     context.refresh();
-                    long id = context.loop().random().nextLong() & Long.MAX_VALUE;
+                    long id = context.loop().random().nextLong();
                     Change.of(
                                     context,
                                     revision -> ChangeCluster.of(new Ticket(id, revision), request),

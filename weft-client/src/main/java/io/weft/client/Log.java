@@ -13,6 +13,7 @@ import io.weft.protocol.summary.SummaryMessages.SetPartitions;
 import io.weft.protocol.summary.SummaryMessages.TopicTotals;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Questions about the log as a whole. Each fails with a {@link WeftException} if the cluster cannot answer. */
@@ -47,7 +49,8 @@ public final class Log {
     }
 
     public CompletableFuture<Long> positionAtAsync(Instant time) {
-        return ask(new SeekTime(time.toEpochMilli())).thenApply(Found::position);
+        long wallMs = TimeUnit.MILLISECONDS.convert(Duration.ofSeconds(time.getEpochSecond(), time.getNano()));
+        return ask(new SeekTime(wallMs)).thenApply(Found::position);
     }
 
     /**

@@ -75,7 +75,7 @@ public final class Reader implements AutoCloseable {
         this.until = until;
         this.share = new Share(options.slots());
         this.announcer = new Announcer(this, listener);
-        this.membership = options.group().isEmpty() ? null : new Membership(home, options, inbox);
+        this.membership = options.group().isEmpty() ? null : new Membership(home, options, inbox, until);
     }
 
     static CompletableFuture<Reader> open(
@@ -167,6 +167,9 @@ public final class Reader implements AutoCloseable {
                 adoptAssignment();
                 announcer.hold(share.slots());
                 announcer.rethrow();
+                if (membership != null && !isActive() && membership.groupHasFinished() && cursor.position() < until) {
+                    stop(until);
+                }
                 boolean held = membership != null && !membership.hasLease();
                 int count = held ? 0 : deliver(maxMessages, taker);
                 if (count > 0 || cursor.position() >= until) {
@@ -192,7 +195,7 @@ public final class Reader implements AutoCloseable {
         return cursor.position();
     }
 
-    /** Whether it has reached the position at which it was told to stop. */
+    /** Whether it has reached the position at which it was told to stop. A standby has, once its group has committed that far. */
     public boolean isFinished() {
         if (cursor.position() == until) {
             share.tell(until);

@@ -2,6 +2,7 @@ package io.weft.client;
 
 import io.weft.client.context.Binding;
 import io.weft.client.context.Call;
+import io.weft.client.context.Change;
 import io.weft.client.context.ClientContext;
 import io.weft.client.publish.Counts;
 import io.weft.client.publish.PublishLoop;
@@ -23,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /**
@@ -160,11 +162,31 @@ public final class Weft implements AutoCloseable {
 
     /** Forgets a publisher's name and its count of messages, and ends the publisher that has it open. */
     public void deletePublisherName(String name) {
-        Names.requireWhole("a publisher's name", name);
-        long identity = 0;
-        do {
-            identity = await(ask(new DeleteName(name, identity))).identity();
-        } while (identity != 0);
+        await(deletePublisherNameAsync(name));
+    }
+
+    public CompletableFuture<Void> deletePublisherNameAsync(String name) {
+        DeleteName first = new DeleteName(Names.requireWhole("a publisher's name", name), 0);
+        ClientContext context = contexts().get(0);
+        return start(
+                context.loop(),
+                (onDone, onFailure) -> deleteName(context, first, () -> onDone.accept(null), onFailure));
+    }
+
+    /** The first request only learns the identity. If a later one is refused, the name may be another's by now since it was deleted. */
+    private static void deleteName(
+            ClientContext context, DeleteName request, Runnable onDone, Consumer<Failure> onFailure) {
+        context.ask(
+                request,
+                REQUEST_TIMEOUT_NS,
+                left -> {
+                    if (left.identity() == 0) {
+                        onDone.run();
+                    } else {
+                        deleteName(context, new DeleteName(request.name(), left.identity()), onDone, onFailure);
+                    }
+                },
+                failure -> onFailure.accept(request.identity() == 0 ? failure : Change.leftOpen(failure)));
     }
 
     public PublishStats publishStats() {
@@ -176,15 +198,21 @@ public final class Weft implements AutoCloseable {
                 sum(Counts::brokersLeft));
     }
 
-    /** Closes all its publishers, which waits for their outcomes, and then its connections and threads. */
+    /**
+     * Closes all its publishers, which waits for their outcomes, and then its connections and threads. An interrupt ends only the
+     * wait, with a {@link WeftException}.
+     */
     @Override
     public void close() {
-        awaitIfAllowed(closeAsync());
-        if (closed.isDone() && !ownThreads.contains(Thread.currentThread())) {
-            stopThreads.run();
-        } else {
-            // A thread cannot wait for its own end.
-            closed.thenRunAsync(stopThreads);
+        try {
+            awaitIfAllowed(closeAsync());
+        } finally {
+            if (closed.isDone() && !ownThreads.contains(Thread.currentThread())) {
+                stopThreads.run();
+            } else {
+                // A thread cannot wait for its own end.
+                closed.thenRunAsync(stopThreads);
+            }
         }
     }
 

@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,10 +82,7 @@ public final class ReadCommand implements Callable<Integer> {
             if (group != null) {
                 Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(reader, left)));
             }
-            print(
-                    reader,
-                    othersHaveRead(weft),
-                    format == Format.JSON ? new Printer.Json(out) : new Printer.Values(out));
+            print(reader, format == Format.JSON ? new Printer.Json(out) : new Printer.Values(out));
         } catch (IOException | UncheckedIOException e) {
             if (!StandardOutput.isClosedPipe(e)) {
                 throw e;
@@ -123,21 +119,7 @@ public final class ReadCommand implements Callable<Integer> {
         }
     }
 
-    /** Whether the group has committed all that the log has now. A member without keys learns that only by asking. */
-    private BooleanSupplier othersHaveRead(Weft weft) {
-        String name = group;
-        if (name == null || follow) {
-            return () -> false;
-        }
-        long end = weft.log().bounds().end();
-        return () -> weft.groups()
-                .describeAsync(name)
-                .thenApply(known -> known.position().orElse(-1) >= end)
-                .exceptionally(askAgain -> false)
-                .join();
-    }
-
-    private void print(Reader reader, BooleanSupplier othersHaveRead, Printer printer) throws IOException {
+    private void print(Reader reader, Printer printer) throws IOException {
         long committed = -1;
         for (long wanted = count; wanted > 0 && !reader.isFinished() && !leaving; ) {
             try {
@@ -156,9 +138,6 @@ public final class ReadCommand implements Callable<Integer> {
             }
             if (group != null && reader.position() != committed && commit(reader, wanted == 0)) {
                 committed = reader.position();
-            }
-            if (!reader.isActive() && othersHaveRead.getAsBoolean()) {
-                return;
             }
         }
     }

@@ -55,7 +55,11 @@ public final class Change<A extends Guarded.Answer> {
                 new Change<>(context, atRevision, timeoutNs, attemptNs, onMade, onFailure).ask(Guarded.NO_REVISION);
     }
 
-    /** Sends a request as it is, for nodes that know no guarded form of it. Its refusals are passed on by the same rule. */
+    /** Sends a request that has no guarded form, or none that the nodes know. Its refusals are passed on by the same rule. */
+    public static <R> Call<R> unguarded(ClientContext context, Request<R> request, long timeoutNs) {
+        return unguarded(context, request, timeoutNs, ClientContext.FIRST_ATTEMPT_NS);
+    }
+
     public static <R> Call<R> unguarded(ClientContext context, Request<R> request, long timeoutNs, long attemptNs) {
         return (onReply, onFailure) -> {
             boolean[] sentAgain = {false};
@@ -99,7 +103,7 @@ public final class Change<A extends Guarded.Answer> {
     }
 
     /** Neither the end of a history or of the client, nor a node that is too old, is a judgement of the change. */
-    private static Failure leftOpen(Failure failure) {
+    public static Failure leftOpen(Failure failure) {
         if (failure.isPassing()
                 || failure.code() == Failure.Code.OTHER_HISTORY
                 || failure.equals(FrontCalls.CLOSED)

@@ -8,7 +8,6 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
-import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -205,8 +204,7 @@ final class FrontCalls {
             int release = used.connection().peerRelease();
             // A change waits until the node has been heard from, so that one which is down leaves no doubt about its
             // outcome.
-            boolean isChange = request instanceof Guarded guarded && guarded.mayTakeEffect();
-            if (request.release() <= Math.max(isChange ? 0 : 1, release)) {
+            if (request.release() <= Math.max(request.leavesDoubt() ? 0 : 1, release)) {
                 used.call(request, attemptNs, this::succeed, failure -> {
                     if (failure.isPassing()) {
                         onDoubt.run();

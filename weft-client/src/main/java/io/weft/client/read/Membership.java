@@ -1,9 +1,12 @@
 package io.weft.client.read;
 
 import io.weft.client.context.Call;
+import io.weft.client.context.Change;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
+import io.weft.protocol.group.GroupMessages.DescribeGroup;
+import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.KeepMember;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
@@ -16,6 +19,7 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +46,7 @@ public final class Membership {
     private final long timeoutNs;
     private final Inbox inbox;
     private final Steps steps;
+    private final long until;
     private long start;
     private long member;
     private long sequence;
@@ -56,10 +61,14 @@ public final class Membership {
     /** When the first heartbeat that is still unanswered was sent. */
     private volatile long askedNs = NOT_ASKING;
 
+    private boolean describing;
+    private volatile boolean groupHasFinished;
+
     /** A commit replaces what an earlier one stores, and fares as that would, if both agree in all of this. */
     private record Subject(long member, long generation, Slots slots, boolean check) {}
 
-    public Membership(ReadLoop home, ReadOptions options, Inbox inbox) {
+    public Membership(ReadLoop home, ReadOptions options, Inbox inbox, long until) {
+        this.until = until;
         this.home = home;
         this.loop = home.loop();
         this.options = options;
@@ -89,6 +98,11 @@ public final class Membership {
         return leaseEndNs - loop.nowNs() > 0;
     }
 
+    /** Whether the group has committed all below the position at which this reader stops. Only a standby finds that out. */
+    public boolean groupHasFinished() {
+        return groupHasFinished;
+    }
+
     /** For how long the group has not answered. */
     public long unansweredNs() {
         long sinceNs = askedNs;
@@ -100,12 +114,11 @@ public final class Membership {
         Slots slots = Slots.where(
                 slot -> progress.stream().anyMatch(part -> part.slots().has(slot)));
         Subject subject = new Subject(under.member(), under.generation(), slots, check);
-        Steps.Action store = (leftNs, onDone, onFailure) -> home.client()
-                .ask(
+        Steps.Action store = (leftNs, onDone, onFailure) -> Change.unguarded(
+                        home.client(),
                         new CommitSlots(options.group(), under.member(), ++sequence, under.generation(), progress),
-                        leftNs,
-                        onDone,
-                        onFailure);
+                        leftNs)
+                .start(onDone, onFailure);
         return (onDone, onFailure) -> steps.add(subject, check ? ifInLog(progress, store) : store, onDone, onFailure);
     }
 
@@ -208,7 +221,24 @@ public final class Membership {
                 inbox.signal();
             }
         }
+        if (until != Long.MAX_VALUE && latest != null && latest.slots().isEmpty() && !describing && !groupHasFinished) {
+            askIfGroupHasFinished();
+        }
         beatLater();
+    }
+
+    /** A standby reads nothing, and the others' commits bring it no new assignment. */
+    private void askIfGroupHasFinished() {
+        describing = true;
+        Consumer<GroupState> onState = state -> {
+            describing = false;
+            if (LongStream.of(state.positions()).min().orElse(-1) >= until) {
+                groupHasFinished = true;
+                inbox.signal();
+            }
+        };
+        home.client()
+                .ask(new DescribeGroup(options.group()), ReadLoop.TIMEOUT_NS, onState, failure -> describing = false);
     }
 
     private void onTrouble(Failure failure) {

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * Takes every {@link AdminChange} on a node's front, and sees that its command reaches the root only under a ticket. One change
  * of each kind is under way at a time, for new clients and for old ones, and one more whose turn the root is keeping.
  *
- * <p>For an old client, which sends no ticket, the node reads the revision itself, once. It goes on only if the client is still
+ * <p>For an old client, which sends no ticket, the node learns the revision itself. It uses each only if the client is still
  * connected after that, since a client hangs up before it asks another node.
  */
 public final class AdminChanges {
@@ -96,26 +96,30 @@ public final class AdminChanges {
     /** Takes an old client's change, on any loop. The sender has the admin right. */
     public static <R, Q> void takeBare(
             Cluster cluster, Q request, Reply<R> reply, PendingChange.Handler<Q, R> handler) {
+        long id = cluster.loop().random().nextLong();
+        readRevision(
+                cluster,
+                revision -> submitBare(cluster, new Ticket(id, revision), request, reply, handler),
+                reply::fail);
+    }
+
+    private static <R, Q> void submitBare(
+            Cluster cluster, Ticket ticket, Q request, Reply<R> reply, PendingChange.Handler<Q, R> handler) {
         Consumer<Verdict> unwrap = verdict -> {
             Failure refusal = verdict.refusal();
             if (verdict.made()) {
                 reply.send(Wire.fromBytes(verdict.reply(), reply.type()));
+            } else if (verdict.fate() == Fate.OVERTAKEN) {
+                submitBare(cluster, new Ticket(ticket.id(), verdict.revision()), request, reply, handler);
             } else {
                 reply.fail(refusal == null ? OVERTAKEN : refusal);
             }
         };
-        readRevision(
-                cluster,
-                revision -> {
-                    if (reply.session().isOpen()) {
-                        Ticket ticket = new Ticket(cluster.loop().random().nextLong() | Long.MIN_VALUE, revision);
-                        handler.handle(
-                                cluster, request, new Pending<>(cluster, ticket, reply.type(), unwrap, reply::fail));
-                    } else {
-                        reply.fail(OVERTAKEN);
-                    }
-                },
-                reply::fail);
+        if (reply.session().isOpen()) {
+            handler.handle(cluster, request, new Pending<>(cluster, ticket, reply.type(), unwrap, reply::fail));
+        } else {
+            reply.fail(OVERTAKEN);
+        }
     }
 
     private static void readRevision(Cluster cluster, Consumer<Long> onRead, Consumer<Failure> onFailure) {

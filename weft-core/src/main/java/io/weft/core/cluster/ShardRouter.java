@@ -5,7 +5,6 @@ import io.weft.protocol.net.History;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
-import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
 import java.util.List;
 import java.util.Map;
@@ -100,10 +99,7 @@ public final class ShardRouter {
             if (failure.code() == Failure.Code.UNREACHABLE && timeoutNs > TIMEOUT_NS / 2) {
                 session.close();
             }
-            if (failure.isPassing()
-                    && !failure.equals(NOT_READY)
-                    && request instanceof Guarded change
-                    && change.mayTakeEffect()) {
+            if (failure.isPassing() && !failure.equals(NOT_READY) && request.leavesDoubt()) {
                 // Its sender must know of every copy that may have taken effect, to judge the answer to the next.
                 onFailure.accept(
                         failure.code() == Failure.Code.UNREACHABLE

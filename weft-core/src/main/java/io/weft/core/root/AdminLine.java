@@ -14,15 +14,20 @@ import org.jspecify.annotations.Nullable;
  * while it asks again, so that the revision which it was told is still good, however near and busy the others are.
  *
  * <p>It only delays requests, so the {@link AdminLedger}'s rule does not depend on it. A turn ends a second after its change
- * arrived, and so no change waits longer than that for senders that do not come back.
+ * arrived, or four if its sender has come back too late before. No change waits longer than that for senders that do not come back.
  */
 final class AdminLine {
     private static final long TURN_NS = 1_000_000_000L;
+    private static final long FAR_TURN_NS = 4 * TURN_NS;
     private static final int MAX_WAITING = 4096;
+    private static final int MAX_LAPSED = 64;
 
     private final Leadership leadership;
     private final AdminLedger ledger;
     private final Deque<Waiting> line = new ArrayDeque<>();
+    /** The latest tickets whose turns ran out. */
+    private final Deque<Ticket> lapsed = new ArrayDeque<>();
+
     private boolean submitted;
 
     /** The change whose sender is expected back. */
@@ -46,7 +51,8 @@ final class AdminLine {
             line.addFirst(new Waiting(change, reply, turnedAway.turnEndsNs));
             turnedAway = null;
         } else if (line.size() < MAX_WAITING) {
-            line.add(new Waiting(change, reply, leadership.loop().nowNs() + TURN_NS));
+            boolean far = lapsed.removeIf(earlier -> isReturnOf(earlier, change.ticket()));
+            line.add(new Waiting(change, reply, leadership.loop().nowNs() + (far ? FAR_TURN_NS : TURN_NS)));
         } else {
             reply.fail(Failure.Code.UNAVAILABLE, "too many changes wait at the root: try again later");
         }
@@ -66,7 +72,7 @@ final class AdminLine {
         leadership.submit(
                 ledger.prepare(next.change),
                 verdict -> {
-                    if (!verdict.isDecided() && next.change.ticket().asksAgain()) {
+                    if (!verdict.isDecided()) {
                         keepTurn(next);
                     }
                     next.reply.send(verdict);
@@ -90,6 +96,10 @@ final class AdminLine {
                 .schedule(Math.max(0, waiting.turnEndsNs - leadership.loop().nowNs()), () -> {
                     if (waiting.equals(turnedAway)) {
                         turnedAway = null;
+                        lapsed.add(waiting.change.ticket());
+                        if (lapsed.size() > MAX_LAPSED) {
+                            lapsed.remove();
+                        }
                         advance();
                     }
                 });

@@ -14,13 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeMessages {
     private ChangeMessages() {}
 
-    /** {@code id} is random, and the same in every copy. It is negative if a node drew it for an old client. */
-    public record Ticket(long id, long revision) {
-        /** Whether its sender, if turned away, comes back with this id and the new revision. */
-        public boolean asksAgain() {
-            return id >= 0;
-        }
-    }
+    /** {@code id} is random, and the same in every copy. A sender that is turned away comes back with it and the new revision. */
+    public record Ticket(long id, long revision) {}
 
     /** An encoded change with its ticket. A node passes on to the root the command that it comes to, in the same way. */
     @Tag(0x6C1A7E01)

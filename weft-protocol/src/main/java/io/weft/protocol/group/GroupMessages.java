@@ -135,6 +135,11 @@ public final class GroupMessages {
         public CommitSlots {
             check(progress.size() <= Slots.COUNT);
         }
+
+        @Override
+        public boolean leavesDoubt() {
+            return true;
+        }
     }
 
     /** All wanted messages of these slots, below the position, have been dealt with. */

@@ -13,4 +13,9 @@ public interface Request<R> {
     default int release() {
         return 1;
     }
+
+    /** Whether a copy can be refused after another has taken effect. Its sender must then know of each, so no node repeats it. */
+    default boolean leavesDoubt() {
+        return this instanceof Guarded change && change.mayTakeEffect();
+    }
 }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,8 +31,27 @@ class FarClientsTest {
         check(near, weft -> weft.reader().group(GROUP).sharedByKey().openAsync().thenCompose(Reader::closeAsync));
     }
 
+    @Test
+    void soDoesAnAdminOfAnOlderRelease() {
+        operator.machine.speakRelease(2);
+        aFarAdminChangesASetting(8);
+    }
+
+    @Test
+    void andOneThatIsOverASecondAway() {
+        check(
+                1,
+                Duration.ofMillis(600),
+                Duration.ofSeconds(60),
+                weft -> weft.admin().changeSettings(Map.of("retention.time", "30d")));
+    }
+
     private void check(int near, Function<Weft, CompletableFuture<?>> call) {
-        operator.cluster.world().network().slow(operator.machine, Duration.ofMillis(50));
+        check(near, Duration.ofMillis(50), Duration.ofSeconds(3), call);
+    }
+
+    private void check(int near, Duration delay, Duration limit, Function<Weft, CompletableFuture<?>> call) {
+        operator.cluster.world().network().slow(operator.machine, delay);
         CompletableFuture<?> failed = new CompletableFuture<>();
         for (int i = 0; i < near; i++) {
             repeat(operator.cluster.client("near" + i), call, failed);
@@ -41,7 +61,7 @@ class FarClientsTest {
 
         for (int i = 0; i < 3; i++) {
             CompletableFuture<?> far = call.apply(operator.weft);
-            operator.cluster.world().runUntil("the far call ends", Duration.ofSeconds(3), far::isDone);
+            operator.cluster.world().runUntil("the far call ends", limit, far::isDone);
             assertThat(far).isCompleted();
         }
 

@@ -4,17 +4,22 @@ import static io.weft.testing.late.Operator.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.GroupInfo.Offset;
+import io.weft.client.Reader;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
 import io.weft.protocol.admin.ChangeMessages.ChangeCluster;
 import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.protocol.group.GroupMessages.Attempt;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
+import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
+import io.weft.protocol.group.GroupMessages.KeepMember;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Wire;
@@ -82,6 +87,47 @@ class LostAnswersTest {
         assertLeftOpen(commit, "later fence");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"GATHERED_SHARDS", "FRONT"})
+    void norIsAMembersCommit(Service lostOn) {
+        Reader member = operator.member(terms -> terms.sessionTimeout(Duration.ofSeconds(1)));
+        member.seek(70);
+        operator.run(1);
+        AnswerThief thief = new AnswerThief(lostOn, 1);
+        boolean[] muted = {true};
+        // Its heartbeats and the repeats of its commit stay away until the group has dropped it.
+        operator.cluster.world().network().intercept(frame -> {
+            boolean ofMember = frame.type() == FrameType.REQUEST
+                    && List.of(Wire.tag(KeepMember.class), Wire.tag(CommitSlots.class))
+                            .contains(frame.body().getInt(0));
+            return thief.struck && muted[0] && ofMember && frame.service() == lostOn
+                    ? Verdict.DROP
+                    : thief.apply(frame);
+        });
+
+        CompletableFuture<Void> commit = member.commitAsync();
+        operator.run(3);
+        muted[0] = false;
+
+        assertThat(position()).isEqualTo(70);
+        assertLeftOpen(commit, "dropped this reader");
+    }
+
+    @Test
+    void norIsTheDeletionOfAName() {
+        operator.cluster.clientMachine("owner").actAs(new User(1));
+        Weft owner = operator.cluster.client("owner");
+        operator.await(owner.publisher().name("gateway").openAsync());
+        // That the stranger gets the name shows that it has been deleted.
+        CompletableFuture<Void> deletion =
+                losingItsAnswer(Service.FRONT, () -> owner.deletePublisherNameAsync("gateway"), () -> true);
+        operator.cluster.clientMachine("stranger").actAs(new User(2));
+        operator.await(
+                operator.cluster.client("stranger").publisher().name("gateway").openAsync());
+
+        assertLeftOpen(deletion, "another principal");
+    }
+
     @Test
     void aResetSucceedsIfATrimPassesItMeanwhile() {
         operator.await(operator.groups.resetAsync(GROUP, 60));
@@ -135,7 +181,7 @@ class LostAnswersTest {
             Service lostOn, Supplier<CompletableFuture<T>> call, BooleanSupplier made) {
         operator.await(operator.weft.describeAsync());
         operator.run(1);
-        AnswerThief thief = new AnswerThief(lostOn);
+        AnswerThief thief = new AnswerThief(lostOn, 2);
         operator.cluster.world().network().intercept(thief);
         CompletableFuture<T> outcome = call.get();
         operator.cluster.world().runUntil("an answer is lost", Duration.ofSeconds(5), () -> thief.struck);
@@ -162,18 +208,38 @@ class LostAnswersTest {
                 .orElseThrow();
     }
 
+    private record User(long id) implements Principal {
+        @Override
+        public boolean may(Right right, String subject) {
+            return true;
+        }
+
+        @Override
+        public boolean mayAll(Right right) {
+            return right != Right.ADMIN;
+        }
+    }
+
     private static final class AnswerThief implements Function<Frame, Verdict> {
         private static final Set<Integer> CHANGES = Stream.of(
-                        ResetGroup.class, DeleteGroup.class, CommitOffsets.class, ChangeCluster.class)
+                        ResetGroup.class,
+                        DeleteGroup.class,
+                        CommitOffsets.class,
+                        ChangeCluster.class,
+                        CommitSlots.class,
+                        DeleteName.class)
                 .map(Wire::tag)
                 .collect(Collectors.toSet());
 
         private final Service service;
+        private final int victim;
         private final List<Frame> asked = new ArrayList<>();
         private int id;
         private boolean struck;
 
-        AnswerThief(Service service) {
+        /** It takes the answer to the request with this number, from 1. */
+        AnswerThief(Service service, int victim) {
+            this.victim = victim;
             this.service = service;
         }
 
@@ -188,9 +254,9 @@ class LostAnswersTest {
                 id = frame.body().getInt(Integer.BYTES);
             }
             struck = frame.type() == FrameType.REPLY
-                    && asked.size() == 2
-                    && frame.to() == asked.get(1).from()
-                    && frame.from() == asked.get(1).to()
+                    && asked.size() == victim
+                    && frame.to() == asked.get(victim - 1).from()
+                    && frame.from() == asked.get(victim - 1).to()
                     && frame.body().getInt(0) == id;
             return struck ? Verdict.DROP : Verdict.DELIVER;
         }

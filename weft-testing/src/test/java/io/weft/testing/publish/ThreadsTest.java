@@ -3,6 +3,7 @@ package io.weft.testing.publish;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
@@ -45,6 +46,23 @@ class ThreadsTest {
     @AfterAll
     static void stop() throws Exception {
         cluster.close();
+    }
+
+    @Test
+    void anInterruptedCloseStillPublishesAndEndsTheThreads() throws Exception {
+        Weft weft = cluster.connect();
+        Publisher publisher = weft.publisher().linger(Duration.ofMinutes(1)).open();
+        CompletableFuture<Thread> toldOn =
+                publisher.publish("interrupted", new byte[1]).thenApply(position -> Thread.currentThread());
+
+        Thread.currentThread().interrupt();
+        catchThrowable(weft::close);
+
+        assertThat(Thread.interrupted()).isTrue();
+        while (!toldOn.isDone()) {
+            Thread.sleep(10); // A thread that waits for the future may run what is attached to it.
+        }
+        toldOn.join().join();
     }
 
     @ParameterizedTest

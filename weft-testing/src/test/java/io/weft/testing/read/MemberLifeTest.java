@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.GroupInfo;
 import io.weft.client.GroupListener;
+import io.weft.client.Log;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
 import io.weft.client.Weft;
@@ -15,6 +16,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -231,6 +233,32 @@ class MemberLifeTest {
         scene.run(1_000);
 
         assertThat(scene.cluster.await(builder.openAsync()).isActive()).isTrue();
+    }
+
+    @Test
+    void aStandbyFinishesOnceItsGroupHasCommittedUpToItsEnd() {
+        scene.publish(300);
+        App active = scene.app("active", builder -> builder.group("g"));
+        App standby = scene.app("standby", builder -> builder.group("g").untilEnd());
+        scene.awaitEnd(active);
+        scene.cluster.await(active.reader.commitAsync(scene.end() - 1));
+        scene.run(2_000);
+        assertThat(standby.reader.isFinished()).isFalse();
+
+        scene.cluster.await(active.reader.commitAsync());
+        scene.run(2_000);
+
+        assertThat(standby.reader.isFinished()).isTrue();
+        assertThat(standby.positions()).isEmpty();
+    }
+
+    @Test
+    void theEarliestAndLatestInstantsAreTheEndsOfTheLog() {
+        scene.publish(300);
+        Log log = scene.cluster.client("app").log();
+
+        assertThat(scene.cluster.await(log.positionAtAsync(Instant.MIN))).isZero();
+        assertThat(scene.cluster.await(log.positionAtAsync(Instant.MAX))).isEqualTo(scene.end());
     }
 
     @Test
