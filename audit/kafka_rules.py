@@ -1,33 +1,18 @@
 """The checker's rules for what only Kafka's clients are promised."""
 
-from bisect import bisect_right
-from functools import cached_property, lru_cache
+from functools import lru_cache
 
 from histories import NEVER, SLACK_NS
-
-AFTERMATH_NS = 5 * 10**9  # How long the summaries may take to get over a fault.
 
 
 class KafkaRules:
     def is_untold_trim(self, history, position, time):
-        """A loss may go untold only if release 0.1 trimmed the record, or retention did while nodes failed."""
-        if "-kafka-" not in history.name or position >= self.start_after(time):
+        """A loss may go untold only if it was trimmed before an upgrade had ended."""
+        if "-kafka-" not in history.name or not self.run.header.get("upgrades"):
             return False
-        untold = self.run.header.get("upgrades") and position < self.start_after(self.run.time_of("newer"))
-        if self.run.header.get("may_trim") or self.run.header.get("retention_s"):
-            index = bisect_right(self.bounds, position, key=lambda bounds: bounds[1])
-            trimmed = self.bounds[index][0] if index < len(self.bounds) else time
-            sent = self.log[position].time
-            untold = untold or not any(begin + AFTERMATH_NS < sent and trimmed < end for begin, end in self.calms)
-        self.counts["Kafka records trimmed untold"] += bool(untold)
+        untold = position < self.start_after(min(time, self.run.time_of("newer")))
+        self.counts["Kafka records trimmed untold"] += untold
         return untold
-
-    @cached_property
-    def calms(self):
-        """The times from each healthy status to the next fault of a node."""
-        faults = [event.time for event in self.run.all("fault") if not event.fields[0].startswith("client-")]
-        return [(event.time, min((time for time in faults if time > event.time), default=NEVER))
-                for event in self.run.all("healthy")]
 
     def check_repeats(self, history):
         """Without idempotence a record may be stored again, but not after a later one that was acknowledged."""

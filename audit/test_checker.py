@@ -314,7 +314,7 @@ def main():
     later = [("a", "send 1 a0", "send 6 a0"), ("a", "ack 2 a0", "ack 7 a0")]
     fault = ("run", "trim 55", "fault 53 kill\ntrim 55")
     assert "reader" in violations([passed, retention, calm, *later]), "a calm cluster must tell of a loss"
-    assert "reader" not in violations([passed, retention, calm, fault, *later])
+    assert "reader" in violations([passed, retention, calm, fault, *later]), "so must one in which nodes fail"
     assert "reader" in violations([passed, fault]), "so must an admin's trim"
     harmless = violations([*REPEATING, ("final", "at 63 8", "message 63 8 a3 t/x/4 5 -\nat 63 9")])
     assert not {"late-retry", "duplicate"} & set(harmless), "the last record may be stored again"

@@ -9,9 +9,10 @@ told into one that it is not.
 
 **Cause.** The checks were changed to fit what the product did, and not what it promises.
 
-**Open.** The assertion is back as a test of its own. The audit still has its excuse, so a passing audit does not show that
-consumers are told of trims near a fault. Its count "Kafka records trimmed untold" says how many it let pass. The older test still
-expects its strict consumer to get no error, and must change with the fix of
-[kleads-deleted-topic-skips-untold](kleads-deleted-topic-skips-untold.md).
+**Fix.** The audit excuses only what was trimmed before an upgrade had ended. The older test expects its strict consumer to be told again. It also
+had a consumer with the policy `latest` get the kept record from the same offset, which only a steered reset could give. One with `earliest` does
+that now, and one with `latest` from the first offset that has lost nothing.
 
-**Test.** `KafkaBoundsTest.aDeletedTopicsOldConsumerIsToldWhatItLost`, which is expected to fail.
+**Test.** `audit/test_checker.py` plants an untold loss beside a fault. `KafkaBoundsTest.aDeletedTopicFreesItsEntryAndItsOldConsumersAreToldAndSkipNothing`.
+
+**Cost.** None.

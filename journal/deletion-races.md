@@ -7,6 +7,10 @@
 **Cause.** A deletion waits out the listeners' lease, which does not fence a record that is already on its way. Each lane lets up to 128 new topics go ahead
 of the root's answer, and the margin below the quota allows for only a few lanes.
 
-**Open.** No fix has been tried. For the quota, the margin should grow with the number of lanes.
+**Fix**, for the quota. A lane lets only its share go ahead: what is left of half the quota, over the most lanes that the members can have.
 
-**Test.** `TopicFloodTest`, which is expected to fail. The deletion has none.
+**Open.** The deletion.
+
+**Test.** `TopicFloodTest`. The deletion has none.
+
+**Cost.** In a large cluster, a new topic's first batch more often waits for the root.

@@ -5,10 +5,20 @@
 **How it showed.** With `kafka.partitions=4`, `weft publish` wrote 4,000 messages and the log was trimmed at 3000. Earliest was
 0, and a Kafka consumer that began at 100 with `auto.offset.reset=error` was served offset 3000.
 
-**Cause.** A topic's messages are sorted into partitions only once it has some, and by then the trimmed ones cannot be read. What
-the topic lost is only a doubt for each partition, and the listener refuses no offset that is in doubt.
+**Cause.** A topic's messages were sorted into partitions only once it had some, and by then the trimmed ones cannot be read. What
+the topic lost was only a doubt for each partition, and the listener refuses no offset that is in doubt.
 
-**Open.** Create the topic with a Kafka client before the first trim, or compare a position that comes from elsewhere with the
-log's start before giving it to a Kafka consumer.
+**Fix.** In a cluster that has had a listener, every trim writes down the losses of such a topic's `kafka.partitions` partitions, which is what it gets
+at first use. The numbers also serve any count that divides that one. These partitions have no tracks, so they take no room from Kafka's own topics.
 
-**Test.** `UntoldLossTest.aTrimFromBeforeTheTopicHadPartitionsIsTold`, which is expected to fail: earliest is 0 and not 13,508.
+**Open**, if the topic gets some other number after the trim, or the cluster its first listener. To answer for every number from 1 to 4,096, the root would
+need one offset for each of their 8 million partitions, for each topic, and to read every message before its trim. Nothing less will do: for any two prime
+counts, the partitions of one say nothing about those of the other. Only a position from outside Kafka is affected, since these partitions had no consumer.
+
+**Test.** `UntoldLossTest.aTrimFromBeforeTheTopicHadPartitionsIsTold` passes. `aTrimFromBeforeTheTopicsNumberOfPartitionsWasChosenIsTold` is expected to fail.
+
+**Cost.** Retention waits in every cluster with a listener, and not only in those with Kafka topics. With `kafka.partitions` above 1, the leader reads an
+unused topic back until it has met each partition, which may be all that is trimmed.
+
+**Considered.** "Out of range" on a doubt resets a consumer that has lost nothing, and it skips kept records. An error that resets nobody would stop such
+a consumer for good. Fixing the number at the first trim would forbid creating the topic later.

@@ -7,11 +7,17 @@ earliest offset was 13,503, though its record at 13,507 was gone. A consumer bet
 known from reading: a full log, a trim by release 0.1, and `__weft_log` for a user who may not read every topic.
 
 **Cause.** Summaries keep a busy partition's records in runs, so the log is read just before a trim to find the last one that
-it takes. A stopped or full log's trim does not wait for that, since it may be the way out. Release 0.1 kept no summaries, and a
-limited user is given none of the whole log. Each leaves a doubt, and the listener refuses no offset that is in doubt.
+it takes. The trim of any log that was not ready did not wait for that, since it might be the way out. Release 0.1 kept no summaries, and a
+limited user was given none of the whole log. Each left a doubt, and the listener refuses no offset that is in doubt.
 
-**Open.** Before such a trim, see with `weft admin trim --dry-run` which groups it passes. A limited user should read its topics
-by name.
+**Fix.** A full log can be read, so its trim waits like any other, but only for what it takes. A trim frees nothing on brokers that are down, so it is refused until
+it can read. A limited user's earliest offset in `__weft_log` is the highest of its topics', deleted ones included.
 
-**Test.** `UntoldLossTest.aTrimOfAStoppedLogIsTold`, which is expected to fail. The same trim of a running log passes beside it.
-The other cases have no test.
+Two doubts cannot be removed, since the messages are gone and nothing else recorded them: trims by earlier releases, and trims while all copies of a segment are
+lost. The latter go ahead, since they may end a stop, or make the room that a journal's replay needs. `docs/guarantees.md` states both.
+
+**Test.** `UntoldLossTest.aTrimOfAFullLogIsTold` and `aTrimOfAStoppedLogWaitsForItsBrokersAndIsTold`, and
+`KafkaSecurityTest.aLimitedReaderOfTheWholeLogIsToldOfItsOwnLossesOnly`. The second replaces a test that wanted the trim made while no broker ran, and exact all the same.
+
+**Cost.** A trim can be refused while brokers are down, and on full disks until it has read what it takes. A limited user's fetch below the log's start
+costs the root a list of all topics' losses, once for each trim and thread of a listener.

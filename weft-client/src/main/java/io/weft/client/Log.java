@@ -7,9 +7,11 @@ import io.weft.protocol.index.IndexMessages.SeekTime;
 import io.weft.protocol.summary.Summary;
 import io.weft.protocol.summary.SummaryMessages;
 import io.weft.protocol.summary.SummaryMessages.AskSummaries;
+import io.weft.protocol.summary.SummaryMessages.AskTopicLosses;
 import io.weft.protocol.summary.SummaryMessages.AskTopicTotals;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.summary.SummaryMessages.SetPartitions;
+import io.weft.protocol.summary.SummaryMessages.TopicLosses;
 import io.weft.protocol.summary.SummaryMessages.TopicTotals;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -80,7 +82,7 @@ public final class Log {
                                 .toList()));
     }
 
-    /** How many messages each topic has had, trimmed ones included, by name. Rates follow from two calls. */
+    /** How many messages each topic has had, trimmed ones included, by name. Rates follow from two calls. After a failure it waits until all are counted. */
     public CompletableFuture<Map<String, Long>> topicTotalsAsync() {
         return askIfUpgraded(new AskTopicTotals()).thenApply(answer -> {
             TopicTotals totals =
@@ -89,6 +91,11 @@ public final class Log {
             totals.topics().forEach(topic -> byName.put(topic.name(), topic.messages()));
             return byName;
         });
+    }
+
+    /** For the Kafka listener: what trims have taken from each topic. Empty until every node runs release 0.3. */
+    public CompletableFuture<Optional<TopicLosses>> topicLossesAsync() {
+        return askIfUpgraded(new AskTopicLosses());
     }
 
     /** For the Kafka listener: has each of these topics' partitions summarized. It needs the admin right. */

@@ -196,7 +196,8 @@ public final class Node {
         root.add(new UserTable(host.settings())).setTopics(() -> topics.names().topics());
         root.add(new NodeKeys(root.state()));
         root.add(new SettingsRegistry(root.state()));
-        SummaryTable table = root.add(new SummaryTable(root.state(), summaries, topics, catalog.retention()));
+        SummaryTable table = root.add(
+                new SummaryTable(root.state(), summaries, topics, catalog.retention(), KafkaSettings.PARTITIONS));
         topics.observe(table::onListing, table::forget);
         root.add(new Recovery(host, agent, root, catalog, checkpoints, log, new Coordinator(agent::isUpgraded)));
         BackupSource.addTo(root, catalog);

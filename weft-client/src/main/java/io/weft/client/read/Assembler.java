@@ -71,7 +71,13 @@ public final class Assembler implements ChunkSource {
 
     /** Reads all messages of a range that is not empty, on a node's loop. */
     public Assembler(ReadContext context, long from, long to, int bufferBytes, Listener listener) {
-        this(List.of(context), from, to, null, bufferBytes, bufferBytes, () -> false, listener);
+        this(context, from, to, null, bufferBytes, listener);
+    }
+
+    /** The same, but it may leave out batches of which a filter passes nothing. */
+    public Assembler(
+            ReadContext context, long from, long to, @Nullable Filter filter, int bufferBytes, Listener listener) {
+        this(List.of(context), from, to, filter, bufferBytes, bufferBytes, () -> false, listener);
     }
 
     /**

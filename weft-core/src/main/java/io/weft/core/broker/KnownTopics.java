@@ -1,6 +1,7 @@
 package io.weft.core.broker;
 
 import io.weft.core.cluster.Cluster;
+import io.weft.core.host.NodeSettings;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.publish.ListTopics;
 import java.util.HashSet;
@@ -20,7 +21,6 @@ final class KnownTopics {
     /** Beyond this many unregistered topics, another is left to be noticed at its next use. */
     private static final int MAX_PENDING = 4096;
 
-    /** Other lanes may be letting as many go ahead. */
     private static final int MOST_AHEAD = 128;
 
     private static final long RETRY_NS = 500_000_000L;
@@ -86,9 +86,16 @@ final class KnownTopics {
     /** Whether a batch whose topics are all allowed must be sent again, when the root has registered them. */
     boolean awaitsRoot(BatchReader batch) {
         return !pending.isEmpty()
-                && (full || pending.size() > MOST_AHEAD || listedAtMost > quota / 2 - MOST_AHEAD)
+                && (full || pending.size() > mayGoAhead())
                 && IntStream.range(0, batch.topicCount())
                         .anyMatch(topic -> !registered.contains(batch.topicName(topic)));
+    }
+
+    /** Every other lane may be letting as many go ahead. Half the quota is left as slack, since the view's count lags. */
+    private int mayGoAhead() {
+        int lanes =
+                NodeSettings.MAX_LANES * Math.max(1, cluster.view().members().size());
+        return Math.min(MOST_AHEAD, (quota / 2 - listedAtMost) / lanes);
     }
 
     private void register() {

@@ -20,16 +20,17 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * The floor of each kind of segment, which only rises. That of batches is the log's trim point.
  *
- * <p>Trimming by size happens in the step that closes a segment, so it cannot fall behind. Trimming by time uses no time
+ * <p>Trimming by time uses no time
  * of day: the log has its own clock, which each leader advances by its monotonic clock. It stands still while there is
  * no leader or no {@code retention.time}, so a message may be trimmed late but never early. Both limits are the cluster's settings, and no node's.
  *
- * <p>If trims are prepared, only the leader carries them out, once they are {@link #due}. Before format 3 the above still happens
- * to those that are 30 s or an eighth of the size late.
+ * <p>The leader carries out trims once they are {@link #due} and it knows what they take. Those that may not {@link Wait} any
+ * longer happen in the step that closes a segment or advances the clock.
  */
 public final class Retention {
     static final String BY_ADMIN = "an admin's request";
@@ -40,7 +41,7 @@ public final class Retention {
     /** One command deletes no more segments than this, so that epochs are not held up. The next one goes on. */
     private static final int MAX_TRIMMED_AT_ONCE = 2048;
 
-    /** How late a trim by time may be while it is prepared, before format 3. */
+    /** How late a trim by time may be if it waits briefly. */
     public static final long GRACE_MS = 30_000;
 
     private static final int GRACE_SHARE_OF_BYTES = 8;
@@ -55,8 +56,16 @@ public final class Retention {
     private Settings inForce = new Settings(Map.of());
     private final SettingsInForce.Follower settings = new SettingsInForce.Follower(inForce, now -> inForce = now);
     private Observer observer = (cause, from, to) -> {};
-    private BooleanSupplier prepared = () -> false;
+    private Supplier<Wait> wait = () -> Wait.NEVER;
     private long clockMs;
+
+    /** How long a trim that is due is left to the leader. */
+    public enum Wait {
+        NEVER,
+        /** Until it is 30 s or an eighth of the size late. */
+        BRIEFLY,
+        UNTIL_KNOWN
+    }
 
     /** Hears that the trim point has moved. */
     interface Observer {
@@ -80,9 +89,9 @@ public final class Retention {
         requests.command(AgeLog.class, this::age);
     }
 
-    /** Says from the root's state alone whether the leader prepares trims. */
-    public void waitWhile(BooleanSupplier trimsArePrepared) {
-        prepared = trimsArePrepared;
+    /** The policy must follow from the root's state alone. */
+    public void setWait(Supplier<Wait> policy) {
+        wait = policy;
     }
 
     /** Where the log should begin next. It is above the trim point only if a limit has been passed. */
@@ -97,6 +106,11 @@ public final class Retention {
                 MAX_TRIMMED_AT_ONCE,
                 segment -> closed.get(segment).mark() < position);
         return oldest.size() < MAX_TRIMMED_AT_ONCE ? position : endOf(oldest);
+    }
+
+    /** Whether nobody holds some segment, of whatever kind, so that part of the log may never be read again. */
+    public boolean hasLostSegments() {
+        return closed.orphans() > 0;
     }
 
     private long endOf(LongList segments) {
@@ -122,7 +136,7 @@ public final class Retention {
     }
 
     private boolean isLeftToLeader() {
-        return prepared.getAsBoolean() && root.view().hasFormat(3);
+        return wait.get() == Wait.UNTIL_KNOWN;
     }
 
     /** From a command: trims to a position that was due, unless a setting has changed since. */
@@ -200,8 +214,13 @@ public final class Retention {
 
     private boolean isOverLimit(int node) {
         long limit = limitOf(node);
-        return !isLeftToLeader()
-                && closed.batchBytesOn(node) - limit > (prepared.getAsBoolean() ? limit / GRACE_SHARE_OF_BYTES : 0);
+        long excess = closed.batchBytesOn(node) - limit;
+        return excess > 0
+                && switch (wait.get()) {
+                    case NEVER -> true;
+                    case BRIEFLY -> excess > limit / GRACE_SHARE_OF_BYTES;
+                    case UNTIL_KNOWN -> false;
+                };
     }
 
     long limitOf(int node) {
@@ -295,7 +314,7 @@ public final class Retention {
             return new Done();
         }
         while (!marks.isEmpty()
-                && clockMs - marks.getFirst().clockMs > retentionMs + (prepared.getAsBoolean() ? GRACE_MS : 0)
+                && clockMs - marks.getFirst().clockMs > retentionMs + (wait.get() == Wait.BRIEFLY ? GRACE_MS : 0)
                 && trimTo(marks.getFirst().end, byTime())) {
             marks.removeFirst();
         }

@@ -10,21 +10,20 @@ import io.weft.core.summary.TallyMessages.TrimAtEdges;
 import io.weft.core.summary.TallyMessages.TrimIfKnown;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
-import io.weft.protocol.wire.Failure;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Takes one step of an admin's trim, on a node's front, once it is known what Kafka's partitions lose by it. The client asks
  * again until the log begins where it should.
  */
-record AdminTrim(SummaryService service, FrontRoutes front, Cluster cluster, PendingChange<Trimmed> change) {
-    private static final Failure UNSUMMARIZED = new Failure(
-            Failure.Code.UNAVAILABLE,
-            "the log is still being read to learn what Kafka's partitions would lose, as after an upgrade or a failure: trim again later");
+record AdminTrim(EdgeFinder edges, FrontRoutes front, Cluster cluster, PendingChange<Trimmed> change) {
+    /** Less than a client waits for one node. */
+    private static final long ANSWER_NS = 1_500_000_000;
 
     void start(Trim request) {
         long position = request.position();
         if (cluster.view().hasFormat(3)) {
-            cluster.askRoot(new AskNextTrim(position), this::trimIfKnown, change::fail);
+            cluster.askRoot(new AskNextTrim(position), this::trimNext, change::fail);
         } else if (cluster.view().upgraded()) {
             cluster.askRoot(
                     new CheckSummarized(position),
@@ -32,7 +31,7 @@ record AdminTrim(SummaryService service, FrontRoutes front, Cluster cluster, Pen
                         if (summarized.all()) {
                             trimAnyway(position);
                         } else {
-                            putOff(position, UNSUMMARIZED);
+                            trimUnlessReady(position);
                         }
                     },
                     change::fail);
@@ -41,25 +40,35 @@ record AdminTrim(SummaryService service, FrontRoutes front, Cluster cluster, Pen
         }
     }
 
-    private void trimIfKnown(NextTrim next) {
+    private void trimNext(NextTrim next) {
         long position = next.position();
-        if (next.summarized()) {
-            service.findEdges(
-                    position,
-                    true,
-                    front.loop(),
-                    edges -> change.submit(new TrimIfKnown(position, true, edges)),
-                    failure -> putOff(position, failure));
+        if (next.segmentsLost()) {
+            trimAnyway(position);
+        } else if (next.summarized()) {
+            trimIfKnown(position);
         } else {
-            putOff(position, UNSUMMARIZED);
+            change.fail(EdgeFinder.UNREAD);
         }
     }
 
-    /** A log that is stopped or full cannot wait, since a trim may be its way out. */
-    private void putOff(long position, Failure reason) {
+    /** The reading goes on after this has given up on it, and the client's next attempt finds it. */
+    private void trimIfKnown(long position) {
+        CompletableFuture<Runnable> ending = new CompletableFuture<>();
+        ending.thenAccept(Runnable::run);
+        front.loop().schedule(ANSWER_NS, () -> ending.complete(() -> change.fail(EdgeFinder.UNREAD)));
+        edges.find(
+                position,
+                true,
+                front.loop(),
+                found -> ending.complete(() -> change.submit(new TrimIfKnown(position, true, found))),
+                failure -> ending.complete(() -> change.fail(failure)));
+    }
+
+    /** Before format 3 the oldest holes are read last, and a log that is stopped or full cannot wait for that. */
+    private void trimUnlessReady(long position) {
         front.askStatus(status -> {
             if (status.ready()) {
-                change.fail(reason);
+                change.fail(EdgeFinder.UNREAD);
             } else {
                 trimAnyway(position);
             }
@@ -67,11 +76,11 @@ record AdminTrim(SummaryService service, FrontRoutes front, Cluster cluster, Pen
     }
 
     private void trimAnyway(long position) {
-        service.findEdges(
+        edges.find(
                 position,
                 false,
                 front.loop(),
-                edges -> change.submit(new TrimAtEdges(position, true, edges)),
+                found -> change.submit(new TrimAtEdges(position, true, found)),
                 change::fail);
     }
 }

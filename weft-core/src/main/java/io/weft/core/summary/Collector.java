@@ -12,7 +12,8 @@ import java.util.function.Consumer;
 
 /**
  * Keeps the summaries up to date while this node leads. Each round commits the brokers' tallies of the positions since the
- * last. What they could not tell is read from the log, newest first, for a quarter of the time at most.
+ * last. What they could not tell is read from the log, newest first, for a quarter of the time at most. What a trim
+ * waits for is read before that, oldest first and without a pause.
  *
  * <p>It runs on the root's loop, and has the summary's loop do the work.
  */
@@ -29,8 +30,6 @@ final class Collector {
     private static final long MOST_STEP = 1 << 22;
     /** Steps grow until one takes this long. It must be far more than it takes to begin one, or they would never grow. */
     private static final long STEP_NS = 1_000_000_000;
-
-    private static final long STEP_TIMEOUT_NS = 10_000_000_000L;
 
     private final Leadership leadership;
     private final RootState root;
@@ -86,13 +85,13 @@ final class Collector {
     }
 
     private void fill() {
-        SummaryTable.Range lacking = filling || !leadership.isActive() ? null : summaries.lacking();
+        SummaryTable.Range lacking = filling || !leadership.isActive() ? null : summaries.lacking(step);
         if (lacking == null) {
             return;
         }
         filling = true;
         long to = lacking.to();
-        long from = Math.max(lacking.from(), to - step);
+        long from = lacking.from();
         long partitioning = summaries.partitioning();
         long beganNs = leadership.loop().nowNs();
         Consumer<Optional<List<NamedTrack>>> onRead = tracks -> {
@@ -102,7 +101,7 @@ final class Collector {
             if (tracks.isPresent()) {
                 leadership.submit(
                         new FillSummary(from, to, partitioning, tracks.get()),
-                        done -> rest(3 * tookNs),
+                        done -> rest(summaries.isHurried() ? 0 : 3 * tookNs),
                         failure -> rest(PERIOD_NS));
             } else {
                 rest(PERIOD_NS);
@@ -112,7 +111,7 @@ final class Collector {
         service.execute(reader -> reader.scan(
                 from,
                 to,
-                STEP_TIMEOUT_NS,
+                RangeScan.PATIENT,
                 tally::add,
                 whole -> onRootLoop(Optional.of(tally).filter(any -> whole), onRead)));
     }

@@ -47,6 +47,18 @@ final class Holes {
         return hole == null ? 0 : Math.min(position, hole.getValue());
     }
 
+    /** The first position from this one on that is in a hole, or the largest long. */
+    long firstFrom(long position) {
+        Long next = ranges.higherKey(position);
+        return endOf(position) > position ? position : next == null ? Long.MAX_VALUE : next;
+    }
+
+    /** Where the last hole ends that begins at or below a position, or 0. */
+    long endOf(long position) {
+        Map.Entry<Long, Long> hole = ranges.floorEntry(position);
+        return hole == null ? 0 : hole.getValue();
+    }
+
     /** Where the last hole begins, or 0. */
     long lastFrom() {
         return ranges.isEmpty() ? 0 : ranges.lastKey();

@@ -7,7 +7,10 @@ import io.weft.core.cluster.PendingChange;
 import io.weft.core.cluster.ShardRouter;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.summary.TallyMessages.AskRoomForPartitions;
+import io.weft.core.summary.TallyMessages.AskUnnoted;
+import io.weft.core.summary.TallyMessages.NotePartitions;
 import io.weft.core.summary.TallyMessages.PartitionTopics;
+import io.weft.core.summary.TallyMessages.RoomForPartitions;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.Offset;
@@ -38,15 +41,34 @@ final class PartitionSetter implements PendingChange.Handler<SetPartitions, Done
         cluster.askRoot(
                 new AskRoomForPartitions(request.topics()),
                 room -> {
-                    Consumer<Done> onSet = room.all() ? change::finish : done -> change.fail(NO_ROOM);
-                    if (room.fitting().isEmpty()) {
-                        onSet.accept(new Done());
+                    if (room.all() || !cluster.view().hasFormat(3)) {
+                        set(cluster, room, List.of(), change);
                     } else {
-                        readTable(
-                                cluster,
-                                table -> change.begin(new PartitionTopics(current(room.fitting(), table)), onSet),
+                        cluster.askRoot(
+                                new AskUnnoted(request.topics()),
+                                unnoted -> set(cluster, room, unnoted.topics(), change),
                                 change::fail);
                     }
+                },
+                change::fail);
+    }
+
+    /** Topics that get no tracks are refused, so that the listener asks again, but their consumers are told of trims all the same. */
+    private void set(Cluster cluster, RoomForPartitions room, List<Partitioned> unnoted, PendingChange<Done> change) {
+        Consumer<Done> onSet = room.all() ? change::finish : done -> change.fail(NO_ROOM);
+        if (room.fitting().isEmpty() && unnoted.isEmpty()) {
+            onSet.accept(new Done());
+            return;
+        }
+        readTable(
+                cluster,
+                table -> {
+                    List<Partitioned> tracked = current(room.fitting(), table);
+                    change.begin(
+                            unnoted.isEmpty()
+                                    ? new PartitionTopics(tracked)
+                                    : new NotePartitions(tracked, current(unnoted, table)),
+                            onSet);
                 },
                 change::fail);
     }

@@ -5,12 +5,18 @@ import io.weft.client.read.Chunk;
 import io.weft.client.read.ChunkSource;
 import io.weft.client.read.ReadContext;
 import io.weft.protocol.batch.BatchReader;
+import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a range of the log, for what summaries and brokers cannot tell. */
 final class RangeScan implements ChunkSource.Listener {
+    /** As a timeout: it goes on for as long as it gets anywhere, however slowly. */
+    static final long PATIENT = -1;
+
+    private static final long STALLED_NS = 30_000_000_000L;
     private static final int BUFFER_BYTES = 2 << 20;
 
     private final long to;
@@ -18,7 +24,9 @@ final class RangeScan implements ChunkSource.Listener {
     private final Consumer<Boolean> onDone;
     private final BatchReader batch = new BatchReader();
     private final ChunkSource source;
-    private final Loop.Timer timeout;
+    private final Loop loop;
+    private final boolean patient;
+    private Loop.Timer timeout;
 
     /** Takes each message, with the latest timestamp of its batch. */
     interface Visitor {
@@ -26,12 +34,21 @@ final class RangeScan implements ChunkSource.Listener {
     }
 
     /** {@code onDone} gets false if the range could not be read in time. */
-    RangeScan(ReadContext context, long from, long to, long timeoutNs, Visitor visitor, Consumer<Boolean> onDone) {
+    RangeScan(
+            ReadContext context,
+            long from,
+            long to,
+            @Nullable Filter filter,
+            long timeoutNs,
+            Visitor visitor,
+            Consumer<Boolean> onDone) {
         this.to = to;
         this.visitor = visitor;
         this.onDone = onDone;
-        this.source = new Assembler(context, from, to, BUFFER_BYTES, this);
-        this.timeout = context.loop().schedule(timeoutNs, () -> end(false));
+        this.source = new Assembler(context, from, to, filter, BUFFER_BYTES, this);
+        this.loop = context.loop();
+        this.patient = timeoutNs == PATIENT;
+        this.timeout = loop.schedule(patient ? STALLED_NS : timeoutNs, () -> end(false));
     }
 
     @Override
@@ -40,14 +57,19 @@ final class RangeScan implements ChunkSource.Listener {
             batch.wrapChecked(chunk.buffer(i), chunk.index(i), chunk.length(i));
             long position = chunk.position(i);
             long latestMs = batch.latestTimestampMs();
-            int end = (int) Math.min(batch.messages(), chunk.endPosition() - position);
-            for (int message = (int) Math.max(0, chunk.firstPosition() - position); message < end; message++) {
-                visitor.visit(position + message, batch.topic(message), batch.routing(message), latestMs);
+            for (int message = 0; message < batch.messages(); message++) {
+                long at = position + batch.place(message);
+                if (chunk.firstPosition() <= at && at < chunk.endPosition()) {
+                    visitor.visit(at, batch.topic(message), batch.routing(message), latestMs);
+                }
             }
         }
         chunk.release();
         if (chunk.endPosition() >= to) {
             end(true);
+        } else if (patient) {
+            timeout.cancel();
+            timeout = loop.schedule(STALLED_NS, () -> end(false));
         }
     }
 

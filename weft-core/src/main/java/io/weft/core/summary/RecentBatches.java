@@ -5,6 +5,7 @@ import io.weft.protocol.memory.MemoryShare;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -13,6 +14,9 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>They are soft state. When the ring is full a batch goes unnoted, and its range is later read from the log. The reader
  * may also miss a position that has just been written. Either way the range's check does not add up.
+ *
+ * <p>Trims wait for that reading, which a heavy load outruns. So once the ring begins to fill, a batch whose topics have no
+ * partitions gets a brief note, without routing numbers.
  */
 public final class RecentBatches {
     /** Stands for the note of a batch that has none. */
@@ -31,6 +35,9 @@ public final class RecentBatches {
     /** A note is the position, the latest timestamp, the number of messages, and each one's topic and routing number. */
     private static final int HEADER_WORDS = 3;
 
+    /** Added to the third word of a brief note. Each of its rows is a topic and how many messages in a row have it. */
+    private static final long BRIEF = 1L << Integer.SIZE;
+
     private final Map<String, Integer> topicNumbers = new HashMap<>();
     private final AtomicLong written = new AtomicLong();
     private final MemoryShare memory;
@@ -41,6 +48,7 @@ public final class RecentBatches {
     private volatile String[] topics = new String[16];
     private volatile long[] ring = new long[256];
     private volatile long released;
+    private volatile Set<String> partitioned = Set.of();
 
     /** It takes at most {@code limitBytes} of the share: up to two thirds for the ring, and the rest for names. */
     RecentBatches(MemoryShare memory, long limitBytes) {
@@ -59,7 +67,9 @@ public final class RecentBatches {
             memory.giveBack(nameBytes);
             nameBytes = 0;
         }
-        if (nameBytes >= maxNameBytes || !makeRoom(note + HEADER_WORDS + messages)) {
+        boolean brief = note + messages - released > maxWords / 4 && !hasPartitions(batch);
+        int rows = brief ? runsOfTopics(batch) : messages;
+        if (nameBytes >= maxNameBytes || !makeRoom(note + HEADER_WORDS + rows)) {
             memory.noteShortage();
             return NONE;
         }
@@ -69,11 +79,14 @@ public final class RecentBatches {
         int at = (int) note;
         words[at++ & mask] = UNANSWERED;
         words[at++ & mask] = batch.latestTimestampMs();
-        words[at++ & mask] = messages;
-        for (int message = 0; message < messages; message++) {
-            words[at++ & mask] = batchTopics[batch.topicNumber(message)] | batch.routing(message);
+        words[at++ & mask] = brief ? BRIEF | rows : rows;
+        for (int message = 0; message < messages; ) {
+            int next = brief ? endOfRun(batch, message) : message + 1;
+            words[at++ & mask] =
+                    batchTopics[batch.topicNumber(message)] | (brief ? next - message : batch.routing(message));
+            message = next;
         }
-        written.setRelease(note + HEADER_WORDS + messages);
+        written.setRelease(note + HEADER_WORDS + rows);
         return note;
     }
 
@@ -85,6 +98,11 @@ public final class RecentBatches {
         }
     }
 
+    /** Takes the topics that have more than one partition. A brief note of any other is of no use once that has some too. */
+    void setPartitioned(Set<String> topics) {
+        partitioned = topics;
+    }
+
     /** Adds the batches that begin in a range to a tally, and returns the sum of their checks. */
     long addTo(Tally tally, long from, long to) {
         long end = written.getAcquire();
@@ -94,15 +112,17 @@ public final class RecentBatches {
         boolean[] lookedUp = new boolean[names.length];
         int mask = words.length - 1;
         long check = 0;
-        for (long note = released; note < end; note += HEADER_WORDS + words[(int) note + 2 & mask]) {
+        for (long note = released; note < end; note += HEADER_WORDS + (int) words[(int) note + 2 & mask]) {
             long position = words[(int) note & mask];
             if (position < from || position >= to) {
                 continue;
             }
-            int messages = (int) words[(int) note + 2 & mask];
+            int rowCount = (int) words[(int) note + 2 & mask];
+            boolean brief = words[(int) note + 2 & mask] >= BRIEF;
             int rows = (int) note + HEADER_WORDS;
-            check += Tally.check(position, position + messages);
-            for (int first = 0, next = 1; first < messages; first = next++) {
+            long at = position;
+            boolean told = true;
+            for (int first = 0, next = 1; first < rowCount; first = next++) {
                 long row = words[rows + first & mask];
                 int number = (int) (row >>> Integer.SIZE);
                 if (!lookedUp[number]) {
@@ -110,14 +130,19 @@ public final class RecentBatches {
                     wanted[number] = tally.topic(names[number]);
                 }
                 Tally.Topic topic = wanted[number];
+                int messages = brief ? (int) row : 1;
                 if (topic != null) {
                     int partition = topic.partitionOf((int) row);
-                    while (next < messages && isIn(words[rows + next & mask], number, topic, partition)) {
+                    while (!brief && next < rowCount && isIn(words[rows + next & mask], number, topic, partition)) {
                         next++;
+                        messages++;
                     }
-                    topic.add(partition, position + first, next - first, words[(int) note + 1 & mask]);
+                    told &= !brief || partition == TallyMessages.WHOLE_TOPIC;
+                    topic.add(partition, at, messages, words[(int) note + 1 & mask]);
                 }
+                at += messages;
             }
+            check += told ? Tally.check(position, at) : 0;
         }
         return check;
     }
@@ -128,13 +153,39 @@ public final class RecentBatches {
         long[] words = ring;
         int mask = words.length - 1;
         long note = released;
-        for (; note < end; note += HEADER_WORDS + words[(int) note + 2 & mask]) {
+        for (; note < end; note += HEADER_WORDS + (int) words[(int) note + 2 & mask]) {
             long noted = words[(int) note & mask];
             if (noted >= position || (noted == UNANSWERED && end - note < maxWords / 2)) {
                 break;
             }
         }
         released = note;
+    }
+
+    private boolean hasPartitions(BatchReader batch) {
+        Set<String> names = partitioned;
+        for (int topic = 0; topic < batch.topicCount(); topic++) {
+            if (names.contains(batch.topicName(topic))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static int runsOfTopics(BatchReader batch) {
+        int runs = 0;
+        for (int message = 0; message < batch.messages(); message = endOfRun(batch, message)) {
+            runs++;
+        }
+        return runs;
+    }
+
+    private static int endOfRun(BatchReader batch, int first) {
+        int end = batch.topicCount() == 1 ? batch.messages() : first + 1;
+        while (end < batch.messages() && batch.topicNumber(end) == batch.topicNumber(first)) {
+            end++;
+        }
+        return end;
     }
 
     private static boolean isIn(long row, int number, Tally.Topic topic, int partition) {

@@ -11,6 +11,8 @@ import io.weft.core.summary.TallyMessages.AskStoredSummary;
 import io.weft.core.summary.TallyMessages.AskStoredTotals;
 import io.weft.core.summary.TallyMessages.AskTally;
 import io.weft.core.summary.TallyMessages.StoredSummary;
+import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Sessions;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
@@ -28,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out what the log holds: from the root's summaries, from the brokers for what has come since, or by reading it. */
 final class SummaryReader {
+    static final Failure UNCOUNTED = new Failure(
+            Failure.Code.UNAVAILABLE,
+            "some messages are still being counted, as after a failure or an upgrade: ask for the totals again later");
+
     private final Cluster cluster;
     private final Sessions brokers;
     private final ReadContext reading;
@@ -45,9 +51,25 @@ final class SummaryReader {
         BrokerPoll.start(cluster, brokers, request, onDone);
     }
 
+    Cluster cluster() {
+        return cluster;
+    }
+
     void scan(long from, long to, long timeoutNs, RangeScan.Visitor visitor, Consumer<Boolean> onDone) {
+        scan(from, to, List.of(), timeoutNs, visitor, onDone);
+    }
+
+    /** If topics are named, it may leave out the messages of others. */
+    void scan(
+            long from,
+            long to,
+            List<String> topics,
+            long timeoutNs,
+            RangeScan.Visitor visitor,
+            Consumer<Boolean> onDone) {
         scanned.increment((double) (to - from));
-        new RangeScan(reading, from, to, timeoutNs, visitor, onDone);
+        Filter filter = topics.isEmpty() || topics.size() > Filter.MAX_TOPICS ? null : new Filter(topics, Slots.ALL);
+        new RangeScan(reading, from, to, filter, timeoutNs, visitor, onDone);
     }
 
     /** The topics must differ. */
@@ -64,15 +86,19 @@ final class SummaryReader {
                 onFailure);
     }
 
-    /** How many messages each topic has had, by name. */
+    /** How many messages each topic has had, by name. It fails unless every kept message is counted. */
     void count(Consumer<Map<String, Long>> onReply, Consumer<Failure> onFailure) {
         cluster.askRoot(
                 new AskStoredTotals(),
                 stored -> poll(new AskTally(stored.covered(), stored.end(), List.of(), false), tail -> {
+                    if (tail.isEmpty()) {
+                        onFailure.accept(UNCOUNTED);
+                        return;
+                    }
                     Map<String, Long> totals = new TreeMap<>();
                     stored.topics().forEach(topic -> totals.put(topic.name(), topic.messages()));
-                    tail.map(Tally::tracks)
-                            .orElse(List.of())
+                    tail.get()
+                            .tracks()
                             .forEach(named ->
                                     totals.merge(named.topic(), named.track().countFrom(0), Long::sum));
                     onReply.accept(totals);

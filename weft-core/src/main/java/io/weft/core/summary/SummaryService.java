@@ -13,7 +13,6 @@ import io.weft.core.cluster.Upgrade;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.summary.TallyMessages.AskTally;
-import io.weft.core.summary.TallyMessages.NamedEdge;
 import io.weft.core.summary.TallyMessages.Tallied;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
@@ -29,12 +28,14 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.summary.SummaryMessages.AskLags;
 import io.weft.protocol.summary.SummaryMessages.AskSummaries;
+import io.weft.protocol.summary.SummaryMessages.AskTopicLosses;
 import io.weft.protocol.summary.SummaryMessages.AskTopicTotals;
 import io.weft.protocol.summary.SummaryMessages.Lags;
 import io.weft.protocol.summary.SummaryMessages.NamedCount;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.summary.SummaryMessages.SetPartitions;
 import io.weft.protocol.summary.SummaryMessages.Summaries;
+import io.weft.protocol.summary.SummaryMessages.TopicLosses;
 import io.weft.protocol.summary.SummaryMessages.TopicTotals;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
@@ -42,9 +43,11 @@ import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * The {@code SUMMARY} service, which every node runs on a loop of its own. It tallies the node's recent batches for other
@@ -91,6 +94,10 @@ public final class SummaryService {
                 AskTopicTotals.class,
                 (AskTopicTotals request, Reply<TopicTotals> reply) ->
                         withMemory(FURTHER_RUNS_BYTES, reply, this::countTopics));
+        onQuestion(
+                AskTopicLosses.class,
+                (AskTopicLosses request, Reply<TopicLosses> reply) ->
+                        withMemory(FURTHER_RUNS_BYTES, reply, this::listLosses));
         agent.onJoined(loop, cluster -> {
             SummaryReader reader = new SummaryReader(host, cluster);
             joined.complete(new Joined(cluster, reader, new LagCounter(cluster, reader, questions)));
@@ -108,23 +115,12 @@ public final class SummaryService {
 
     /** Has the node take Kafka's partitions and an admin's trims, and first note which records Kafka's partitions lose by them. */
     public void addFrontRoutes(FrontRoutes front) {
+        EdgeFinder edges = new EdgeFinder(this);
         front.onChange(SetPartitions.class, new PartitionSetter());
         front.onChange(
                 Trim.class,
                 (Cluster cluster, Trim request, PendingChange<Trimmed> change) ->
-                        new AdminTrim(this, front, cluster, change).start(request));
-    }
-
-    /** From any loop. Reads what a trim would leave in doubt, and answers on the given loop. */
-    void findEdges(
-            long position, boolean patient, Loop on, Consumer<List<NamedEdge>> onFound, Consumer<Failure> onFailure) {
-        execute(reader -> EdgeScan.start(
-                joined().cluster,
-                reader,
-                position,
-                patient,
-                edges -> on.execute(() -> onFound.accept(edges)),
-                failure -> on.execute(() -> onFailure.accept(failure))));
+                        new AdminTrim(edges, front, cluster, change).start(request));
     }
 
     /** For the root's tracks. */
@@ -153,6 +149,11 @@ public final class SummaryService {
     private void tally(AskTally request, Reply<Tallied> reply) {
         if (FrontRoutes.isAdmin(reply)) {
             Tally tally = request.newTally();
+            if (request.collecting()) {
+                Set<String> partitioned =
+                        request.topics().stream().map(Partitioned::topic).collect(Collectors.toSet());
+                lanes.forEach(lane -> lane.setPartitioned(partitioned));
+            }
             long check = 0;
             for (RecentBatches lane : lanes) {
                 lane.releaseBelow(request.collecting() ? request.from() : 0);
@@ -206,6 +207,22 @@ public final class SummaryService {
                                 .map(topic -> new NamedCount(topic.getKey(), topic.getValue()))
                                 .toList())),
                         reply::fail);
+    }
+
+    private void listLosses(Reply<TopicLosses> reply) {
+        Cluster cluster = joined().cluster;
+        if (!cluster.view().hasFormat(3)) {
+            reply.fail(Failure.Code.INVALID, Upgrade.UNFINISHED.message());
+            return;
+        }
+        cluster.askRoot(
+                new AskTopicLosses(),
+                all -> reply.send(new TopicLosses(
+                        all.start(),
+                        all.topics().stream()
+                                .filter(loss -> mayRead(sender(reply), loss.topic()))
+                                .toList())),
+                reply::fail);
     }
 
     private static boolean mayRead(Principal sender, String topic) {

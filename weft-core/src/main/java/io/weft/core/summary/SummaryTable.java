@@ -1,37 +1,38 @@
 package io.weft.core.summary;
 
 import static io.weft.core.summary.TallyMessages.WHOLE_TOPIC;
+import static io.weft.core.summary.TrackRoom.LEAST_TRACK_RUNS;
+import static io.weft.core.summary.TrackRoom.MOST_TRACK_RUNS;
+import static io.weft.core.summary.TrackRoom.mostBytes;
+import static io.weft.core.summary.TrackRoom.runsForEach;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.Retention;
+import io.weft.core.host.Setting;
 import io.weft.core.root.Leadership;
+import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.summary.TallyMessages.AddSummary;
-import io.weft.core.summary.TallyMessages.AskDoubts;
-import io.weft.core.summary.TallyMessages.AskNextTrim;
 import io.weft.core.summary.TallyMessages.AskRoomForPartitions;
 import io.weft.core.summary.TallyMessages.AskStoredSummary;
 import io.weft.core.summary.TallyMessages.AskStoredTotals;
-import io.weft.core.summary.TallyMessages.CheckSummarized;
-import io.weft.core.summary.TallyMessages.Doubts;
+import io.weft.core.summary.TallyMessages.AskUnnoted;
 import io.weft.core.summary.TallyMessages.FillSummary;
 import io.weft.core.summary.TallyMessages.NamedTrack;
-import io.weft.core.summary.TallyMessages.NextTrim;
+import io.weft.core.summary.TallyMessages.NotePartitions;
 import io.weft.core.summary.TallyMessages.PartitionTopics;
 import io.weft.core.summary.TallyMessages.RoomForPartitions;
 import io.weft.core.summary.TallyMessages.StoredSummary;
 import io.weft.core.summary.TallyMessages.StoredTotals;
-import io.weft.core.summary.TallyMessages.Summarized;
-import io.weft.core.summary.TallyMessages.TrimAtEdges;
-import io.weft.core.summary.TallyMessages.TrimIfKnown;
-import io.weft.protocol.admin.AdminMessages.Trim;
-import io.weft.protocol.admin.AdminMessages.Trimmed;
-import io.weft.protocol.front.Buckets;
+import io.weft.core.summary.TallyMessages.Unnoted;
+import io.weft.protocol.summary.SummaryMessages.AskTopicLosses;
 import io.weft.protocol.summary.SummaryMessages.NamedCount;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.summary.SummaryMessages.TopicLoss;
+import io.weft.protocol.summary.SummaryMessages.TopicLosses;
 import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import io.weft.protocol.summary.Track;
 import io.weft.protocol.wire.Done;
@@ -54,25 +55,16 @@ import org.jspecify.annotations.Nullable;
 public final class SummaryTable implements RootPart {
     private static final int VERSION = 1;
 
-    /** The runs of all tracks together, unless that leaves each fewer than the least. */
-    private static final int MAX_RUNS = 1 << 16;
-
-    private static final int LEAST_TRACK_RUNS = 4;
-    private static final int MOST_TRACK_RUNS = 256;
-    private static final int MAX_TRACKS = 1 << 18;
-    private static final int RUN_BYTES = Track.FIELDS * Long.BYTES;
-    private static final int TRACK_BYTES = 64 + (LEAST_TRACK_RUNS + 1) * RUN_BYTES;
-    private static final int TOPIC_BYTES = 320;
+    /** From format 3 on, {@link SavedLosses} follows. */
+    private static final int WITH_LOSSES = 2;
 
     private final RootState root;
     private final SummaryService service;
     private final TopicList list;
-    private final Retention retention;
     private final Map<String, TopicTracks> topics = new TreeMap<>();
     private final Holes holes = new Holes();
-
-    /** By a hash of their names, where the messages of deleted topics ended. */
-    private long[] forgottenEnds = new long[Buckets.COUNT];
+    private final DeletedTopics deleted = new DeletedTopics();
+    private final Trims trims;
 
     private long covered;
     private long partitioning;
@@ -84,8 +76,13 @@ public final class SummaryTable implements RootPart {
     /** Whether this node has been asked for a summary or for totals. Only the leader's work reads it. */
     private boolean asked;
 
+    /** The highest position that a trim has waited for at this node. The same goes for it. */
+    private long hurriedEnd;
+
     record SavedSummaries(
             long covered, long partitioning, Track holes, List<TopicTracks.Saved> topics, long[] forgottenEnds) {}
+
+    record SavedLosses(List<DeletedTopics.Loss> deleted, List<Partitioned> untracked) {}
 
     /** The root's list of topics. */
     public interface TopicList {
@@ -98,9 +95,14 @@ public final class SummaryTable implements RootPart {
     /** Positions that must be read from the log. */
     record Range(long from, long to) {}
 
-    public SummaryTable(RootState root, SummaryService service, TopicList list, Retention retention) {
-        this.retention = retention;
-        retention.waitWhile(this::hasKafkaTopics);
+    public SummaryTable(
+            RootState root,
+            SummaryService service,
+            TopicList list,
+            Retention retention,
+            Setting<Integer> kafkaPartitions) {
+        this.trims = new Trims(root, this, retention, kafkaPartitions);
+        retention.setWait(trims::patience);
         this.list = list;
         this.root = root;
         this.service = service;
@@ -116,12 +118,11 @@ public final class SummaryTable implements RootPart {
         requests.command(AddSummary.class, this::add);
         requests.command(FillSummary.class, this::fill);
         requests.command(PartitionTopics.class, this::partition);
-        requests.command(TrimAtEdges.class, this::trim);
-        requests.command(TrimIfKnown.class, this::trimIfKnown);
-        requests.query(AskNextTrim.class, this::nextTrim);
+        requests.command(NotePartitions.class, this::note);
+        trims.register(requests);
         requests.query(AskRoomForPartitions.class, this::room);
-        requests.query(CheckSummarized.class, this::checkSummarized);
-        requests.query(AskDoubts.class, this::doubts);
+        requests.query(AskTopicLosses.class, query -> topicLosses());
+        requests.query(AskUnnoted.class, this::unnoted);
         requests.query(AskStoredSummary.class, this::summarize);
         requests.query(AskStoredTotals.class, query -> totals());
     }
@@ -129,29 +130,41 @@ public final class SummaryTable implements RootPart {
     @Override
     public void lead(Leadership leadership) {
         new Collector(leadership, root, this, service).start();
-        new TrimPreparer(leadership, root, this, service, retention).start();
+        new TrimPreparer(leadership, trims, new EdgeFinder(service)).start();
     }
 
     @Override
     public void save(ByteBuf out) {
         List<TopicTracks.Saved> saved = new ArrayList<>();
         topics.forEach((name, topic) -> saved.add(topic.save(name)));
+        boolean withLosses = root.view().hasFormat(3);
         Wire.write(
-                out.writeByte(VERSION),
+                out.writeByte(withLosses ? WITH_LOSSES : VERSION),
                 SavedSummaries.class,
-                new SavedSummaries(covered, partitioning, holes.from(0).build(), saved, forgottenEnds));
+                new SavedSummaries(covered, partitioning, holes.from(0).build(), saved, deleted.doubtEnds()));
+        if (withLosses) {
+            List<Partitioned> untracked = topics.entrySet().stream()
+                    .filter(topic -> topic.getValue().untracked > 0)
+                    .map(topic -> new Partitioned(topic.getKey(), topic.getValue().untracked))
+                    .toList();
+            Wire.write(out, SavedLosses.class, new SavedLosses(deleted.losses(), untracked));
+        }
     }
 
     @Override
     public void load(ByteBuf in) {
-        MalformedException.require(in.readByte() == VERSION, "unknown version of the summaries");
+        int version = in.readByte();
+        MalformedException.require(version == VERSION || version == WITH_LOSSES, "unknown version of the summaries");
         SavedSummaries saved = Wire.read(in, SavedSummaries.class);
         covered = saved.covered;
         partitioning = saved.partitioning;
         holes.load(saved.holes);
-        forgottenEnds = saved.forgottenEnds;
+        SavedLosses losses =
+                version == WITH_LOSSES ? Wire.read(in, SavedLosses.class) : new SavedLosses(List.of(), List.of());
+        deleted.load(saved.forgottenEnds, losses.deleted);
         topics.clear();
         saved.topics.forEach(topic -> topics.put(topic.topic(), TopicTracks.of(topic)));
+        losses.untracked.forEach(topic -> find(topic.topic()).untracked = topic.partitions());
         tracks = saved.topics.stream()
                 .mapToInt(topic -> 1 + topic.partitions().size())
                 .sum();
@@ -174,8 +187,15 @@ public final class SummaryTable implements RootPart {
         if (end > start) {
             return false;
         }
-        int hash = Buckets.ofName(name);
-        forgottenEnds[hash] = Math.max(forgottenEnds[hash], Math.max(end, topic.blindEnd(start, holes)));
+        long blindEnd = topic.blindEnd(start, holes);
+        if (root.view().hasFormat(3)) {
+            deleted.add(
+                    name,
+                    topic.losses(
+                            topic.lossPartitions(Math.max(1, topic.edge.ends().length)), start, blindEnd, topic.edge));
+        } else {
+            deleted.addDoubt(name, Math.max(end, blindEnd));
+        }
         countTracks(topics.remove(name) == null ? 0 : -1 - topic.partitions.size());
         return true;
     }
@@ -193,12 +213,34 @@ public final class SummaryTable implements RootPart {
         return partitioning > 0;
     }
 
+    /** Every kept message below this is in its topic's track. */
+    long summarizedEnd() {
+        return Math.min(covered, holes.firstFrom(root.view().start()));
+    }
+
     /** Whether every kept message below a position is in its partition's track. */
     boolean isWholeBelow(long position) {
         long start = root.view().start();
-        return position <= covered
-                && holes.endBelow(position) <= start
-                && topics.values().stream().allMatch(topic -> topic.unsortedEnd <= start);
+        return position <= summarizedEnd() && topics.values().stream().allMatch(topic -> topic.unsortedEnd <= start);
+    }
+
+    TrimLosses losses(long start, long to) {
+        return new TrimLosses(
+                start < to ? topics : Map.of(),
+                TrimLosses.presumed(trims.defaultPartitions(), topics.size()),
+                holes,
+                covered,
+                start,
+                to);
+    }
+
+    void hurryBelow(long position) {
+        hurriedEnd = Math.max(hurriedEnd, position);
+    }
+
+    /** Whether a trim waits for a hole to be read. */
+    boolean isHurried() {
+        return holes.firstFrom(root.view().start()) < hurriedEnd;
     }
 
     /** The topics that have more than one partition. */
@@ -210,12 +252,20 @@ public final class SummaryTable implements RootPart {
     }
 
     /**
-     * The last range of the log that the summaries lack, if anybody uses them. It lies wholly inside or outside a hole, and
-     * wholly on one side of each topic's {@code unsortedEnd}.
+     * The next range of the log to read: the first that a trim waits for, or else the last that the summaries lack, if anybody uses
+     * them. It lies wholly inside or outside a hole, and wholly on one side of each topic's {@code unsortedEnd}.
      */
     @Nullable
-    Range lacking() {
-        if (!asked && !hasKafkaTopics()) {
+    Range lacking(long most) {
+        if (isHurried()) {
+            long first = holes.firstFrom(root.view().start());
+            return new Range(
+                    first,
+                    topics.values().stream()
+                            .mapToLong(topic -> topic.unsortedEnd)
+                            .filter(end -> end > first)
+                            .reduce(Math.min(first + most, holes.endOf(first)), Math::min));
+        } else if (!asked && !hasKafkaTopics()) {
             return null;
         }
         long holesEnd = holes.endBelow(Long.MAX_VALUE);
@@ -224,7 +274,7 @@ public final class SummaryTable implements RootPart {
                 .mapToLong(topic -> topic.unsortedEnd)
                 .filter(end -> end < to)
                 .reduce(Math.max(root.view().start(), to == holesEnd ? holes.lastFrom() : holesEnd), Math::max);
-        return from < to ? new Range(from, to) : null;
+        return from < to ? new Range(Math.max(from, to - most), to) : null;
     }
 
     private Done add(AddSummary command) {
@@ -304,11 +354,6 @@ public final class SummaryTable implements RootPart {
         track.shrink(trackRuns);
     }
 
-    private static int runsForEach(long tracks) {
-        return (int) Math.max(
-                LEAST_TRACK_RUNS, Math.min(MOST_TRACK_RUNS, Long.highestOneBit(MAX_RUNS / Math.max(1, tracks))));
-    }
-
     /** Tracks that get no more messages must make room for new ones too. */
     private void countTracks(int more) {
         tracks += more;
@@ -324,32 +369,16 @@ public final class SummaryTable implements RootPart {
 
     private void report() {
         service.memory()
-                .take(mostBytes(topics.size(), tracks) - service.memory().usedBytes());
-    }
-
-    private static long mostBytes(long topics, long tracks) {
-        return topics * TOPIC_BYTES
-                + tracks * (TRACK_BYTES + (long) (runsForEach(tracks) - LEAST_TRACK_RUNS) * RUN_BYTES);
+                .take(mostBytes(topics.size(), tracks)
+                        + deleted.bytes()
+                        - service.memory().usedBytes());
     }
 
     /** A command cannot depend on a node's memory, so the leader is asked first. */
     private RoomForPartitions room(AskRoomForPartitions query) {
         List<Partitioned> wanted =
                 query.topics().stream().filter(topic -> !isSet(topic)).toList();
-        List<Partitioned> fitting = new ArrayList<>();
-        long then = tracks;
-        for (Partitioned topic : wanted) {
-            long more = then + 1 + topic.partitions();
-            if (more <= MAX_TRACKS
-                    && mostBytes(topics.size() + fitting.size() + 1L, more)
-                            <= service.memory().limitBytes()) {
-                fitting.add(topic);
-                then = more;
-            } else {
-                service.memory().noteShortage();
-            }
-        }
-        return new RoomForPartitions(fitting, fitting.size() == wanted.size());
+        return TrackRoom.fit(wanted, topics.size(), tracks, service.memory());
     }
 
     private Done partition(PartitionTopics command) {
@@ -359,8 +388,23 @@ public final class SummaryTable implements RootPart {
         for (Partitioned wanted : changed) {
             TopicTracks topic = topic(wanted.topic());
             topic.partitioning = ++partitioning;
+            topic.untracked = 0;
             setPartitions(topic, wanted.partitions());
         }
+        return new Done();
+    }
+
+    private Unnoted unnoted(AskUnnoted query) {
+        return new Unnoted(query.topics().stream()
+                .filter(wanted -> find(wanted.topic()).lossPartitions(0) != wanted.partitions())
+                .toList());
+    }
+
+    private Done note(NotePartitions command) {
+        partition(new PartitionTopics(command.tracked()));
+        command.untracked().stream()
+                .filter(wanted -> !isSet(wanted))
+                .forEach(wanted -> topic(wanted.topic()).untracked = wanted.partitions());
         return new Done();
     }
 
@@ -390,85 +434,47 @@ public final class SummaryTable implements RootPart {
     }
 
     /** Its tracks, or those with which it would begin. */
-    private TopicTracks find(String name) {
+    TopicTracks find(String name) {
         TopicTracks topic = topics.get(name);
         if (topic == null) {
             topic = new TopicTracks();
             topic.listedAt = list.has(name) ? 0 : root.view().start();
-            topic.forgottenEnd = forgottenEnds[Buckets.ofName(name)];
+            topic.forgottenEnd = deleted.doubtEnd(name);
         }
         return topic;
     }
 
-    /** For nodes that have yet to see format 3. */
-    private Summarized checkSummarized(CheckSummarized query) {
-        return new Summarized(isSummarized(query.position()));
-    }
-
-    private NextTrim nextTrim(AskNextTrim query) {
-        long position = query.position() > root.end() ? query.position() : retention.reach(query.position());
-        return new NextTrim(position, isSummarized(position));
-    }
-
-    private boolean isSummarized(long position) {
-        return !hasKafkaTopics() || !movesStart(position) || isWholeBelow(position);
-    }
-
-    private boolean movesStart(long position) {
-        return root.view().start() < position && position <= root.end();
-    }
-
-    private Doubts doubts(AskDoubts query) {
-        return lossesUpTo(query.position()).doubts();
-    }
-
-    private TrimLosses lossesUpTo(long position) {
-        return new TrimLosses(
-                movesStart(position) ? topics : Map.of(),
-                holes,
-                covered,
-                root.view().start(),
-                position);
-    }
-
-    private Trimmed trimIfKnown(TrimIfKnown command) {
-        long position = command.position();
-        TrimLosses.Outcome outcome = lossesUpTo(position).outcome(command.edges());
-        if (!outcome.known() || (movesStart(position) && retention.reach(position) < position)) {
-            return new Trimmed(root.view().start());
-        }
-        Trimmed trimmed = moveStart(position, command.byAdmin());
-        if (trimmed.start() == position) {
-            outcome.store();
-        }
-        return trimmed;
-    }
-
-    private Trimmed trim(TrimAtEdges command) {
-        long before = root.view().start();
-        Trimmed trimmed = moveStart(command.position(), command.byAdmin());
-        if (trimmed.start() > before && root.view().hasFormat(3)) {
-            new TrimLosses(topics, holes, covered, before, trimmed.start())
-                    .outcome(command.edges())
-                    .store();
-        } else if (trimmed.start() > before) {
-            command.edges().forEach(named -> find(named.topic()).setEdge(named.edge()));
-        }
-        return trimmed;
-    }
-
-    private Trimmed moveStart(long position, boolean byAdmin) {
-        return byAdmin ? retention.trim(new Trim(position)) : retention.trimDue(position);
-    }
-
     private StoredTotals totals() {
         asked = true;
+        if (summarizedEnd() < covered) {
+            throw new Refusal(SummaryReader.UNCOUNTED.code(), SummaryReader.UNCOUNTED.message());
+        }
         List<NamedCount> totals = topics.entrySet().stream()
                 .filter(topic -> !topic.getKey().equals(WHOLE_LOG))
                 .map(topic ->
                         new NamedCount(topic.getKey(), topic.getValue().whole.count()))
                 .toList();
         return new StoredTotals(covered, root.end(), totals);
+    }
+
+    /** One past the last message that each topic has surely lost, deleted topics included, the highest first. */
+    private TopicLosses topicLosses() {
+        long start = root.view().start();
+        Map<String, Long> ends = new TreeMap<>();
+        deleted.losses().forEach(loss -> ends.put(loss.topic(), DeletedTopics.highest(loss.ends())));
+        topics.forEach((name, topic) -> ends.merge(
+                name,
+                topic.losses(1, start, topic.blindEnd(start, holes), topic.edge)
+                        .get(0)
+                        .earliest(),
+                Math::max));
+        return new TopicLosses(
+                start,
+                ends.entrySet().stream()
+                        .filter(topic -> topic.getValue() > 0 && !topic.getKey().equals(WHOLE_LOG))
+                        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                        .map(topic -> new TopicLoss(topic.getKey(), topic.getValue()))
+                        .toList());
     }
 
     private StoredSummary summarize(AskStoredSummary query) {
@@ -480,8 +486,13 @@ public final class SummaryTable implements RootPart {
         List<TopicSummary> summaries = query.topics().stream()
                 .map(wanted -> {
                     TopicTracks topic = find(wanted.topic());
-                    return topic.summary(
-                            wanted.partitions(), start, topic.blindEnd(start, holes), new TrackBuilder().add(unknown));
+                    return deleted.inherit(
+                            wanted.topic(),
+                            topic.summary(
+                                    wanted.partitions(),
+                                    start,
+                                    topic.blindEnd(start, holes),
+                                    new TrackBuilder().add(unknown)));
                 })
                 .toList();
         return new StoredSummary(start, covered, root.end(), summaries);

@@ -55,6 +55,17 @@ final class TallyMessages {
     @Tag(0x4AD0388E)
     record PartitionTopics(List<Partitioned> topics) implements Request<Done>, Upgrade.Required {}
 
+    /** Asks for which of the topics trims do not write down the losses of that many partitions yet. */
+    @Tag(0x3F7B20D9)
+    record AskUnnoted(List<Partitioned> topics) implements Request<Unnoted> {}
+
+    record Unnoted(List<Partitioned> topics) {}
+
+    /** Like {@link PartitionTopics}. The partitions of {@code untracked} get no tracks, but trims write down what they lose. */
+    @Tag(0x6D3A81C5)
+    record NotePartitions(List<Partitioned> tracked, List<Partitioned> untracked)
+            implements Request<Done>, Upgrade.Format3 {}
+
     /** Asks which Kafka topics have a partition whose last message below a position is not known exactly. */
     @Tag(0x6B1E93A4)
     record AskDoubts(long position) implements Request<Doubts> {}
@@ -72,8 +83,11 @@ final class TallyMessages {
     @Tag(0x71C4E2A9)
     record AskNextTrim(long position) implements Request<NextTrim> {}
 
-    /** {@code summarized} says whether the summaries have all that it would take from Kafka's topics. */
-    record NextTrim(long position, boolean summarized) {}
+    /**
+     * @param summarized whether the summaries have all that it would take
+     * @param segmentsLost nobody holds some segment. Then a trim may be the way out, and cannot wait until the log has been read
+     */
+    record NextTrim(long position, boolean summarized, boolean segmentsLost) {}
 
     /** Like {@link TrimAtEdges}, but it does nothing unless the edges and the tracks together show what each partition loses. */
     @Tag(0x2E9B57D3)

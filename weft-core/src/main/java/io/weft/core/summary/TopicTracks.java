@@ -32,6 +32,9 @@ final class TopicTracks {
     /** A deleted topic of its name may have had messages below this. */
     long forgottenEnd;
 
+    /** The number of its Kafka partitions if there was no memory for their tracks, or 0. */
+    int untracked;
+
     Edge edge = Edge.NONE;
 
     record Saved(
@@ -63,6 +66,11 @@ final class TopicTracks {
 
     int partitionCount() {
         return Math.max(1, partitions.size());
+    }
+
+    /** For how many partitions a trim writes its loss down. */
+    int lossPartitions(int presumed) {
+        return untracked > 0 ? untracked : partitioning > 0 ? partitionCount() : presumed;
     }
 
     /** Begins empty tracks, which will take the messages from a position on. */
@@ -101,14 +109,15 @@ final class TopicTracks {
     }
 
     /** What its partitions have lost if the log begins at a position. */
-    List<Contents> losses(long start, long blindEnd, Edge known) {
-        TopicSummary summary = summary(partitionCount(), start, blindEnd, new TrackBuilder(), known);
-        return IntStream.range(0, partitionCount())
+    List<Contents> losses(int count, long start, long blindEnd, Edge known) {
+        TopicSummary summary = summary(count, start, blindEnd, new TrackBuilder(), known);
+        return IntStream.range(0, count)
                 .mapToObj(partition -> Contents.of(start, start, summary, partition))
                 .toList();
     }
 
-    private TopicSummary summary(int count, long start, long blindEnd, TrackBuilder unknown, Edge known) {
+    private TopicSummary summary(int count, long start, long blindEnd, TrackBuilder unknown, Edge noted) {
+        Edge known = fold(noted, count);
         int set = partitioning == 0 ? 0 : partitionCount();
         if (count == 1) {
             return new TopicSummary(List.of(whole.build()), unknown.build(), blindEnd, known, set);
@@ -127,6 +136,19 @@ final class TopicTracks {
                 Math.max(blindEnd, whole.endBelow(Math.min(start, end))),
                 known,
                 set);
+    }
+
+    /** Where one number of partitions divides another, each of the few is made of some of the many. */
+    private static Edge fold(Edge edge, int count) {
+        long[] many = edge.ends();
+        if (many.length <= count || many.length % count != 0) {
+            return edge;
+        }
+        long[] few = new long[count];
+        for (int index = 0; index < many.length; index++) {
+            few[index % count] = Math.max(few[index % count], many[index]);
+        }
+        return new Edge(edge.from(), edge.to(), few);
     }
 
     private List<Track> partitionTracks() {

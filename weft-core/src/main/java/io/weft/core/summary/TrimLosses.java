@@ -3,6 +3,7 @@ package io.weft.core.summary;
 import io.weft.core.summary.TallyMessages.Doubts;
 import io.weft.core.summary.TallyMessages.NamedEdge;
 import io.weft.protocol.summary.Contents;
+import io.weft.protocol.summary.SummaryMessages;
 import io.weft.protocol.summary.SummaryMessages.Edge;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import java.util.ArrayList;
@@ -15,13 +16,22 @@ import java.util.OptionalLong;
 /**
  * Works out on the root what Kafka's partitions lose when the log's start moves from {@code start} to {@code to}. Tracks grow
  * coarser with time, so every trim writes each partition's loss down in its topic's {@link Edge}, where it only rises.
+ *
+ * @param presumed how many partitions Kafka's clients would give a topic that they have not used yet. 0 leaves such topics out
  */
-record TrimLosses(Map<String, TopicTracks> topics, Holes holes, long covered, long start, long to) {
+record TrimLosses(Map<String, TopicTracks> topics, int presumed, Holes holes, long covered, long start, long to) {
+    private static final long MAX_PRESUMED_PARTITIONS = 1 << 17;
+
     /** The edges of all Kafka topics after the trim. {@code known} says that it takes nothing of which they leave a doubt. */
     record Outcome(Map<TopicTracks, Edge> edges, boolean known) {
         void store() {
             edges.forEach((topic, edge) -> topic.edge = edge);
         }
+    }
+
+    /** So many topics share a bound on the partitions that they are presumed to have. */
+    static int presumed(int byDefault, int topics) {
+        return (long) byDefault * topics <= MAX_PRESUMED_PARTITIONS ? byDefault : 1;
     }
 
     /** What must be read from the log first. */
@@ -30,13 +40,13 @@ record TrimLosses(Map<String, TopicTracks> topics, Holes holes, long covered, lo
         List<Partitioned> doubted = new ArrayList<>();
         for (Map.Entry<String, TopicTracks> entry : topics.entrySet()) {
             TopicTracks topic = entry.getValue();
-            if (topic.partitioning > 0 && !isUntouched(topic)) {
+            if (isNoted(entry) && !isUntouched(topic)) {
                 OptionalLong lowest = losses(topic, to, topic.edge).stream()
                         .filter(this::isInDoubt)
                         .mapToLong(after -> after.earliest() - 1)
                         .min();
                 if (lowest.isPresent()) {
-                    doubted.add(new Partitioned(entry.getKey(), topic.partitionCount()));
+                    doubted.add(new Partitioned(entry.getKey(), topic.lossPartitions(presumed)));
                     from = Math.max(start, Math.min(from, lowest.getAsLong()));
                 }
             }
@@ -52,9 +62,9 @@ record TrimLosses(Map<String, TopicTracks> topics, Holes holes, long covered, lo
         boolean known = true;
         for (Map.Entry<String, TopicTracks> entry : topics.entrySet()) {
             TopicTracks topic = entry.getValue();
-            if (isUntouched(topic)) {
+            if (isNoted(entry) && isUntouched(topic)) {
                 edges.put(topic, new Edge(topic.edge.from(), to, topic.edge.ends()));
-            } else if (topic.partitioning > 0) {
+            } else if (isNoted(entry)) {
                 List<Contents> after = losses(topic, to, readOf.getOrDefault(entry.getKey(), topic.edge));
                 known &= after.stream().noneMatch(this::isInDoubt);
                 edges.put(topic, edge(losses(topic, start, topic.edge), after));
@@ -80,10 +90,14 @@ record TrimLosses(Map<String, TopicTracks> topics, Holes holes, long covered, lo
         return new Edge(endOfDoubt, to, ends);
     }
 
+    private boolean isNoted(Map.Entry<String, TopicTracks> topic) {
+        return topic.getValue().lossPartitions(presumed) > 0 && !topic.getKey().equals(SummaryMessages.WHOLE_LOG);
+    }
+
     /** Whether its edge is up to date, and the trim surely takes none of its messages. */
     private boolean isUntouched(TopicTracks topic) {
         return topic.edge.to() == start
-                && topic.edge.ends().length == topic.partitionCount()
+                && topic.edge.ends().length == topic.lossPartitions(presumed)
                 && Math.max(topic.whole.endBelow(to), blindEnd(topic, to)) <= start;
     }
 
@@ -92,7 +106,7 @@ record TrimLosses(Map<String, TopicTracks> topics, Holes holes, long covered, lo
     }
 
     private List<Contents> losses(TopicTracks topic, long position, Edge known) {
-        return topic.losses(position, blindEnd(topic, position), known);
+        return topic.losses(topic.lossPartitions(presumed), position, blindEnd(topic, position), known);
     }
 
     private long blindEnd(TopicTracks topic, long position) {

@@ -4,6 +4,7 @@ import io.weft.core.catalog.Retention;
 import io.weft.core.cluster.Shortage;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
+import io.weft.core.summary.TallyMessages.NextTrim;
 import io.weft.core.summary.TallyMessages.TrimAtEdges;
 import io.weft.core.summary.TallyMessages.TrimIfKnown;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
@@ -12,9 +13,10 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Carries out retention's trims while this node leads a cluster with Kafka topics, once it is known what each partition will
- * lose: the summaries are whole up to there, and the edge has been read. Before format 3 it waits for 30 s at most,
- * and not at all if the brokers are out of room.
+ * Carries out retention's trims while this node leads, once it is known what each partition will lose: the summaries have no
+ * hole up to there, and the edge has been read. It does not wait for that while segments are lost.
+ *
+ * <p>Before format 3 it runs only with Kafka topics, and waits for 30 s at most, and not at all if the brokers are out of room.
  */
 final class TrimPreparer {
     private static final long TICK_NS = 50_000_000;
@@ -22,7 +24,8 @@ final class TrimPreparer {
     private final Leadership leadership;
     private final RootState root;
     private final SummaryTable summaries;
-    private final SummaryService service;
+    private final Trims trims;
+    private final EdgeFinder finder;
     private final Retention retention;
 
     /** When it last had no reason to wait for the summaries. */
@@ -33,17 +36,13 @@ final class TrimPreparer {
 
     private boolean trimming;
 
-    TrimPreparer(
-            Leadership leadership,
-            RootState root,
-            SummaryTable summaries,
-            SummaryService service,
-            Retention retention) {
+    TrimPreparer(Leadership leadership, Trims trims, EdgeFinder finder) {
         this.leadership = leadership;
-        this.root = root;
-        this.summaries = summaries;
-        this.service = service;
-        this.retention = retention;
+        this.trims = trims;
+        this.finder = finder;
+        this.root = trims.root();
+        this.summaries = trims.summaries();
+        this.retention = trims.retention();
         this.wholeNs = leadership.loop().nowNs();
     }
 
@@ -55,40 +54,52 @@ final class TrimPreparer {
         if (trimming || !leadership.isActive()) {
             return;
         }
+        if (!root.view().hasFormat(3)) {
+            trimInTime(summaries.hasKafkaTopics() ? retention.due() : 0);
+            return;
+        }
+        long due = retention.due();
+        if (due > root.view().start()) {
+            trimOnceKnown(due);
+        }
+    }
+
+    private void trimInTime(long due) {
         long nowNs = leadership.loop().nowNs();
-        long due = summaries.hasKafkaTopics() ? retention.due() : 0;
         boolean isDue = due > root.view().start();
         boolean whole = !isDue || summaries.isWholeBelow(due);
         wholeNs = whole ? nowNs : wholeNs;
         boolean late = nowNs - wholeNs > TimeUnit.MILLISECONDS.toNanos(Retention.GRACE_MS);
-        if (isDue && root.view().hasFormat(3)) {
-            trimOnceKnown(due);
-        } else if (isDue && (late || Shortage.isIn(root.view()))) {
+        if (isDue && (late || Shortage.isIn(root.view()))) {
             trimming = true;
             submit(new TrimAtEdges(due, false, List.of()));
         } else if (isDue && whole) {
-            trimming = true;
-            service.findEdges(
-                    due,
-                    false,
-                    leadership.loop(),
-                    edges -> submit(new TrimAtEdges(due, false, edges)),
-                    failure -> trimming = false);
+            trim(due, false);
         }
     }
 
     private void trimOnceKnown(long due) {
-        long position = retention.reach(aim > root.view().start() ? Math.min(aim, due) : due);
-        aim = position;
-        if (summaries.isWholeBelow(position)) {
-            trimming = true;
-            service.findEdges(
-                    position,
-                    true,
-                    leadership.loop(),
-                    edges -> submit(new TrimIfKnown(position, false, edges)),
-                    failure -> trimming = false);
+        NextTrim next = trims.next(due);
+        long start = root.view().start();
+        if (next.segmentsLost()) {
+            trim(next.position(), false);
+            return;
         }
+        aim = Math.min(next.position(), aim > start ? aim : summaries.summarizedEnd());
+        if (aim > start) {
+            trim(aim, true);
+        }
+    }
+
+    private void trim(long position, boolean patient) {
+        trimming = true;
+        finder.find(
+                position,
+                patient,
+                leadership.loop(),
+                edges -> submit(
+                        patient ? new TrimIfKnown(position, false, edges) : new TrimAtEdges(position, false, edges)),
+                failure -> trimming = false);
     }
 
     private void submit(Request<Trimmed> trim) {

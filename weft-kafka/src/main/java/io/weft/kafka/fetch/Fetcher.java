@@ -145,7 +145,7 @@ public final class Fetcher {
             Principal principal, FetchRequestData request, Function<ApiMessage, T> encode) {
         return askBounds()
                 .thenCompose(bounds -> context.summaries()
-                        .refresh(passedByTrim(principal, request, bounds))
+                        .refresh(principal, passedByTrim(principal, request, bounds))
                         .thenApply(done -> bounds))
                 .handle((bounds, thrown) -> new Fetch(principal, request, bounds))
                 .thenCompose(fetch -> fetch.gather()
@@ -272,20 +272,19 @@ public final class Fetcher {
             if (wanted.partition() >= count) {
                 return Errors.UNKNOWN_TOPIC_OR_PARTITION;
             }
-            Contents contents = context.summaries().of(name, count);
-            PartitionBounds own = PartitionBounds.of(principal, name, contents);
+            PartitionBounds own = PartitionBounds.of(principal, name, count, context.summaries());
             long from = firstToRead(topic, wanted);
             answer.setLogStartOffset(own.earliest())
                     .setHighWatermark(own.latest())
                     .setLastStableOffset(own.latest());
-            if (from < bounds.start() && contents.start() < bounds.start()) {
+            if (from < bounds.start() && own.start() < bounds.start()) {
                 // Its summary has been dropped since it was asked for.
                 return Errors.NOT_LEADER_OR_FOLLOWER;
             } else if (wanted.fetchOffset() > end || from < own.earliest()) {
                 return Errors.OFFSET_OUT_OF_RANGE;
             }
             Gathering partition = new Gathering(principal, topic, count, wanted, answer, room);
-            partition.cursor = Math.max(from, Math.max(bounds.start(), contents.start()));
+            partition.cursor = Math.max(from, Math.max(bounds.start(), own.start()));
             partitions.add(partition);
             return Errors.NONE;
         }

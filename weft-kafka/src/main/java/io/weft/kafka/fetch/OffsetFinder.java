@@ -63,8 +63,9 @@ public final class OffsetFinder {
                 partitions,
                 () -> context.bounds()
                         .get()
-                        .thenCompose(bounds ->
-                                context.summaries().refresh(topics).thenCompose(done -> find(request, bounds))));
+                        .thenCompose(bounds -> context.summaries()
+                                .refresh(principal, topics)
+                                .thenCompose(done -> find(request, bounds))));
     }
 
     private CompletableFuture<ListOffsetsResponseData> find(ListOffsetsRequestData request, Bounds bounds) {
@@ -115,8 +116,7 @@ public final class OffsetFinder {
     }
 
     private PartitionBounds bounds(TopicPartition name) {
-        return PartitionBounds.of(
-                principal, name, context.summaries().of(name, context.topics().partitions(name.topic())));
+        return PartitionBounds.of(principal, name, context.topics().partitions(name.topic()), context.summaries());
     }
 
     /** Lowers latest offsets that are too high as the summaries are filled in. None rises, which could skip a new record. */
@@ -133,12 +133,13 @@ public final class OffsetFinder {
         }
         CompletableFuture<Void> paused = new CompletableFuture<>();
         context.loop().schedule(PAUSE_NS, () -> paused.complete(null));
-        return paused.thenCompose(now -> context.summaries().refresh(topics)).thenCompose(done -> {
-            guessed.entrySet()
-                    .removeIf(entry ->
-                            topics.contains(entry.getKey().topic()) && lower(entry.getKey(), entry.getValue()));
-            return settle(guessed, deadlineNs);
-        });
+        return paused.thenCompose(now -> context.summaries().refresh(principal, topics))
+                .thenCompose(done -> {
+                    guessed.entrySet()
+                            .removeIf(entry ->
+                                    topics.contains(entry.getKey().topic()) && lower(entry.getKey(), entry.getValue()));
+                    return settle(guessed, deadlineNs);
+                });
     }
 
     /** Returns whether the answers are exact now. */

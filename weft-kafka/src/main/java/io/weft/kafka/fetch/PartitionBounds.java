@@ -10,14 +10,20 @@ import org.apache.kafka.common.TopicPartition;
  *
  * @param earliest one past the last record that it has surely lost. Never higher, since a reset can skip kept records
  * @param latest one past its last record, or higher unless {@code exact}
+ * @param start {@code earliest} takes in the trims up to this
  */
-record PartitionBounds(long earliest, long latest, boolean exact) {
-    /** What the whole log shows depends on the reader's rights, and is summarized only for those who may read all. */
-    static PartitionBounds of(Principal principal, TopicPartition name, Contents contents) {
+record PartitionBounds(long earliest, long latest, boolean exact, long start) {
+    /** What the whole log shows depends on the reader's rights. Its latest offset is exact only for those who may read all. */
+    static PartitionBounds of(Principal principal, TopicPartition name, int partitions, PartitionSummaries summaries) {
+        Contents contents = summaries.of(name, partitions);
         if (!name.topic().equals(TopicTable.WHOLE_LOG)) {
-            return new PartitionBounds(contents.earliest(), contents.latest(), contents.isLatestExact());
+            return new PartitionBounds(
+                    contents.earliest(), contents.latest(), contents.isLatestExact(), contents.start());
         }
-        boolean readsAll = principal.mayAll(Principal.Right.READ);
-        return new PartitionBounds(readsAll ? contents.start() : 0, contents.end(), readsAll);
+        if (principal.mayAll(Principal.Right.READ)) {
+            return new PartitionBounds(contents.start(), contents.end(), true, contents.start());
+        }
+        long earliest = summaries.endOfLoss(principal);
+        return new PartitionBounds(earliest, Math.max(earliest, contents.end()), false, summaries.startOfLosses());
     }
 }

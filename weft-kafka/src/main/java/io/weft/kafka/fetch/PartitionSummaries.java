@@ -6,10 +6,13 @@ import io.weft.kafka.common.LruMap;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.summary.Contents;
 import io.weft.protocol.summary.Summary;
 import io.weft.protocol.summary.SummaryMessages;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.summary.SummaryMessages.TopicLoss;
+import io.weft.protocol.summary.SummaryMessages.TopicLosses;
 import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import java.util.Collection;
 import java.util.HashSet;
@@ -39,6 +42,11 @@ public final class PartitionSummaries {
     private @Nullable CompletableFuture<Void> soon;
     private long nextSoonNs = Long.MIN_VALUE;
 
+    /** For users who see only some topics of the whole log. It is asked for after the summaries, and only if one is waiting. */
+    private TopicLosses losses = new TopicLosses(0, List.of());
+
+    private boolean lossesWanted;
+
     public PartitionSummaries(Loop loop, Log log, TopicTable topics, MemoryShare share, int parts) {
         this.summaries = new LruMap<>(share, share.limitBytes() / parts, (topic, summary) -> true);
         this.loop = loop;
@@ -47,7 +55,8 @@ public final class PartitionSummaries {
     }
 
     /** Afterwards their contents cover all that was acknowledged before this call. The topics must exist. */
-    CompletableFuture<Void> refresh(Collection<String> names) {
+    CompletableFuture<Void> refresh(Principal principal, Collection<String> names) {
+        lossesWanted |= names.contains(TopicTable.WHOLE_LOG) && !principal.mayAll(Principal.Right.READ);
         wanted.addAll(names);
         return names.isEmpty() ? CompletableFuture.completedFuture(null) : question.get();
     }
@@ -78,6 +87,20 @@ public final class PartitionSummaries {
                 : summary.contents(partition.partition());
     }
 
+    /** One past the last trimmed message of the topics that a user may read, as far as it has heard. */
+    long endOfLoss(Principal principal) {
+        return losses.topics().stream()
+                .filter(loss -> principal.may(Principal.Right.READ, loss.topic()))
+                .mapToLong(TopicLoss::end)
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** Up to where {@link #endOfLoss} knows of trims. */
+    long startOfLosses() {
+        return losses.start();
+    }
+
     /** False until the cluster is upgraded. */
     boolean isKept(String topic) {
         Summary summary = summaries.get(topic);
@@ -87,20 +110,36 @@ public final class PartitionSummaries {
     private CompletableFuture<Void> ask() {
         List<String> names = List.copyOf(wanted);
         wanted.clear();
+        boolean withLosses = lossesWanted;
+        lossesWanted = false;
 
         List<Partitioned> asked = names.stream()
                 .map(name -> new Partitioned(
                         name.equals(TopicTable.WHOLE_LOG) ? SummaryMessages.WHOLE_LOG : name,
                         Math.max(1, topics.partitions(name))))
                 .toList();
-        return log.summarizeAsync(asked).thenAccept(answers -> {
-            names.forEach(summaries::remove);
-            summaries.makeRoom(
-                    answers.stream().mapToLong(PartitionSummaries::bytes).sum());
-            for (int i = 0; i < names.size(); i++) {
-                summaries.put(names.get(i), answers.get(i), bytes(answers.get(i)));
-            }
-        });
+        return log.summarizeAsync(asked)
+                .thenCompose(answers -> withLosses
+                        ? askLosses(answers.get(names.indexOf(TopicTable.WHOLE_LOG))
+                                        .start())
+                                .thenApply(done -> answers)
+                        : CompletableFuture.completedFuture(answers))
+                .thenAccept(answers -> {
+                    names.forEach(summaries::remove);
+                    summaries.makeRoom(answers.stream()
+                            .mapToLong(PartitionSummaries::bytes)
+                            .sum());
+                    for (int i = 0; i < names.size(); i++) {
+                        summaries.put(names.get(i), answers.get(i), bytes(answers.get(i)));
+                    }
+                });
+    }
+
+    private CompletableFuture<Void> askLosses(long start) {
+        return start <= losses.start()
+                ? CompletableFuture.completedFuture(null)
+                : log.topicLossesAsync()
+                        .thenAccept(answer -> losses = answer.orElse(new TopicLosses(start, List.of())));
     }
 
     private static long bytes(Summary summary) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the cluster how it is, only while somebody watches. It is used on its loop, and no future of it fails. */
@@ -106,7 +107,8 @@ final class Survey {
     CompletableFuture<Consumption> consumption(Principal watcher) {
         CompletableFuture<List<WatchedGroup>> described = groups.get();
         CompletableFuture<Map<String, Lag>> counted = lags.get();
-        CompletableFuture<Totals> topics = totals.get();
+        // Totals wait while the log is read, which must not hold up the rest.
+        CompletableFuture<Totals> topics = totals.get().completeOnTimeout(new Totals(0, Map.of()), 1, TimeUnit.SECONDS);
         return CompletableFuture.allOf(described, counted, topics)
                 .thenApply(all -> new Consumption(
                         described.join().stream()

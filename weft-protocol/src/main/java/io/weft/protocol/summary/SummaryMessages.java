@@ -39,10 +39,20 @@ public final class SummaryMessages {
     @Tag(0x004D4BA5)
     public record AskTopicTotals() implements Request<TopicTotals> {}
 
-    /** By name. Trimmed messages count. Those that have not been summarized do not. */
+    /** By name. Trimmed messages count. While some that are kept have not been summarized, the question fails as unavailable. */
     public record TopicTotals(List<NamedCount> topics) {}
 
     public record NamedCount(String name, long messages) {}
+
+    /** Asks what trims have taken from each topic that the sender may read. It is refused as invalid before format 3. */
+    @Tag(0x58C3F1A7)
+    public record AskTopicLosses() implements Request<TopicLosses> {}
+
+    /** For the log that begins at {@code start}. It has deleted topics too, and the highest end first. */
+    public record TopicLosses(long start, List<TopicLoss> topics) {}
+
+    /** {@code end} is one past the last message that it has surely lost. */
+    public record TopicLoss(String topic, long end) {}
 
     /** A topic whose messages fall into partitions by their routing number modulo {@code partitions}. */
     public record Partitioned(String topic, int partitions) {

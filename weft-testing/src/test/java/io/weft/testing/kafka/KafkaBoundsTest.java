@@ -29,7 +29,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each partition has bounds of its own, whatever happens to the other topics of the log. */
 class KafkaBoundsTest extends OnThreeListeners {
@@ -95,7 +94,7 @@ class KafkaBoundsTest extends OnThreeListeners {
 
     /** The name returns with fewer partitions, so that a listener which kept the old number would misplace records. */
     @Test
-    void aDeletedTopicFreesItsEntryAndItsOldConsumersSkipNothing() throws Exception {
+    void aDeletedTopicFreesItsEntryAndItsOldConsumersAreToldAndSkipNothing() throws Exception {
         TopicPartition partition = cluster.create("returns", 3).get(1);
         cluster.create("unused", 4096);
         long unread = publish(partition, "never read");
@@ -127,18 +126,19 @@ class KafkaBoundsTest extends OnThreeListeners {
                     .hasSize(2);
         }
         try (KafkaConsumer<String, String> strict = cluster.consumer("auto.offset.reset=none");
-                KafkaConsumer<String, String> lenient = cluster.consumer("auto.offset.reset=latest")) {
-            for (KafkaConsumer<String, String> consumer : List.of(strict, lenient)) {
+                KafkaConsumer<String, String> rewinding = cluster.consumer("auto.offset.reset=earliest");
+                KafkaConsumer<String, String> caughtUp = cluster.consumer("auto.offset.reset=latest")) {
+            for (KafkaConsumer<String, String> consumer : List.of(strict, rewinding, caughtUp)) {
                 consumer.assign(List.of(partition));
-                consumer.seek(partition, unread);
+                consumer.seek(partition, consumer == caughtUp ? unread + 1 : unread);
             }
-            assertThat(drain(strict, partition)).containsExactly("new");
-            assertThat(drain(lenient, partition)).containsExactly("new");
+            assertThatThrownBy(() -> drain(strict, partition)).isInstanceOf(OffsetOutOfRangeException.class);
+            assertThat(drain(rewinding, partition)).containsExactly("new");
+            assertThat(drain(caughtUp, partition)).containsExactly("new");
         }
     }
 
     @Test
-    @ExpectedToFail("kleads-deleted-topic-skips-untold")
     void aDeletedTopicsOldConsumerIsToldWhatItLost() throws Exception {
         TopicPartition partition = cluster.create("reborn", 2).get(1);
         long unread = publish(partition, "never read");

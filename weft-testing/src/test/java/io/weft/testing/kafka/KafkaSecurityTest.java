@@ -24,6 +24,7 @@ import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -113,6 +114,33 @@ class KafkaSecurityTest {
                             .all()
                             .get())
                     .hasCauseInstanceOf(TopicAuthorizationException.class);
+        }
+    }
+
+    @Test
+    void aLimitedReaderOfTheWholeLogIsToldOfItsOwnLossesOnly() throws Exception {
+        String token = token("limited --read mine");
+        TopicPartition whole = new TopicPartition("__weft_log", 0);
+        long lost;
+        try (Publisher publisher = cluster.weft.publisher().open()) {
+            lost = publisher.publish("mine", "lost".getBytes(UTF_8)).join();
+            publisher.publish("payroll", "secret".getBytes(UTF_8)).join();
+            cluster.weft
+                    .admin()
+                    .trim(publisher.publish("mine", "kept".getBytes(UTF_8)).join())
+                    .join();
+        }
+
+        try (KafkaConsumer<String, String> consumer = cluster.consumer(login(token, "auto.offset.reset=none"))) {
+            consumer.assign(List.of(whole));
+            consumer.seek(whole, lost);
+            assertThatThrownBy(() -> consumer.poll(Duration.ofSeconds(60)))
+                    .isInstanceOf(OffsetOutOfRangeException.class);
+            consumer.seek(whole, lost + 1);
+            assertThat(consumer.poll(Duration.ofSeconds(60)))
+                    .extracting(ConsumerRecord::value)
+                    .containsExactly("kept");
+            assertThat(consumer.beginningOffsets(List.of(whole))).containsEntry(whole, lost + 1);
         }
     }
 

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several brokers meet many new topics in the same moment, and each lets some go ahead of the root's answer. */
 class TopicFloodTest {
@@ -20,7 +19,6 @@ class TopicFloodTest {
     private static final int QUOTA = 1000;
 
     @Test
-    @ExpectedToFail("deletion-races")
     void noTopicBeyondTheQuotaTakesAMessage() {
         SimCluster cluster = new SimCluster(1, 2)
                 .set("topics.max", "" + QUOTA)

@@ -42,12 +42,51 @@ class CountsAfterFaultsTest {
     }
 
     @Test
-    @ExpectedToFail("readers-topic-totals-miss-holes")
     void aTopicsTotalKeepsWhatWasTrimmedBeforeAnybodyAsked() {
         publishAndKillBrokers();
         cluster.await(weft.admin().trim(1000));
         cluster.await(weft.log().topicTotalsAsync());
         cluster.world().run(ofSeconds(10));
+
+        assertThat(cluster.await(weft.log().topicTotalsAsync())).containsEntry("orders", 1000L);
+    }
+
+    @Test
+    void aTopicsTotalKeepsWhatRetentionTookBeforeAnybodyAsked() {
+        publishAndKillBrokers();
+        cluster.await(weft.admin().changeSettings(Map.of("retention.time", "1s")));
+        cluster.world().run(ofSeconds(5));
+
+        assertThat(cluster.status().start()).isEqualTo(1000);
+        assertThat(cluster.await(weft.log().topicTotalsAsync())).containsEntry("orders", 1000L);
+    }
+
+    /** Without Kafka, retention waits for 30 s at most. */
+    @Test
+    @ExpectedToFail("readers-topic-totals-miss-holes")
+    void aTopicsTotalKeepsWhatRetentionCouldNotWaitFor() {
+        cluster.await(weft.admin().changeSettings(Map.of("retention.time", "100s")));
+        publishAndKillBrokers();
+        cluster.world().run(ofSeconds(40));
+        cluster.await(weft.admin().changeSettings(Map.of("retention.time", "1s")));
+        cluster.world().run(ofSeconds(5));
+
+        assertThat(cluster.await(weft.log().topicTotalsAsync())).containsEntry("orders", 1000L);
+    }
+
+    @Test
+    void aTopicsTotalDoesNotFallWhenTheBrokersLoseTheirNotes() {
+        publish(1000);
+        assertThat(cluster.await(weft.log().topicTotalsAsync())).containsEntry("orders", 1000L);
+        BROKERS.forEach(id -> cluster.machine(id).kill());
+        BROKERS.forEach(cluster::start);
+
+        assertThat(cluster.await(weft.log().topicTotalsAsync())).containsEntry("orders", 1000L);
+    }
+
+    @Test
+    void theFirstTotalAfterAFailureIsRight() {
+        publishAndKillBrokers();
 
         assertThat(cluster.await(weft.log().topicTotalsAsync())).containsEntry("orders", 1000L);
     }

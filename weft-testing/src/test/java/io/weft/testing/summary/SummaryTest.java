@@ -101,7 +101,7 @@ class SummaryTest {
         assertThat(cluster.metric("weft.summary.scanned")).isLessThan(2.0 * log.size());
     }
 
-    /** Until there are partitions retention waits for nothing, so it takes what the summaries have only roughly, or not at all. */
+    /** Until there are partitions retention notes no losses, so it takes what the summaries have only roughly. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2})
     void noLossToRetentionIsHiddenThoughItTakesHolesAndUnsortedMessages(long seed) {
@@ -151,14 +151,16 @@ class SummaryTest {
         }
     }
 
-    /** As after an upgrade. A read just before the trim is no substitute, since it has only a few seconds. */
+    /** As after an upgrade. It waits for the messages that it takes, and the others are sorted later. */
     @Test
-    void anAdminsTrimWaitsUntilWhatItTakesIsSummarized() {
+    void anAdminsTrimWaitsUntilWhatItTakesIsKnown() {
         start(7);
         publish(1500);
         setPartitions();
         cluster.await(weft.admin().trim(log.lastKey() / 2));
-        assertThat(check()).as("the summaries are whole").isTrue();
+        check();
+        assertLossesAreKnown();
+        awaitExact();
         assertLossesAreKnown();
     }
 

@@ -1,18 +1,26 @@
 package io.weft.testing.summary;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.summary.Contents;
+import io.weft.protocol.summary.Summary;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.summary.SummaryMessages.TopicLoss;
 import io.weft.testing.cluster.SimCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A Kafka consumer is told of a loss only below its partition's earliest offset, so that must pass every trimmed record. */
@@ -23,8 +31,7 @@ class UntoldLossTest {
     private final SimCluster cluster = new SimCluster(1, 1);
     private Weft weft;
 
-    @BeforeEach
-    void start() {
+    private void start() {
         List.of(1, 2, 3).forEach(id -> cluster.set(id, "roles", "root,sequencer"));
         BROKERS.forEach(id -> cluster.addNode("broker"));
         weft = cluster.start().client("client");
@@ -32,6 +39,7 @@ class UntoldLossTest {
 
     @Test
     void aTrimOfARunningLogIsTold() {
+        start();
         cluster.await(weft.log().setPartitionsAsync(ORDERS));
         List<Long> positions = publish();
         cluster.await(weft.admin().trim(positions.get(3002)));
@@ -41,7 +49,8 @@ class UntoldLossTest {
 
     @Test
     @ExpectedToFail("kleads-trimmed-before-kafka-skips-untold")
-    void aTrimFromBeforeTheTopicHadPartitionsIsTold() {
+    void aTrimFromBeforeTheTopicsNumberOfPartitionsWasChosenIsTold() {
+        start();
         List<Long> positions = publish();
         cluster.await(weft.admin().trim(positions.get(3002)));
         cluster.await(weft.log().setPartitionsAsync(ORDERS));
@@ -49,18 +58,118 @@ class UntoldLossTest {
         assertThat(earliest()).isEqualTo(positions.get(3001) + 1);
     }
 
+    /** The topic gets the default number of partitions, or one that divides it. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "4, 4", "8, 4", "4, 1"})
+    void aTrimFromBeforeTheTopicHadPartitionsIsTold(String byDefault, int partitions) {
+        start();
+        cluster.await(weft.admin().changeSettings(Map.of("kafka.partitions", byDefault)));
+        List<Long> positions = publish();
+        cluster.await(weft.admin().trim(positions.get(3002)));
+        List<Partitioned> orders = List.of(new Partitioned("orders", partitions));
+        cluster.await(weft.log().setPartitionsAsync(orders));
+
+        assertThat(losses(orders.get(0))).containsExactlyElementsOf(onlyFirst(positions.get(3001) + 1, partitions));
+    }
+
     @Test
-    @ExpectedToFail("untold-trims-elsewhere")
-    void aTrimOfAStoppedLogIsTold() {
+    void aTrimOfAStoppedLogWaitsForItsBrokersAndIsTold() {
+        start();
         cluster.await(weft.log().setPartitionsAsync(ORDERS));
         List<Long> positions = publish();
         BROKERS.forEach(id -> cluster.machine(id).kill());
         cluster.awaitStatus("the log has stopped", report -> !report.ready());
-        assertThat(cluster.await(weft.admin().trim(positions.get(3002)))).isEqualTo(positions.get(3002));
+        assertThatThrownBy(() -> cluster.await(weft.admin().trim(positions.get(3002))))
+                .hasMessageContaining("Start any brokers that are down");
         BROKERS.forEach(cluster::start);
-        cluster.awaitHealthy();
+        assertThat(cluster.awaitHealthy().start()).isZero();
 
+        assertThat(cluster.await(weft.admin().trim(positions.get(3002)))).isEqualTo(positions.get(3002));
         assertThat(earliest()).isEqualTo(positions.get(3001) + 1);
+    }
+
+    /** The topic's messages have yet to be sorted into its partitions. */
+    @Test
+    void aTrimOfAFullLogIsTold() {
+        cluster.set("disk.reserved.bytes", "4MiB");
+        start();
+        List<Long> positions = publish();
+        BROKERS.stream()
+                .map(id -> cluster.machine(id).disk())
+                .forEach(disk -> disk.setCapacity(disk.usedBytes() + (1 << 20)));
+        cluster.awaitStatus("the disks are full", report -> !report.ready());
+        cluster.world().network().setDelay(Duration.ofMillis(40));
+        cluster.await(weft.log().setPartitionsAsync(ORDERS));
+        cluster.await(weft.admin().trim(positions.get(3002)));
+
+        assertThat(losses(ORDERS.get(0))).containsExactlyElementsOf(onlyFirst(positions.get(3001) + 1, 4));
+    }
+
+    @Test
+    void aTrimIsToldThoughTheRootHasNoMemoryForTheTopicsTracks() {
+        cluster.set("root.snapshot.entries", "16");
+        cluster.machines().forEach(machine -> machine.limitMemory(MemoryUse.SUMMARIES, 1 << 20));
+        start();
+        Partitioned wide = new Partitioned("orders", 4096);
+        assertThatThrownBy(() -> cluster.await(weft.log().setPartitionsAsync(List.of(wide))))
+                .hasMessageContaining("no memory");
+        List<Long> positions = publish();
+        restartVoters();
+        cluster.await(weft.admin().trim(positions.get(3002)));
+
+        assertThat(losses(wide)).containsExactlyElementsOf(onlyFirst(positions.get(3001) + 1, 4096));
+    }
+
+    @Test
+    void aDeletedTopicsLossOutlivesRestartsAndOtherNumbersOfPartitions() {
+        cluster.set("root.snapshot.entries", "16");
+        start();
+        cluster.await(weft.log().setPartitionsAsync(ORDERS));
+        Publisher publisher = cluster.await(weft.publisher().openAsync());
+        List<Long> ends = Stream.of(0, 2, 3)
+                .map(partition -> cluster.await(publisher.publish("orders", partition, 0, null, List.of(), null)) + 1)
+                .toList();
+        cluster.await(weft.admin().trim(ends.get(2)));
+
+        for (int partitions : List.of(4, 3, 1, 5)) {
+            assertThat(cluster.await(weft.admin().deleteEmptyTopics(List.of("orders"))))
+                    .containsExactly("orders");
+            IntStream.range(0, 40).forEach(i -> cluster.await(publisher.publish("others", new byte[1])));
+            restartVoters();
+            assertThat(cluster.await(weft.log().topicLossesAsync())
+                            .orElseThrow()
+                            .topics())
+                    .containsExactly(new TopicLoss("orders", ends.get(2)));
+            Partitioned orders = new Partitioned("orders", partitions);
+            cluster.await(weft.log().setPartitionsAsync(List.of(orders)));
+
+            assertThat(losses(orders))
+                    .containsExactlyElementsOf(List.of(ends.get(0), 0L, ends.get(1), ends.get(2), 0L)
+                            .subList(0, partitions));
+        }
+    }
+
+    private void restartVoters() {
+        List.of(1, 2, 3).forEach(id -> cluster.machine(id).cutPower());
+        List.of(1, 2, 3).forEach(cluster::start);
+        cluster.awaitHealthy();
+    }
+
+    private static List<Long> onlyFirst(long end, int partitions) {
+        return IntStream.range(0, partitions)
+                .mapToObj(partition -> partition == 0 ? end : 0)
+                .toList();
+    }
+
+    /** Each partition's earliest offset, of which there must be no doubt. */
+    private List<Long> losses(Partitioned topic) {
+        Summary summary =
+                cluster.await(weft.log().summarizeAsync(List.of(topic))).get(0);
+        List<Contents> partitions = IntStream.range(0, topic.partitions())
+                .mapToObj(summary::contents)
+                .toList();
+        assertThat(partitions).allMatch(contents -> contents.earliest() == contents.endOfLoss());
+        return partitions.stream().map(Contents::earliest).toList();
     }
 
     /** Returns the positions of the first partition's records, which are many and have gaps of different widths. */
