@@ -68,6 +68,7 @@ class LateCopiesTest {
             "AskReach",
             "AskRootRemains",
             "AskSummaries",
+            "AskTopicLosses",
             "AskTopicTotals",
             "Describe",
             "DescribeGroup",
