@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 public record LeaderTerms(List<Start> starts) {
     private static final int MAX_TERMS = 64;
 
-    /** The version at which a leader term began, or 0 if that is not known. */
+    /** The version at which a leader term began, or 0 for the last one that began before format 3. */
     public record Start(long leaderTerm, long version) {}
 
     public static LeaderTerms in(ClusterView view) {
@@ -33,12 +33,13 @@ public record LeaderTerms(List<Start> starts) {
     }
 
     /** Whether this root never had that view. It cannot tell for its latest leader term, or for one that it no longer lists. */
-    public boolean excludes(long leaderTerm, long version) {
+    public boolean excludes(long leaderTerm, long version, boolean hasFormat3) {
         for (int i = 1; i < starts.size() && leaderTerm < latest(); i++) {
             if (starts.get(i).leaderTerm <= leaderTerm) {
                 return starts.get(i).leaderTerm != leaderTerm || version >= starts.get(i - 1).version;
             }
         }
-        return false;
+        Start oldest = starts.get(starts.size() - 1);
+        return hasFormat3 && oldest.version == 0 && leaderTerm < oldest.leaderTerm;
     }
 }

@@ -23,9 +23,12 @@ public record Rollback(History history, int witness, boolean accepted) {
     private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(10);
 
-    /** It counts for nothing in another cluster, or once a history with a higher {@link Lineage#number} has begun. */
+    /**
+     * It counts for nothing in another cluster, or once a history with a higher {@link Lineage#number} has begun. It waits for no
+     * upgrade, which the rollback may have undone. A voter of an earlier release stops at it, where it would order messages.
+     */
     @Tag(0x1C65B2DE)
-    public record Report(Origin origin, int historyNumber, int witness) implements Request<Done>, Upgrade.Format3 {}
+    public record Report(Origin origin, int historyNumber, int witness) implements Request<Done> {}
 
     /** The one that has stopped the view's history, or null. */
     public static @Nullable Rollback in(ClusterView view) {
@@ -41,9 +44,9 @@ public record Rollback(History history, int witness, boolean accepted) {
     public static @Nullable Report reportOf(ClusterView known, int witness) {
         Origin origin = Origin.of(known);
         Lineage lineage = known.fact(Lineage.class);
-        return origin == null || lineage == null || !known.hasFormat(3) || in(known) != null
+        return origin == null || in(known) != null
                 ? null
-                : new Report(origin, lineage.number(), witness);
+                : new Report(origin, lineage == null ? 0 : lineage.number(), witness);
     }
 
     /**

@@ -61,7 +61,7 @@ final class ViewServer {
             if (from != null && (view.leaderTerm() > from.leaderTerm() || view.version() >= from.version())) {
                 unchecked = null;
                 differs = view.leaderTerm() < from.leaderTerm()
-                        || LeaderTerms.in(view).excludes(from.leaderTerm(), from.version());
+                        || LeaderTerms.in(view).excludes(from.leaderTerm(), from.version(), true);
                 if (differs) {
                     session.tell(new ViewsDiffer());
                 }

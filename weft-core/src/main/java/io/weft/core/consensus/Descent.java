@@ -24,6 +24,7 @@ record Descent(
         long latestLog,
         LeaderTerms terms,
         long version,
+        boolean hasFormat3,
         Rollback.@Nullable Report ifLost,
         Summary log) {
     /** Null if nothing has been stored. */
@@ -38,13 +39,14 @@ record Descent(
                         last == null ? 0 : last.history().log(),
                         LeaderTerms.in(committed),
                         committed.version(),
+                        committed.hasFormat(3),
                         Rollback.reportOf(committed, 0),
                         log);
     }
 
     /** The same for a log that has grown. */
     Descent at(Summary later) {
-        return new Descent(origin, lineage, latestLog, terms, version, ifLost, later);
+        return new Descent(origin, lineage, latestLog, terms, version, hasFormat3, ifLost, later);
     }
 
     /** Whether the history of the log's era has committed, so that more entries of that era change nothing here. */
@@ -54,15 +56,14 @@ record Descent(
 
     /** For logs of one origin: whether each has been through a recovery or a leader term that the other has not. */
     boolean forksFrom(Descent other) {
-        if (lineage == null || other.lineage == null) {
+        boolean settledInOneEra = log.era() == other.log.era() && isSettled() && other.isSettled();
+        if (settledInOneEra && (hasLost(other) || other.hasLost(this))) {
+            return true;
+        } else if (lineage == null || other.lineage == null) {
             return false;
         } else if (log.era() == other.log.era()) {
             return (latestLog != other.latestLog && (isRivalOf(other) || other.isRivalOf(this)))
-                    || (isSettled() && other.isSettled() && (hasLost(other) || other.hasLost(this)))
-                    || (isSettled()
-                            && other.isSettled()
-                            && !lineage.includes(other.lineage)
-                            && !other.lineage.includes(lineage));
+                    || (settledInOneEra && !lineage.includes(other.lineage) && !other.lineage.includes(lineage));
         }
         return log.era() < other.log.era() ? !other.lineage.includes(lineage) : !lineage.includes(other.lineage);
     }
@@ -76,13 +77,13 @@ record Descent(
         return lineage == null ? origin.describe() : "history " + lineage.history();
     }
 
-    /** Whether both are of one history. If they fork, one is of voters that were rolled back. */
+    /** Whether both may be of one history. If they fork, one is of voters that were rolled back. */
     boolean hasHistoryOf(Descent other) {
-        return lineage != null && other.lineage != null && lineage.history().equals(other.lineage.history());
+        return lineage == null || other.lineage == null || lineage.history().equals(other.lineage.history());
     }
 
     private boolean hasLost(Descent other) {
-        return terms.excludes(other.terms.latest(), other.version);
+        return terms.excludes(other.terms.latest(), other.version, other.hasFormat3);
     }
 
     /** A history that may never have committed is simply overwritten, unless its log would win. */

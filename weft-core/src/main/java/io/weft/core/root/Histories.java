@@ -177,13 +177,19 @@ final class Histories implements RootPart {
     }
 
     private Done beginRecovered(BeginRecoveredHistory command) {
+        named();
+        return begin(new BeginHistory(command.era, command.log));
+    }
+
+    /** From a command: the present history. Release 0.1 cannot store one, so this ends the upgrade from it. */
+    Lineage named() {
         if (!machine.view().upgraded()) {
             machine.change(ViewChange.FactSet.of(new Upgrade.Finished(2)));
         }
         if (machine.view().fact(Lineage.class) == null) {
             set(Lineage.inherited(members.clusterId(), 0));
         }
-        return begin(new BeginHistory(command.era, command.log));
+        return Lineage.of(machine.view(), members.clusterId());
     }
 
     /** From a command: begins a history that the nodes follow without stopping. It is drawn, in case this is a restored copy. */

@@ -31,10 +31,12 @@ final class Rollbacks implements RootPart {
     record SkipSegments(long count) implements Request<Done>, Upgrade.Format3 {}
 
     private final RootState state;
+    private final Histories histories;
     private ClusterView decoded = ClusterView.EMPTY;
     private @Nullable Rollback rollback;
 
-    Rollbacks(RootState state) {
+    Rollbacks(RootState state, Histories histories) {
+        this.histories = histories;
         this.state = state;
     }
 
@@ -83,29 +85,25 @@ final class Rollbacks implements RootPart {
     /** Every node that ran through a recovery sends one, and waits for the answer before it stops. So it costs no commit. */
     @Override
     public @Nullable Failure admit(Request<?> command) {
-        return command instanceof Rollback.Report report && historyOf(report) == null
+        return command instanceof Rollback.Report report && !bearsOnHistory(report)
                 ? new Failure(Failure.Code.INVALID, "the report is of another cluster, or of a history that has ended")
                 : null;
     }
 
     private Done onReport(Rollback.Report report) {
-        History history = historyOf(report);
-        if (history != null && rollback() == null) {
+        if (bearsOnHistory(report) && rollback() == null) {
+            History history = histories.named().history();
             state.change(ViewChange.FactSet.of(new Rollback(history, report.witness(), false)));
         }
         return new Done();
     }
 
-    /** The present history, if the report bears on it. */
-    private @Nullable History historyOf(Rollback.Report report) {
+    private boolean bearsOnHistory(Rollback.Report report) {
         Origin origin = Origin.of(state.view());
         Lineage lineage = state.view().fact(Lineage.class);
         return origin != null
-                        && lineage != null
-                        && origin.isSameAs(report.origin())
-                        && lineage.number() <= report.historyNumber()
-                ? lineage.history()
-                : null;
+                && origin.isSameAs(report.origin())
+                && (lineage == null || lineage.number() <= report.historyNumber());
     }
 
     @Override

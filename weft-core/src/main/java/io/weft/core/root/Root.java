@@ -86,7 +86,7 @@ public final class Root implements Requests, LocalRoot {
         add(shards);
         add(histories);
         add(ledger);
-        add(new Rollbacks(machine));
+        add(new Rollbacks(machine, histories));
     }
 
     @Override

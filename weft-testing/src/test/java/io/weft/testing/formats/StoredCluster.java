@@ -139,7 +139,7 @@ public final class StoredCluster {
     }
 
     /** Nodes that have these files and are not running. */
-    static SimCluster load(SortedMap<String, byte[]> files) throws IOException {
+    public static SimCluster load(SortedMap<String, byte[]> files) throws IOException {
         SimCluster cluster = newCluster();
         for (Map.Entry<String, byte[]> stored : files.entrySet()) {
             String[] nodeAndPath = stored.getKey().split("/", 2);
