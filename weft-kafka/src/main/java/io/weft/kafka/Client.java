@@ -120,7 +120,7 @@ final class Client extends ChannelInboundHandlerAdapter {
                 lane.producing(),
                 writers,
                 new Origin(
-                        lane.control().contact.logEnd(),
+                        lane.control().contact.endBeforeAccept(),
                         lane.control().contact::settledEnd,
                         () -> lane.loop().execute(this::retire)));
         this.fetcher = new Fetcher(lane.fetching());
@@ -387,6 +387,7 @@ final class Client extends ChannelInboundHandlerAdapter {
             ByteBuf response = Objects.requireNonNull(exchanges.remove().response);
             int bytes = response.readableBytes();
             unsentResponses++;
+            producer.onAnswer();
             channel.write(response).addListener(written -> {
                 lane.fetching().unsent().giveBack(bytes);
                 if (--unsentResponses == 0 && framer.hasUnread()) {

@@ -31,7 +31,9 @@ final class Contact {
     private final ChannelGroup clients = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
     private final CompletableFuture<Void> first = new CompletableFuture<>();
     private final ArrayDeque<Long> endsAtTicks = new ArrayDeque<>();
-    private volatile long logEnd;
+    private long logEnd;
+    private long tickedNs;
+    private int ticksSincePause = SETTLING_TICKS;
     private volatile long settledEnd;
     private volatile boolean lost;
     private boolean asking;
@@ -40,15 +42,16 @@ final class Contact {
     Contact(Loop loop, Log log) {
         this.loop = loop;
         this.log = log;
+        tickedNs = System.nanoTime();
         loop.execute(this::tick);
     }
 
-    /** From any thread. The log has reached at least this. */
-    long logEnd() {
-        return logEnd;
+    /** On the loop. The log had reached this before a connection that is accepted now was made, also if that waited out a pause. */
+    long endBeforeAccept() {
+        return isLate() || ticksSincePause < SETTLING_TICKS ? settledEnd : logEnd;
     }
 
-    /** From any thread. What {@link #logEnd} was a second ago, not counting any pause of this process. */
+    /** From any thread. Where the log ended a second ago, not counting any pause of this process. */
     long settledEnd() {
         return settledEnd;
     }
@@ -66,7 +69,13 @@ final class Contact {
         }
     }
 
+    private boolean isLate() {
+        return System.nanoTime() - tickedNs > SETTLING_TICKS * PERIOD_NS;
+    }
+
     private void tick() {
+        ticksSincePause = isLate() && first.isDone() ? 0 : Math.min(SETTLING_TICKS, ticksSincePause + 1);
+        tickedNs = System.nanoTime();
         loop.schedule(PERIOD_NS, this::tick);
         endsAtTicks.add(logEnd);
         if (endsAtTicks.size() > SETTLING_TICKS) {

@@ -32,6 +32,15 @@ final class Append {
     /** See {@link Origin#follows}. */
     long follows;
 
+    /** When its connection had last been answered. */
+    final long answeredNs;
+
+    /** A hash of its client's host and id. */
+    int sender;
+
+    /** Whether its client waits for the answer, and so may have sent it again. */
+    boolean isAwaited;
+
     /** Checks the header and the checksum, or throws one of Kafka's exceptions. */
     Append(
             Origin origin,
@@ -41,6 +50,7 @@ final class Append {
             PartitionProduceResponse response,
             Runnable onAnswered) {
         this.origin = origin;
+        this.answeredNs = origin.answeredNs;
         this.topic = topic;
         this.partition = data.index();
         this.partitions = partitions;

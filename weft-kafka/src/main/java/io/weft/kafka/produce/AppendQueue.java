@@ -130,7 +130,7 @@ abstract class AppendQueue {
     final void refuseAsLate() {
         Append append = queue.remove();
         append.origin.retire.run();
-        append.fail(Errors.NOT_LEADER_OR_FOLLOWER, "the partition has moved since this connection was made");
+        append.fail(Errors.NOT_LEADER_OR_FOLLOWER, "this connection may have been left for a later one");
     }
 
     final void giveUp(Errors error, @Nullable String message) {

@@ -7,7 +7,7 @@ import io.weft.protocol.memory.MemoryShare;
 public final class OpenQueues {
     static final String NO_ROOM = "this listener has too many partitions in flight";
 
-    /** With its publisher and name. */
+    /** With its publisher, its name and a few {@link Newcomers}. */
     private static final int QUEUE_BYTES = 2 << 10;
 
     private final LruMap<AppendQueue, Runnable> queues;

@@ -12,7 +12,14 @@ public final class Origin {
     /** Has the connection answer the requests that it has begun, and then close. */
     final Runnable retire;
 
+    /** By {@link System#nanoTime}. */
+    final long connectedNs = System.nanoTime();
+
+    /** Whether it has closed, or has had a batch refused as late. No later batch may then overtake that one. */
     volatile boolean closed;
+
+    /** When it was last sent a response, or else made. On its own loop. */
+    long answeredNs = connectedNs;
 
     /** {@code settledEnd} is where the log ended a moment ago, or before a pause that ended then. */
     public Origin(long logEnd, LongSupplier settledEnd, Runnable retire) {

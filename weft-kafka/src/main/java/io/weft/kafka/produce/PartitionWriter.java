@@ -1,5 +1,6 @@
 package io.weft.kafka.produce;
 
+import org.apache.kafka.common.KafkaException;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.LruMap;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A batch is published only if its connection is younger than the last write by another listener, or than one whose
  *       outcome was unknown here. A client that is refused for that sends it again on a new connection, if it still means to.
  *       With acks=0 the batch itself must be younger.
+ *   <li>Nor is one published that {@link Newcomers} shows to have been held up on its way here.
  * </ul>
  *
  * <p>Only the partition's leader opens the name, so listeners do not take turns at it. Safety does not rest on that.
@@ -28,6 +30,7 @@ final class PartitionWriter extends AppendQueue {
 
     private final Key partition;
     private final Listeners listeners;
+    private final Newcomers newcomers = new Newcomers();
     /** For the writers that were closed, {@link #foreignEnd} by their partition and {@link #ownEnd}. */
     private final LruMap<Long, Long> closed;
 
@@ -78,8 +81,21 @@ final class PartitionWriter extends AppendQueue {
         } else if (append.follows < foreignEnd) {
             refuseAsLate();
             return true;
+        } else if (append.isAwaited && !newcomers.admit(append, () -> firstDigest(append))) {
+            append.origin.closed = true;
+            refuseAsLate();
+            return true;
         }
         return publishOldest(publisher);
+    }
+
+    /** A batch that cannot be read is refused for that when it is unpacked. */
+    private long firstDigest(Append append) {
+        try {
+            return context.unpacker().digest(append, 1);
+        } catch (KafkaException e) {
+            return context.loop().random().nextLong();
+        }
     }
 
     @Override

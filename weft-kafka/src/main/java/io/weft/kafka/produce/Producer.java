@@ -1,5 +1,6 @@
 package io.weft.kafka.produce;
 
+import java.util.Objects;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Caller;
@@ -99,6 +100,8 @@ public final class Producer {
                     Append append = new Append(
                             origin, topic.name(), context.topics().partitions(topic.name()), data, answer, onAnswered);
                     append.follows = origin.follows(request.acks());
+ append.isAwaited = request.acks() != 0;
+ append.sender = Objects.hash(caller.host(), caller.clientId());
                     context.topics().checkSize(topic.name(), append.batch.sizeInBytes());
                     Consumer<Append> queue =
                             append.batch.hasProducerId() ? sequence(caller, append)::add : writer(caller, append);
@@ -111,6 +114,11 @@ public final class Producer {
         }
         onAnswered.run();
         return answered;
+    }
+
+    /** A response to any request is about to be sent. */
+    public void onAnswer() {
+        origin.answeredNs = System.nanoTime();
     }
 
     public void close() {

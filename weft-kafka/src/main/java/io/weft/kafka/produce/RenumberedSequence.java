@@ -51,7 +51,7 @@ final class RenumberedSequence extends Sequence {
     private boolean number(Append append, Publisher current) {
         long digest;
         try {
-            digest = context.unpacker().digest(append);
+            digest = context.unpacker().digest(append, append.count());
         } catch (KafkaException e) {
             queue.remove().fail(Errors.forException(e), e.getMessage());
             return true;

@@ -177,7 +177,7 @@ class Sequence extends AppendQueue {
                                         append.topic,
                                         position,
                                         append.count(),
-                                        context.unpacker().digest(append)))
+                                        context.unpacker().digest(append, append.count())))
                 .whenCompleteAsync(
                         (position, thrown) -> {
                             waiting = false;

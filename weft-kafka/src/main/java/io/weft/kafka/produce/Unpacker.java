@@ -80,11 +80,11 @@ public final class Unpacker {
         }
     }
 
-    /** The {@link Digest} of a batch's records, or one of Kafka's exceptions. */
-    long digest(Append append) {
+    /** The {@link Digest} of a batch's first records, or one of Kafka's exceptions. */
+    long digest(Append append, int count) {
         ByteBuffer records = expand(append);
         Digest digest = new Digest();
-        for (int i = 0; i < append.count(); i++) {
+        for (int i = 0; i < count; i++) {
             digest.add(KafkaRecord.read(records));
         }
         return digest.value();

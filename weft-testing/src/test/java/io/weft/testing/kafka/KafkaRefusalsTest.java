@@ -89,7 +89,6 @@ class KafkaRefusalsTest extends OnThreeListeners {
     }
 
     @Test
-    @ExpectedToFail("kleads-held-request-lands-after-later-record")
     void aRequestThatTheNetworkHeldDoesNotLandAfterALaterRecord() throws Exception {
         cluster.create("held", 1);
         try (Line old = toLeader("held")) {
@@ -101,6 +100,35 @@ class KafkaRefusalsTest extends OnThreeListeners {
             old.append("held", plain("1"));
         }
         assertThat(cluster.values("held")).containsExactly("0", "1", "2");
+    }
+
+    @Test
+    void aHeldRequestThatWasNotSentAgainDoesNotLandAfterALaterRecord() throws Exception {
+        cluster.create("dropped", 1);
+        try (Line old = toLeader("dropped")) {
+            old.append("dropped", plain("0", 1_000));
+            Thread.sleep(600); // The client's timeout.
+            try (Line fresh = toLeader("dropped")) {
+                fresh.append("dropped", plain("2", 1_002));
+            }
+
+            assertThat(old.append("dropped", plain("1", 1_001))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        }
+        assertThat(cluster.values("dropped")).containsExactly("0", "2");
+    }
+
+    @Test
+    void producersThatShareAHostAndAClientIdDoNotDisturbEachOther() throws Exception {
+        cluster.create("shared", 1);
+        try (Line one = toLeader("shared")) {
+            assertThat(one.append("shared", plain("tick", 1_000))).isInstanceOf(Long.class);
+            Thread.sleep(600);
+            try (Line two = toLeader("shared")) {
+                for (long timeMs = 1_001; timeMs < 1_010; timeMs++) {
+                    assertThat((timeMs % 2 == 0 ? one : two).append("shared", plain("tick", timeMs))).isInstanceOf(Long.class);
+                }
+            }
+        }
     }
 
     @Test
@@ -177,5 +205,9 @@ class KafkaRefusalsTest extends OnThreeListeners {
 
     private static MemoryRecords plain(String value) {
         return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(value.getBytes(UTF_8)));
+    }
+
+    private static MemoryRecords plain(String value, long timestampMs) {
+        return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestampMs, value.getBytes(UTF_8)));
     }
 }
