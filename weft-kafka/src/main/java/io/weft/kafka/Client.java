@@ -87,6 +87,9 @@ final class Client extends ChannelInboundHandlerAdapter {
     /** Whether the socket has closed. What was read from it is then still served, if it waits for nothing. */
     private boolean draining;
 
+    /** Whether it is drained only because a request with acks=0 may lie behind one for metadata. No other is served. */
+    private boolean skimming;
+
     /** Whether it takes no more requests, and closes once it has answered those that it has. */
     private boolean retiring;
 
@@ -156,6 +159,12 @@ final class Client extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         draining = true;
         usedNs = lane.loop().nowNs();
+        skimming = !waitsForNothing
+                && !retiring
+                && framer.hasUnread()
+                && exchanges.size() == 1
+                && exchanges.element().header.apiKey() == ApiKeys.METADATA;
+        waitsForNothing |= skimming;
         if (waitsForNothing) {
             framer.resume();
             endIfDrained();
@@ -270,7 +279,11 @@ final class Client extends ChannelInboundHandlerAdapter {
     }
 
     private CompletableFuture<ByteBuf> answer(Exchange exchange, AbstractRequest request) {
-        waitsForNothing |= request.data() instanceof ProduceRequestData produce && produce.acks() == 0;
+        boolean unawaited = request.data() instanceof ProduceRequestData produce && produce.acks() == 0;
+        if (skimming && !unawaited) {
+            return completedFuture(Unpooled.EMPTY_BUFFER);
+        }
+        waitsForNothing |= unawaited;
         return completedFuture(request)
                 .thenCompose(parsed -> admit(exchange, parsed))
                 .exceptionally(thrown -> refusal(exchange, request, Futures.cause(thrown)));
@@ -358,6 +371,9 @@ final class Client extends ChannelInboundHandlerAdapter {
     }
 
     private ByteBuf refusal(Exchange exchange, AbstractRequest request, Throwable cause) {
+        if (request.data() instanceof ProduceRequestData produce) {
+            producer.onRefused(produce);
+        }
         ApiMessage response = Refusals.of(request, cause, software);
         if (response == null) {
             throw new CompletionException(cause);

@@ -50,7 +50,8 @@ record Lane(
                         control.topics,
                         new Unpacker(),
                         new Budget(loop, requests, 2 * options.threads()),
-                        new OpenQueues(producers, producers.limitBytes() / 4 * 3 / options.threads())),
+                        new OpenQueues(producers, producers.limitBytes() / 4 * 3 / options.threads()),
+                        options.shared()),
                 new Fetcher.Context(
                         loop,
                         log,

@@ -3,9 +3,11 @@ package io.weft.kafka;
 import io.weft.client.WeftException;
 import io.weft.kafka.common.Software;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -20,6 +22,10 @@ final class Refusals {
     /** Null if the connection must close instead. If the cluster cannot be asked, the client is told to retry. */
     static @Nullable ApiMessage of(AbstractRequest request, Throwable cause, Software software) {
         Throwable told = cause instanceof WeftException ? retried(request).exception(cause.getMessage()) : cause;
+        if (told instanceof InvalidCommitOffsetSizeException && request.apiKey() != ApiKeys.OFFSET_COMMIT) {
+            // The group has no room. Java's client and kafkajs would end a member that hears of it in this way.
+            told = Errors.COORDINATOR_NOT_AVAILABLE.exception();
+        }
         AbstractResponse response = told instanceof ApiException && !(request instanceof MetadataRequest)
                 ? request.getErrorResponse(told)
                 : null;

@@ -41,6 +41,9 @@ final class Append {
     /** Whether its client waits for the answer, and so may have sent it again. */
     boolean isAwaited;
 
+    /** Whether the partition's batch before it, on this connection, was refused for the moment and never queued. */
+    boolean followsRefusal;
+
     /** Checks the header and the checksum, or throws one of Kafka's exceptions. */
     Append(
             Origin origin,

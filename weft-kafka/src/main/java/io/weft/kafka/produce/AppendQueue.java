@@ -100,7 +100,8 @@ abstract class AppendQueue {
         Append append = queue.remove();
         MessageBatch batch;
         try {
-            batch = context.unpacker().unpack(append, current);
+            batch = context.unpacker()
+                    .unpack(append, current, context.shared().get().maxBatchBytes());
         } catch (KafkaException e) {
             append.fail(Errors.forException(e), e.getMessage());
             return true;

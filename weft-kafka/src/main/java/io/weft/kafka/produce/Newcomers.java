@@ -36,7 +36,10 @@ final class Newcomers {
             long silenceNs = first.connectedNs - append.answeredNs;
             known |= first.connectedNs == connectedNs;
             if (silenceNs > 0) {
-                boolean wentOn = first.sender == append.sender && silenceNs > LEAST_TIMEOUT_NS && timestampMs >= 0 && timestampMs <= first.timestampMs;
+                boolean wentOn = first.sender == append.sender
+                        && silenceNs > LEAST_TIMEOUT_NS
+                        && timestampMs >= 0
+                        && timestampMs <= first.timestampMs;
                 if (wentOn || (timestampMs == first.timestampMs && firstDigest.getAsLong() == first.digest)) {
                     return false;
                 }

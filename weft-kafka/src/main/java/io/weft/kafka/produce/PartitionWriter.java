@@ -1,11 +1,11 @@
 package io.weft.kafka.produce;
 
-import org.apache.kafka.common.KafkaException;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.LruMap;
 import io.weft.protocol.publish.OpenPublisher;
 import java.util.List;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;

@@ -1,23 +1,28 @@
 package io.weft.kafka.produce;
 
-import java.util.Objects;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.KafkaJs;
 import io.weft.kafka.common.Listeners;
+import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -33,11 +38,15 @@ import org.apache.kafka.common.protocol.Errors;
  * whatever {@code acks} says.
  */
 public final class Producer {
+    /** Beyond this many, a refusal is not remembered. */
+    private static final int MAX_REFUSED = 4096;
 
     private final Context context;
     private final PartitionWriters writers;
     private final Origin origin;
     private final Map<Key, Sequence> sequences = new HashMap<>();
+    /** Hashes of the partitions whose last batch was sent back for a retry before it reached its sequence. */
+    private final Set<Integer> refused = new HashSet<>();
 
     /**
      * What the connections of one loop share.
@@ -52,7 +61,8 @@ public final class Producer {
             TopicTable topics,
             Unpacker unpacker,
             Budget unanswered,
-            OpenQueues open) {}
+            OpenQueues open,
+            Supplier<SharedSettings> shared) {}
 
     private record Key(long producerId, String topic, int partition, boolean renumbered) {}
 
@@ -100,20 +110,37 @@ public final class Producer {
                     Append append = new Append(
                             origin, topic.name(), context.topics().partitions(topic.name()), data, answer, onAnswered);
                     append.follows = origin.follows(request.acks());
- append.isAwaited = request.acks() != 0;
- append.sender = Objects.hash(caller.host(), caller.clientId());
+                    append.isAwaited = request.acks() != 0;
+                    append.sender = Objects.hash(caller.host(), caller.clientId());
                     context.topics().checkSize(topic.name(), append.batch.sizeInBytes());
                     Consumer<Append> queue =
                             append.batch.hasProducerId() ? sequence(caller, append)::add : writer(caller, append);
+                    append.followsRefusal =
+                            !refused.isEmpty() && refused.remove(Objects.hash(topic.name(), data.index()));
                     left.incrementAndGet();
                     queue.accept(append);
                 } catch (KafkaException e) {
+                    if (e instanceof RetriableException) {
+                        noteRefused(topic.name(), data.index());
+                    }
                     answer.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
                 }
             }
         }
         onAnswered.run();
         return answered;
+    }
+
+    /** A request has failed as a whole. */
+    public void onRefused(ProduceRequestData request) {
+        request.topicData()
+                .forEach(topic -> topic.partitionData().forEach(data -> noteRefused(topic.name(), data.index())));
+    }
+
+    private void noteRefused(String topic, int partition) {
+        if (refused.size() < MAX_REFUSED) {
+            refused.add(Objects.hash(topic, partition));
+        }
     }
 
     /** A response to any request is about to be sent. */

@@ -54,7 +54,8 @@ class Sequence extends AppendQueue {
     private int stamp;
     private long opens;
     private boolean closed;
-    /** How many more gaps are put down to a failure here. A client told of a gap may renumber what it has in flight. */
+    /** How many more gaps are put down to a failure here. A client told of a gap may renumber what it has in flight, and
+     * librdkafka ends if it was told that the missing batch may have been written. */
     private int excusedGaps;
 
     Sequence(Producer.Context context, String name, Software software) {
@@ -66,6 +67,7 @@ class Sequence extends AppendQueue {
     @Override
     void add(Append append) {
         append.opensBefore = opens;
+        excusedGaps = append.followsRefusal ? KEPT_OUTCOMES : excusedGaps;
         super.add(append);
     }
 

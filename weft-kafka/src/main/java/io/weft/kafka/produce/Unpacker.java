@@ -59,7 +59,7 @@ public final class Unpacker {
     }
 
     /** Returns the batch, or throws one of Kafka's exceptions. */
-    MessageBatch unpack(Append append, Publisher publisher) {
+    MessageBatch unpack(Append append, Publisher publisher, long maxBytes) {
         if (append.count() > Batches.MAX_MESSAGES) {
             throw tooLarge();
         }
@@ -72,6 +72,10 @@ public final class Unpacker {
             }
             if (records.hasRemaining()) {
                 throw new InvalidRecordException("the batch has more records than it says");
+            } else if (batch.bytes() > maxBytes) {
+                // A broker's refusal would also cost the batches behind it, which may be other producers'.
+                throw Errors.MESSAGE_TOO_LARGE.exception(
+                        "the batch expands to " + batch.bytes() + " bytes, and batch.max.bytes is " + maxBytes);
             }
             return batch;
         } catch (RuntimeException e) {

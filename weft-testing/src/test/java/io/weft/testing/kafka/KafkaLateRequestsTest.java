@@ -66,6 +66,24 @@ class KafkaLateRequestsTest extends OnThreeListeners {
     }
 
     @Test
+    void norDoesItWriteWhatWaitedToBeAccepted() throws Exception {
+        String topic = cluster.create("backlog", 1).get(0).topic();
+        int first = leader(topic);
+        cluster.nodes.node(first).pause();
+        try (Line waiting = line(first)) {
+            try {
+                appendAt(leader(first % 3 + 1, 2, topic), topic, "v2");
+            } finally {
+                cluster.nodes.node(first).resume();
+            }
+            cluster.nodes.awaitReady();
+            assertThat(leader(first, 3, topic)).isEqualTo(first);
+
+            assertThat(waiting.append(topic, plain("v1"))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        }
+    }
+
+    @Test
     void onlyAFailedListenersPartitionsMove() throws Exception {
         cluster.create("spread", 12);
         List<Integer> before = leaders(3);

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.cli.local.Layout;
+import io.weft.client.GroupInfo.Offset;
+import io.weft.protocol.front.Buckets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -20,6 +24,8 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
@@ -30,6 +36,8 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients are told when the listener cannot serve them. */
 class KafkaOutageTest extends OnThreeListeners {
@@ -101,6 +109,49 @@ class KafkaOutageTest extends OnThreeListeners {
         }
     }
 
+    /** librdkafka ends if it hears of a gap right after a batch that may have been written. */
+    @Test
+    void theBatchBehindOneThatTimedOutUnseenIsNotCalledOutOfOrder(@TempDir Path folder) throws Exception {
+        Layout apart = new Layout();
+        IntStream.of(1, 2).forEach(node -> apart.set(node, "roles", "root,broker"));
+        try (KafkaCluster split = new KafkaCluster(folder, 3, apart);
+                Line line = new Line(split.port(1))) {
+            long id = newProducer(line);
+            split.nodes.node(3).kill();
+            assertThat(line.append("unseen", batch(id, 0, 0))).isEqualTo(Errors.REQUEST_TIMED_OUT);
+            split.nodes.up();
+            split.create("unseen", 1);
+
+            assertThat(line.append("unseen", batch(id, 0, 2))).isEqualTo(Errors.REQUEST_TIMED_OUT);
+            appendSurely(line, "unseen", batch(id, 0, 0));
+            appendSurely(line, "unseen", batch(id, 0, 2));
+        }
+    }
+
+    @Test
+    void aMemberWhoseGroupHasNoRoomIsToldToTryLater() throws Exception {
+        Iterator<String> neighbours = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "full-" + i)
+                .filter(name -> Buckets.ofName(name) == 7)
+                .iterator();
+        for (int i = 0; i < 3; i++) {
+            cluster.weft
+                    .groups()
+                    .commitOffsets(neighbours.next(), 1, Map.of("filler", new Offset(0, "x".repeat(330_000))));
+        }
+        JoinGroupRequestData request = new JoinGroupRequestData()
+                .setGroupId(neighbours.next())
+                .setSessionTimeoutMs(10_000)
+                .setProtocolType("test");
+        request.protocols().add(new JoinGroupRequestProtocol().setName("only"));
+
+        try (Line line = line(coordinator(coordinator(1, 0, request.groupId()), 0, request.groupId()))) {
+            assertThat(Errors.forCode(
+                            line.call(request, 7, JoinGroupResponseData.class).errorCode()))
+                    .isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+        }
+    }
+
     @Test
     void theNewGroupProtocolIsRefusedWithItsRemedy() throws Exception {
         try (KafkaConsumer<String, String> consumer = cluster.consumer("group.id=new", "group.protocol=consumer");
@@ -119,13 +170,12 @@ class KafkaOutageTest extends OnThreeListeners {
         }
     }
 
-    @Test
-    void librdkafkaIsRefusedTransactionsWithAnErrorThatItDoesNotRetry() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"librdkafka", "built-on-it"})
+    void librdkafkaIsRefusedTransactionsWithAnErrorThatItDoesNotRetry(String software) throws Exception {
         try (Line line = line(1)) {
             line.call(
-                    new ApiVersionsRequestData()
-                            .setClientSoftwareName("librdkafka")
-                            .setClientSoftwareVersion("2"),
+                    new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("2"),
                     3,
                     ApiVersionsResponseData.class);
 

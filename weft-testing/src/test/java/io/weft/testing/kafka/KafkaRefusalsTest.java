@@ -125,7 +125,8 @@ class KafkaRefusalsTest extends OnThreeListeners {
             Thread.sleep(600);
             try (Line two = toLeader("shared")) {
                 for (long timeMs = 1_001; timeMs < 1_010; timeMs++) {
-                    assertThat((timeMs % 2 == 0 ? one : two).append("shared", plain("tick", timeMs))).isInstanceOf(Long.class);
+                    assertThat((timeMs % 2 == 0 ? one : two).append("shared", plain("tick", timeMs)))
+                            .isInstanceOf(Long.class);
                 }
             }
         }
