@@ -34,7 +34,7 @@ final class AdminCommand {
             @Option(names = "--id", description = "Its node id. Default: one above the highest.") @Nullable
                     Integer id) {
         UsageException.checked(() -> Addresses.parse(listen));
-        try (Weft weft = server.connect()) {
+        try (Weft weft = server.connectAsAdmin()) {
             Status.Report report = weft.admin().status().join();
             if (report.rootLeader() == 0) {
                 throw new IllegalStateException(

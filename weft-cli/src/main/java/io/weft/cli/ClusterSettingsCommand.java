@@ -41,7 +41,7 @@ final class ClusterSettingsCommand implements Callable<Integer> {
             throw new UsageException(String.valueOf(e.getMessage()));
         }
         List<ClusterSetting> settings;
-        try (Weft weft = server.connect()) {
+        try (Weft weft = changes.isEmpty() ? server.connectAsAdmin() : server.connect()) {
             settings =
                     (changes.isEmpty() ? weft.admin().settings() : weft.admin().changeSettings(changes)).join();
         }

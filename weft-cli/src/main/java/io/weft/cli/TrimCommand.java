@@ -50,7 +50,7 @@ final class TrimCommand implements Runnable {
     @Override
     public void run() {
         UsageException.require(position >= 0, "a position is 0 or more");
-        try (Weft weft = server.connect()) {
+        try (Weft weft = dryRun ? server.connectAsAdmin() : server.connect()) {
             Status.Report status = weft.admin().status().join();
             if (dryRun) {
                 if (status.rootLeader() == 0 || position > status.end()) {

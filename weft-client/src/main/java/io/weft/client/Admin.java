@@ -1,5 +1,6 @@
 package io.weft.client;
 
+import io.weft.protocol.admin.AccessMessages.ListUsers;
 import io.weft.client.context.Call;
 import io.weft.client.context.Change;
 import io.weft.client.context.ClientContext;
@@ -75,6 +76,11 @@ public final class Admin {
     /** The state of the cluster. A cluster that has no leader answers too, and says what it waits for. */
     public CompletableFuture<Status.Report> status() {
         return ask(new Status(), STATUS_TIMEOUT_NS);
+    }
+
+    /** For Weft's own commands: fails as {@code DENIED} without the admin right, and changes nothing. */
+    public CompletableFuture<Done> checkRight() {
+        return ask(new ListUsers(-1), TIMEOUT_NS).thenApply(users -> new Done());
     }
 
     /** The settings that belong to the whole cluster, such as its retention. */

@@ -89,6 +89,18 @@ public final class ServerOptions {
         return new Caller(credentials(), Caller.parseHistory(history));
     }
 
+    /** For an admin's command whose own requests any user may make. */
+    public Weft connectAsAdmin() {
+        Weft weft = connect();
+        try {
+            weft.admin().checkRight().join();
+            return weft;
+        } catch (RuntimeException e) {
+            weft.close();
+            throw e;
+        }
+    }
+
     public Weft connect() {
         return builder().connect();
     }

@@ -177,6 +177,17 @@ class SecurityTest {
         assertThat(admin.run("read --topic payroll").expect(0).out()).isEqualTo("secret\n");
     }
 
+    /** A dry run would otherwise leave out the groups that the user may not see. */
+    @Test
+    void adminCommandsThatChangeNothingNeedTheRightToo() throws IOException {
+        Cli shop = Cli.at(cluster.servers()).with("WEFT_CA_FILE", ca).with("WEFT_TOKEN", ordersToken);
+        for (String command : List.of("admin settings", "admin trim 1 --dry-run", "admin add 127.0.0.1:1")) {
+            assertThat(shop.run(command).expect(1).err()).contains("admin right");
+            admin.run(command).expect(0);
+        }
+        assertThat(shop.run("status").expect(0).out()).contains("retention.time");
+    }
+
     @Test
     void aGroupThatNamesNoTopicsLagsOnlyByThoseThatItMayRead() throws IOException {
         try (Weft weft = builder()
