@@ -209,12 +209,13 @@ final class Leader {
 
     void tick() {
         ticks++;
+        int starvedTicks = context.stalls().allowedTicks();
         Members members = instance.members();
-        if (members.seats().stream().filter(v -> silentTicks(v) < LOST_TICKS).count() < members.majority()) {
+        if (members.seats().stream().filter(v -> silentTicks(v) < LOST_TICKS + starvedTicks).count() < members.majority()) {
             instance.stepDown(instance.term());
             return;
         }
-        quiet |= unconfirmed.size() - leastLagTicks >= OVERDUE_TICKS;
+        quiet |= unconfirmed.size() - leastLagTicks >= OVERDUE_TICKS + starvedTicks;
         if (quiet) {
             return;
         }

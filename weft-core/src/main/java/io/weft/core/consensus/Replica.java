@@ -50,6 +50,7 @@ final class Replica implements RaftInstance.Listener {
         this.owner = owner;
         this.term = image.term();
         this.instance = new RaftInstance(context, image, self, votedFor, this);
+        context.stalls().start();
         this.ticker = context.loop().every(context.tickNs(), this::tick);
     }
 
@@ -122,8 +123,10 @@ final class Replica implements RaftInstance.Listener {
 
     private void onLeaderHeard(Identity from) {
         silence.onHeard(from, true);
-        instance.setLoyalty(silence.allowedTicks() - 2);
-        ticksLeft = instance.isVoter() ? silence.allowedTicks() + 2 * rank(from) : LEARNER_PATIENCE_TICKS;
+        int starvedTicks = context.stalls().allowedTicks();
+        int allowedTicks = Math.max(silence.allowedTicks(), starvedTicks);
+        instance.setLoyalty(allowedTicks - 2);
+        ticksLeft = instance.isVoter() ? allowedTicks + 2 * rank(from) : LEARNER_PATIENCE_TICKS + starvedTicks;
         cancelEarlyStand();
     }
 
@@ -176,6 +179,8 @@ final class Replica implements RaftInstance.Listener {
     private void tick() {
         instance.tick();
         silence.tick();
+        context.stalls().tick();
+        context.links().setStarved(context.stalls().allowedTicks() * context.tickNs());
         if (leader != null) {
             leader.tick();
         } else if (--ticksLeft <= 0) {

@@ -25,6 +25,7 @@ final class VoterConnections {
     private final Map<Integer, Link> links = new HashMap<>();
     private final Map<Integer, Session> askers = new HashMap<>();
     private final Map<Integer, String> addresses = new HashMap<>();
+    private long starvedNs;
 
     VoterConnections(Loop loop, String address, long patienceNs, Consumer<Envelope> onEnvelope) {
         this.loop = loop;
@@ -64,6 +65,11 @@ final class VoterConnections {
         addresses.put(node, address);
     }
 
+    /** A follower takes a closed connection for a dead leader, so a node that is starved allows answers this much longer. */
+    void setStarved(long extraNs) {
+        starvedNs = extraNs;
+    }
+
     String address(Identity peer) {
         return addresses.getOrDefault(peer.node(), peer.address());
     }
@@ -78,7 +84,7 @@ final class VoterConnections {
     private Session asking(Identity peer) {
         long nowNs = loop.nowNs();
         Link link = links.get(peer.node());
-        if (link != null && link.unanswered && nowNs - link.askedNs > patienceNs) {
+        if (link != null && link.unanswered && nowNs - link.askedNs > patienceNs + starvedNs) {
             link.session.close();
         }
         if (link == null || !link.session.isOpen()) {

@@ -9,19 +9,41 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Voters that are late for want of processors, and the long election timeout that an operator then sets. */
 class StarvedVotersTest {
     /** No other voter would lead any better. */
     @Test
-    @ExpectedToFail("leaders-churn-when-starved")
     void theLeadSettlesWhenAllAreEquallyStarved() {
         SimCluster cluster = new SimCluster(1, 2).start();
         cluster.ids().forEach(id -> cluster.machine(id).starve(ofMillis(400 + 37 * id), ofMillis(800 + 37 * id)));
         cluster.world().run(ofSeconds(30));
 
         assertThat(newLeadersInAMinute(cluster)).isLessThanOrEqualTo(3);
+    }
+
+    /** These stalls are long enough for voters to fall behind the leader's log, and to start again from its image. */
+    @Test
+    void alsoWhenEachRunsForSecondsBetweenItsStalls() {
+        SimCluster cluster = new SimCluster(1, 2).start();
+        cluster.ids().forEach(id -> cluster.machine(id).starve(ofMillis(1000 + 130 * id), ofMillis(1600 + 130 * id)));
+        cluster.world().run(ofSeconds(30));
+
+        assertThat(newLeadersInAMinute(cluster)).isLessThanOrEqualTo(3);
+    }
+
+    @Test
+    void aFrozenLeaderIsReplacedAsSoonAsEverOnceThatHasEnded() {
+        SimCluster cluster = new SimCluster(1, 1).start();
+        cluster.ids().forEach(id -> cluster.machine(id).starve(ofMillis(400 + 37 * id), ofMillis(800 + 37 * id)));
+        cluster.world().run(ofSeconds(30));
+        cluster.ids().forEach(id -> cluster.machine(id).starve(ofSeconds(1), ofSeconds(1)));
+        cluster.world().run(ofSeconds(20));
+
+        int leader = cluster.status().rootLeader();
+        cluster.machine(leader).pause();
+        cluster.world().run(ofMillis(300));
+        assertThat(cluster.metric("weft.root.leader")).as("the frozen one, and the next").isEqualTo(2);
     }
 
     private static int newLeadersInAMinute(SimCluster cluster) {
