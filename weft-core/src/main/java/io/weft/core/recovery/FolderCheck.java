@@ -142,6 +142,7 @@ public final class FolderCheck {
                 return;
             }
         }
+        localCopies.probe().setMark(FolderMark.name(origin));
         onPassed.run();
     }
 }

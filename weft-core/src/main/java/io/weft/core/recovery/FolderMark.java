@@ -40,7 +40,7 @@ final class FolderMark {
         folder.syncFolder();
     }
 
-    private static String name(Origin origin) {
+    static String name(Origin origin) {
         return "origin.%016x.%016x.%08x".formatted(origin.backup(), origin.log(), origin.number());
     }
 }

@@ -1,5 +1,8 @@
 package io.weft.core.replica;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.io.FileNotFoundException;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import io.weft.protocol.wire.Done;
@@ -8,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells a disk that has failed from one that is full or has a bad file, by opening and syncing a file of its own. */
 public final class DiskProbe {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
     private static final String FILE = "write-test";
 
     /** With less free space, a new file or a write may be refused for that. */
@@ -17,6 +21,7 @@ public final class DiskProbe {
     private volatile boolean exists;
     private volatile boolean doubted;
     private volatile @Nullable String fault;
+    private volatile @Nullable String mark;
 
     DiskProbe(Disk folder) {
         this.folder = folder;
@@ -37,7 +42,35 @@ public final class DiskProbe {
             }
         }
         doubted = false;
+        keepMark();
         return new Done();
+    }
+
+    /** Names an empty file without which the next start would refuse the folder. */
+    public void setMark(String name) {
+        mark = name;
+    }
+
+    /** Makes that file again if somebody has deleted it. A failure is left for the next call, so that it stops no write. */
+    void keepMark() {
+        String name = mark;
+        try {
+            if (name != null && !exists(name)) {
+                folder.open(name).close();
+                folder.syncFolder();
+            }
+        } catch (IOException e) {
+            LOG.debug("Cannot make the file {} again: {}", name, e.toString());
+        }
+    }
+
+    private boolean exists(String name) throws IOException {
+        try {
+            folder.openUncached(name).close();
+            return true;
+        } catch (FileNotFoundException e) {
+            return false;
+        }
     }
 
     /** Why the disk counts as failed, or null. It never blocks, so it also tells of a disk that hangs. */

@@ -83,6 +83,7 @@ public final class LocalCopies {
 
     /** A file for a new copy, which is pinned and is not on the local copies yet. */
     public Copy create(long segment, Use use, boolean cached) throws IOException {
+        probe.keepMark();
         Free free = freeFiles.take(use, cached);
         Copy copy = new Copy(segment, free.name(), 0);
         copy.file = free.file();

@@ -1,0 +1,46 @@
+package io.weft.testing.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.core.host.Disk;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Somebody deletes files in the folder of a broker that runs, and with them the mark that says whose the folder is. */
+class DeletedFilesTest {
+    private final FilledCluster filled =
+            new FilledCluster(FilledCluster.withBrokers(2)).publish(60).settle();
+
+    @Test
+    void aFolderThatRepairHasFilledAgainIsAcceptedAtTheNextStart() throws IOException {
+        delete("");
+        filled.cluster.world().runUntil(
+                "a copy is back", Duration.ofMinutes(5), () -> !filled.files(4, ".segment").isEmpty());
+        restart();
+    }
+
+    @Test
+    void soIsOneThatLostOnlyItsMark() throws IOException {
+        delete("origin.");
+        filled.run(6);
+        restart();
+    }
+
+    private void delete(String prefix) throws IOException {
+        Disk folder = filled.disk(4).folder("data/segments");
+        assertThat(folder.list()).anyMatch(name -> name.startsWith("origin."));
+        for (String name : folder.list()) {
+            if (name.startsWith(prefix)) {
+                folder.delete(name);
+            }
+        }
+    }
+
+    private void restart() {
+        filled.cluster.machine(4).kill();
+        filled.cluster.start(4);
+        filled.settle().destroy(5);
+        filled.readAll();
+    }
+}
