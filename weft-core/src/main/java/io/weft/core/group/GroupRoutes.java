@@ -1,5 +1,7 @@
 package io.weft.core.group;
 
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import io.weft.core.cluster.AdminChanges;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
@@ -45,6 +47,13 @@ public final class GroupRoutes {
     private final FrontRoutes front;
     private @Nullable ShardRouter router;
 
+    /** For a node's own pages: whose rights a group that names no topics reads with. It needs the admin right. */
+    @Tag(0x4D7A19C4)
+    public record AskReadScope(String group) implements Request<ReadScope> {}
+
+    /** See {@link Principal#readScope}. */
+    public record ReadScope(long scope) {}
+
     private GroupRoutes(FrontRoutes front) {
         this.front = front;
     }
@@ -62,6 +71,7 @@ public final class GroupRoutes {
         routes.forward(CommitOffsets.class);
         routes.forward(ReadFence.class);
         front.onRequest(DescribeGroup.class, new RequestLimiter<>(DESCRIPTIONS_AT_ONCE, routes::describe));
+        front.onRequest(AskReadScope.class, new RequestLimiter<>(DESCRIPTIONS_AT_ONCE, routes::readScope));
         front.onRequest(ListGroups.class, new RequestLimiter<>(1, routes::list));
     }
 
@@ -143,6 +153,23 @@ public final class GroupRoutes {
                     mark.unmarked(commit.generation()),
                     commit.progress());
             ask(cluster, Right.GROUP, plain, reply, reply::send);
+        }
+    }
+
+    private void readScope(Cluster cluster, AskReadScope request, Reply<ReadScope> reply) {
+        if (!FrontRoutes.isAdmin(reply)) {
+            return;
+        }
+        if (cluster.view().upgraded()) {
+            ask(
+                    cluster,
+                    Right.WATCH,
+                    new Coordinator.DescribeReading(request.group()),
+                    reply,
+                    reading -> reply.send(new ReadScope(reading.readScope())));
+        } else {
+            // Until then every lag counts the whole log.
+            reply.send(new ReadScope(0));
         }
     }
 

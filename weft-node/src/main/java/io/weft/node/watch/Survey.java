@@ -1,5 +1,6 @@
 package io.weft.node.watch;
 
+import io.weft.core.group.GroupRoutes.AskReadScope;
 import io.weft.client.Lag;
 import io.weft.client.Weft;
 import io.weft.protocol.front.ListUnfitBrokers;
@@ -36,6 +37,7 @@ final class Survey {
     private static final long VITALS_NS = 500_000_000;
 
     private final Loop loop;
+    private final String ownAddress;
     private final Sessions sessions;
     private final Weft weft;
     private final CachedAnswer<Optional<Status.Report>> status;
@@ -64,6 +66,7 @@ final class Survey {
 
     Survey(Loop loop, String ownAddress) {
         this.loop = loop;
+        this.ownAddress = ownAddress;
         sessions = new Sessions(loop, new Routes());
         weft = Weft.inNode(List.of(loop), ownAddress);
         status = new CachedAnswer<>(() -> ask(ownAddress, new Status(), STATUS_NS), Optional.empty());
@@ -154,10 +157,7 @@ final class Survey {
             return CompletableFuture.completedFuture(described);
         }
         return gather(names.subList(from, end).stream()
-                        .map(name -> weft.groups()
-                                .describeAsync(name)
-                                .handle((group, deletedOrFailed) ->
-                                        Optional.ofNullable(group).map(WatchedGroup::of)))
+                        .map(this::describe)
                         .toList())
                 .thenCompose(more -> {
                     long bytes = described.stream()
@@ -169,6 +169,18 @@ final class Survey {
                     }
                     return describe(names, end, described);
                 });
+    }
+
+    private CompletableFuture<Optional<WatchedGroup>> describe(String name) {
+        return weft.groups()
+                .describeAsync(name)
+                .thenComposeAsync(
+                        group -> group.position().isEmpty() || !group.topics().isEmpty()
+                                ? CompletableFuture.completedFuture(Optional.of(WatchedGroup.of(group, 0)))
+                                : ask(ownAddress, new AskReadScope(name), STATUS_NS)
+                                        .thenApply(read -> read.map(known -> WatchedGroup.of(group, known.scope()))),
+                        loop)
+                .exceptionally(deletedOrFailed -> Optional.empty());
     }
 
     private <R> CompletableFuture<Optional<R>> ask(String address, Request<R> request, long timeoutNs) {

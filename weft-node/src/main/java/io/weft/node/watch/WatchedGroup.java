@@ -12,17 +12,21 @@ import java.util.stream.Stream;
  * What the page and the metrics keep of a group's description, which can take a MiB.
  *
  * @param bare has just enough to ask for its lag
+ * @param readScope whose topics its lag counts, if it names none. Otherwise it is 0
  */
-record WatchedGroup(GroupInfo bare, String mode, int members, List<String> topics) {
+record WatchedGroup(GroupInfo bare, String mode, int members, List<String> topics, long readScope) {
+    /** No pattern but {@code *} matches this. */
+    private static final String UNKNOWN_TOPICS = "…";
+
     private static final int SHOWN_TOPICS = 16;
     private static final int BYTES_PER_NAME = 48;
 
-    static WatchedGroup of(GroupInfo group) {
+    static WatchedGroup of(GroupInfo group, long readScope) {
         OptionalLong position =
                 group.lag().stream().map(lag -> group.end() - lag).findAny();
         GroupInfo bare =
                 new GroupInfo(group.name(), false, List.of(), 0, List.of(), position, group.end(), Map.of(), 0);
-        return new WatchedGroup(bare, group.mode(), group.members().size(), group.topicsRead());
+        return new WatchedGroup(bare, group.mode(), group.members().size(), group.topicsRead(), readScope);
     }
 
     String name() {
@@ -45,10 +49,13 @@ record WatchedGroup(GroupInfo bare, String mode, int members, List<String> topic
                 bare,
                 mode,
                 members,
-                Stream.concat(topics.stream().limit(SHOWN_TOPICS), others).toList());
+                Stream.concat(topics.stream().limit(SHOWN_TOPICS), others).toList(), readScope);
     }
 
     boolean showsLagTo(Principal watcher) {
+        if (readScope != 0 && readScope != watcher.readScope()) {
+            return watcher.maySeeLag(name(), List.of(UNKNOWN_TOPICS));
+        }
         return watcher.maySeeLag(
                 name(),
                 topics.stream()

@@ -1,5 +1,6 @@
 package io.weft.testing.process;
 
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,6 +76,19 @@ class WebTest {
             assertThat(ask(tls, "GET /health", "Accept: */*")).endsWith("\r\n\r\nok\n");
             assertThat(ask(tls, "POST /overview", bearer)).startsWith("HTTP/1.1 405");
             assertThat(ask(tls, "GET /../node-1.key", bearer)).startsWith("HTTP/1.1 404");
+
+            String insider = admin.run("tokens create insider --read secret --group shop*")
+                    .expect(0)
+                    .out()
+                    .strip();
+            admin.feed("1\n2\n", "publish --topic secret").expect(0);
+            admin.with("WEFT_TOKEN_FILE", Files.writeString(folder.resolve("insider.token"), insider))
+                    .run("read --group shop-all --count 1")
+                    .expect(0);
+            await(tls, "GET /metrics", "Authorization: Bearer " + insider, "weft_group_lag{group=\"shop-all\"} 1");
+            assertThat(await(tls, "GET /metrics", bearer, "shop-all"))
+                    .as("The lag of a group that names no topics counts those that its reader may read")
+                    .doesNotContain("weft_group_lag{group=\"shop-all\"}");
 
             Cli shop = Cli.at(cluster.servers())
                     .with("WEFT_CA_FILE", cluster.folder().resolve("ca.pem"))
