@@ -26,8 +26,19 @@ final class Delays {
     /** Older echoes say nothing about a server now. */
     private static final long FRESH_NS = 10 * PERIOD_NS;
 
+    /** How long a late echo shows that the servers are busy. */
+    private static final long BUSY_NS = 100 * PERIOD_NS;
+
+    /** So many quick echoes of the others show that they are not busy, or a third of that from each if they are fewer than three. */
+    private static final int WITNESS_ECHOES = 30;
+
     private final Loop loop;
     private final Map<String, Server> servers = new LinkedHashMap<>();
+
+    /** Outlasts a server's other samples. */
+    private final Map<String, Worst> worst = new LinkedHashMap<>();
+
+    private record Worst(long delayNs, long atNs) {}
 
     private enum State {
         IDLE,
@@ -75,7 +86,7 @@ final class Delays {
         server.probedNs = nowNs;
         int release = session.connection().peerRelease();
         if (server.state == State.ASKING || (server.state == State.CONNECTING && release == 0)) {
-            server.add(nowNs - server.sentNs);
+            add(address, server);
             return;
         }
         server.sentNs = nowNs;
@@ -87,7 +98,7 @@ final class Delays {
                     TIMEOUT_NS,
                     done -> {
                         server.state = State.IDLE;
-                        server.add(loop.nowNs() - server.sentNs);
+                        add(address, server);
                     },
                     failure -> {
                         server.state = State.CONNECTING;
@@ -96,6 +107,13 @@ final class Delays {
                         }
                     });
         }
+    }
+
+    private void add(String address, Server server) {
+        Worst sample = new Worst(loop.nowNs() - server.sentNs, loop.nowNs());
+        server.add(sample.delayNs);
+        worst.values().removeIf(old -> sample.atNs - old.atNs > BUSY_NS);
+        worst.merge(address, sample, (old, latest) -> 2 * latest.delayNs > old.delayNs ? latest : old);
     }
 
     boolean isAwaited(String address) {
@@ -113,14 +131,30 @@ final class Delays {
         return lateEchoes(address) > SAMPLES / 2;
     }
 
-    /** A stricter verdict, which never falls while several servers are busy: no recent echo of any other was nearly as late. */
+    /**
+     * A stricter verdict, for when several servers may be busy out of step: no recent echo of any other was nearly as late, though
+     * they have sent many, and nor have two others been lately.
+     */
     boolean isAloneSlow(String address) {
         Server judged = servers.get(address);
-        LongSummaryStatistics others = servers.values().stream()
-                .filter(server -> server != judged)
-                .flatMapToLong(server -> Arrays.stream(server.samplesNs, 0, Math.min(SAMPLES, server.count)))
-                .summaryStatistics();
-        return judged != null && others.getCount() >= SAMPLES && judged.lateEchoes(2 * others.getMax()) > SAMPLES / 2;
+        List<Server> others =
+                servers.values().stream().filter(server -> server != judged).toList();
+        int echoes = others.stream().mapToInt(server -> server.count).sum();
+        if (judged == null || others.isEmpty() || echoes < Math.min(WITNESS_ECHOES, WITNESS_ECHOES / 3 * others.size())) {
+            return false;
+        }
+        long recentNs = others.stream()
+                .flatMapToLong(server -> Arrays.stream(server.samplesNs))
+                .max()
+                .orElse(0);
+        long busyNs = worst.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(address))
+                .map(entry -> entry.getValue().delayNs)
+                .sorted(Comparator.reverseOrder())
+                .skip(1)
+                .findFirst()
+                .orElse(0L);
+        return judged.lateEchoes(2 * Math.max(recentNs, busyNs)) > SAMPLES / 2;
     }
 
     /** How many of its last echoes were late. */

@@ -25,6 +25,9 @@ final class SlowRelays {
     private static final long FIRST_REST_NS = 1_000_000_000L;
     private static final long LONGEST_REST_NS = 60_000_000_000L;
 
+    /** With how many other servers a subscriber compares its own at each probe, while that may be slow. */
+    private static final int WITNESSES = 3;
+
     private final Loop loop;
 
     /** Connections for echoes alone. Behind a stripe of its own, any relay at work would seem slow. */
@@ -86,8 +89,10 @@ final class SlowRelays {
         loop.schedule(Backoff.jitterNs(periodNs, loop.random()), this::probe);
         suspects.addAll(awaited);
         if (surveys || suspects.stream().anyMatch(delays::mayBeSlow)) {
-            turn += suspects.contains(ring.get(Math.floorMod(turn, ring.size()))) ? 1 : 0;
-            suspects.add(ring.get(Math.floorMod(turn++, ring.size())));
+            for (int left = surveys ? 1 : WITNESSES; left > 0; left--) {
+                turn += suspects.contains(ring.get(Math.floorMod(turn, ring.size()))) ? 1 : 0;
+                suspects.add(ring.get(Math.floorMod(turn++, ring.size())));
+            }
         }
         if (!surveys) {
             awaited.clear();

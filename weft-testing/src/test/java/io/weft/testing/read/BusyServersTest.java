@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A subscriber that moves makes another server read its topic afresh, which helps nobody when all are equally busy. */
 class BusyServersTest {
@@ -27,7 +26,6 @@ class BusyServersTest {
     }
 
     @Test
-    @ExpectedToFail("tests-asking-less")
     void noSubscriberMovesWhenTheServersStopOftenAndOutOfStep() {
         int[][] shapes = {{20, 25, 3}, {80, 100, 13}, {20, 50, 3}, {40, 50, 3}, {40, 200, 11}};
         // Whether one run has a move is a matter of chance.
