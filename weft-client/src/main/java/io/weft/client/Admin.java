@@ -1,9 +1,9 @@
 package io.weft.client;
 
-import io.weft.protocol.admin.AccessMessages.ListUsers;
 import io.weft.client.context.Call;
 import io.weft.client.context.Change;
 import io.weft.client.context.ClientContext;
+import io.weft.protocol.admin.AccessMessages.ListUsers;
 import io.weft.protocol.admin.AdminChange;
 import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;

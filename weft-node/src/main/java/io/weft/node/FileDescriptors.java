@@ -45,11 +45,13 @@ final class FileDescriptors {
     private void count() {
         long most = most();
         long open;
+        int nodeSockets = limit.nodes().sockets();
         try {
             open = SYSTEM.getOpenFileDescriptorCount();
         } catch (InternalError e) {
             open = most; // Counting takes a descriptor too.
         }
+        limit.nodes().setDescriptors(most - (open - nodeSockets));
         long spare = most - (open - limit.sockets()) - RESERVE - most / RESERVED_PART;
         limit.setDescriptors(Math.max(LEAST_CLIENTS, spare));
         loop.schedule(Math.max(PERIOD_NS, open * PERIOD_EACH_NS), this::count);

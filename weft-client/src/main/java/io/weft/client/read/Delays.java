@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 
 /**
@@ -140,7 +139,9 @@ final class Delays {
         List<Server> others =
                 servers.values().stream().filter(server -> server != judged).toList();
         int echoes = others.stream().mapToInt(server -> server.count).sum();
-        if (judged == null || others.isEmpty() || echoes < Math.min(WITNESS_ECHOES, WITNESS_ECHOES / 3 * others.size())) {
+        if (judged == null
+                || others.isEmpty()
+                || echoes < Math.min(WITNESS_ECHOES, WITNESS_ECHOES / 3 * others.size())) {
             return false;
         }
         long recentNs = others.stream()

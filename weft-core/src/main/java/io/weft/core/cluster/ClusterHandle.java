@@ -25,6 +25,7 @@ final class ClusterHandle implements Cluster {
     private final AtomicBoolean updateQueued = new AtomicBoolean();
     private final List<Runnable> listeners = new ArrayList<>();
     private Knowledge known;
+    private @Nullable ClusterHandle shared;
 
     ClusterHandle(Loop loop, Supplier<Knowledge> latest, Runnable doubt) {
         this.loop = loop;
@@ -55,6 +56,11 @@ final class ClusterHandle implements Cluster {
 
     Leader leader() {
         return known.leader();
+    }
+
+    /** In a large cluster its requests to the root go through another loop, so that the leader has one connection for all of a node's. */
+    void shareConnectionOf(ClusterHandle other) {
+        shared = other;
     }
 
     RootCaller root() {
@@ -102,6 +108,14 @@ final class ClusterHandle implements Cluster {
 
     @Override
     public <R> void askRoot(Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
-        root.ask(request, RootCaller.PATIENCE_NS, onReply, onFailure);
+        ClusterHandle via = shared;
+        if (via == null || !Tree.mayBeLarge(view())) {
+            root.ask(request, RootCaller.PATIENCE_NS, onReply, onFailure);
+            return;
+        }
+        via.loop.execute(() -> via.askRoot(
+                request,
+                reply -> loop.execute(() -> onReply.accept(reply)),
+                failure -> loop.execute(() -> onFailure.accept(failure))));
     }
 }

@@ -51,7 +51,7 @@ public final class Front implements FrontRoutes {
     public Front(Host host, NodeAgent agent) {
         this.host = host;
         routes.limitRequests(MAX_REQUEST_BYTES, host.memory().share(MemoryUse.REQUESTS));
-        this.cluster = agent.handle(agent.controlLoop());
+        this.cluster = agent.control();
         this.status = new StatusService(host.settings(), cluster);
         routes.onRequest(Status.class, (request, reply) -> status.answer(reply));
         routes.onRequest(

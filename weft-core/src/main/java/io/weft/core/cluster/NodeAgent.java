@@ -44,6 +44,7 @@ public final class NodeAgent implements Agent {
     private final ViewServer server;
     private final Joiner joiner;
     private final ClusterHandle own;
+    private final ClusterHandle control;
     private final Watcher watcher;
     private final HealthRelay health;
     private final List<ClusterHandle> handles = new ArrayList<>();
@@ -75,6 +76,7 @@ public final class NodeAgent implements Agent {
         this.own = new ClusterHandle(loop, () -> knowledge, this::doubtLeader);
         this.watcher = new Watcher(own, timeoutNs, finder::onPong);
         this.health = new HealthRelay(own, follower, new StatusService(settings, own), routes);
+        this.control = handle(controlLoop);
     }
 
     public void start() {
@@ -117,7 +119,9 @@ public final class NodeAgent implements Agent {
         if (knowledge.self().incarnation() == 0) {
             throw new IllegalStateException("the node has not joined yet");
         }
-        return handle(on);
+        ClusterHandle handle = handle(on);
+        handle.shareConnectionOf(control);
+        return handle;
     }
 
     /** Any thread may ask. The answer comes on the agent's loop, within about two seconds. */
@@ -173,12 +177,12 @@ public final class NodeAgent implements Agent {
         });
     }
 
-    /** The loop for control work that clients cause, and for starting roles. */
-    Loop controlLoop() {
-        return controlLoop;
+    /** On the loop for control work that clients cause, and for starting roles. */
+    ClusterHandle control() {
+        return control;
     }
 
-    ClusterHandle handle(Loop on) {
+    private ClusterHandle handle(Loop on) {
         ClusterHandle handle = new ClusterHandle(on, () -> knowledge, () -> loop.execute(this::doubtLeader));
         loop.execute(() -> {
             handles.add(handle);
@@ -305,6 +309,10 @@ public final class NodeAgent implements Agent {
             handles.forEach(ClusterHandle::queueUpdate);
             own.update();
             follower.connect();
+        }
+        if (before.self().incarnation() == 0 && joiner.self().incarnation() != 0 && Tree.mayBeLarge(views.view())) {
+            // The roles are about to open theirs.
+            own.root().disconnectIfIdle();
         }
         if (knowledge.self().incarnation() != 0) {
             waitingForJoin.forEach(controlLoop::execute);

@@ -59,6 +59,13 @@ final class RootCaller {
         List.copyOf(calls).forEach(Call::attempt);
     }
 
+    /** For a loop that does not expect to ask again. */
+    void disconnectIfIdle() {
+        if (calls.isEmpty()) {
+            disconnect();
+        }
+    }
+
     private void disconnect() {
         if (session != null) {
             session.close();
@@ -72,11 +79,7 @@ final class RootCaller {
         }
         long idleNs = loop.nowNs() < frequentUntilNs ? IDLE_NS : IDLE_AFTER_ONE_NS;
         frequentUntilNs = loop.nowNs() + IDLE_NS;
-        idleTimer = loop.schedule(idleNs, () -> {
-            if (calls.isEmpty()) {
-                disconnect();
-            }
-        });
+        idleTimer = loop.schedule(idleNs, this::disconnectIfIdle);
     }
 
     private final class Call<R> {

@@ -211,7 +211,10 @@ final class Leader {
         ticks++;
         int starvedTicks = context.stalls().allowedTicks();
         Members members = instance.members();
-        if (members.seats().stream().filter(v -> silentTicks(v) < LOST_TICKS + starvedTicks).count() < members.majority()) {
+        if (members.seats().stream()
+                        .filter(v -> silentTicks(v) < LOST_TICKS + starvedTicks)
+                        .count()
+                < members.majority()) {
             instance.stepDown(instance.term());
             return;
         }

@@ -8,7 +8,13 @@ import io.weft.protocol.net.Loop;
  * @param tickNs a tenth of the election timeout. Timeouts count ticks, so a loop that stalls does not blame its peers
  */
 record RaftContext(
-        Loop loop, LogStore store, VoterConnections links, Applier applier, long tickNs, int snapshotEntries, OwnStalls stalls) {
+        Loop loop,
+        LogStore store,
+        VoterConnections links,
+        Applier applier,
+        long tickNs,
+        int snapshotEntries,
+        OwnStalls stalls) {
     static final int TIMEOUT_TICKS = 10;
 
     RaftContext(Loop loop, LogStore store, VoterConnections links, Applier applier, long tickNs, int snapshotEntries) {

@@ -1,7 +1,5 @@
 package io.weft.core.group;
 
-import io.weft.protocol.wire.Request;
-import io.weft.protocol.wire.Tag;
 import io.weft.core.cluster.AdminChanges;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
@@ -35,6 +33,8 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.MalformedException;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,13 @@
 package io.weft.core.replica;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.io.FileNotFoundException;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import io.weft.protocol.wire.Done;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Tells a disk that has failed from one that is full or has a bad file, by opening and syncing a file of its own. */
 public final class DiskProbe {

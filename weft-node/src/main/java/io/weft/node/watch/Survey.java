@@ -1,8 +1,8 @@
 package io.weft.node.watch;
 
-import io.weft.core.group.GroupRoutes.AskReadScope;
 import io.weft.client.Lag;
 import io.weft.client.Weft;
+import io.weft.core.group.GroupRoutes.AskReadScope;
 import io.weft.protocol.front.ListUnfitBrokers;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Endpoint;
@@ -156,9 +156,7 @@ final class Survey {
         if (from == end) {
             return CompletableFuture.completedFuture(described);
         }
-        return gather(names.subList(from, end).stream()
-                        .map(this::describe)
-                        .toList())
+        return gather(names.subList(from, end).stream().map(this::describe).toList())
                 .thenCompose(more -> {
                     long bytes = described.stream()
                             .mapToLong(WatchedGroup::topicBytes)

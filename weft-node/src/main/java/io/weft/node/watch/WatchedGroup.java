@@ -49,7 +49,8 @@ record WatchedGroup(GroupInfo bare, String mode, int members, List<String> topic
                 bare,
                 mode,
                 members,
-                Stream.concat(topics.stream().limit(SHOWN_TOPICS), others).toList(), readScope);
+                Stream.concat(topics.stream().limit(SHOWN_TOPICS), others).toList(),
+                readScope);
     }
 
     boolean showsLagTo(Principal watcher) {

@@ -47,6 +47,7 @@ final class SimConnection implements Connection {
     /** When the last packet is sent again, if it was lost. A packet that follows it reveals the loss much sooner. */
     private long retransmitNs;
 
+    private Runnable onShut = () -> {};
     private boolean full;
     private boolean pumping;
     private boolean reading = true;
@@ -87,6 +88,15 @@ final class SimConnection implements Connection {
         if (lane == null) {
             shut(new Failure(Failure.Code.UNAVAILABLE, machine + " does not serve " + service + " now"));
             return;
+        }
+        if (peer().machine != machine) {
+            Runnable end = () -> lane.loop().execute(() -> fail(RESET));
+            Failure noRoom = host.nodeLimit().admit(service, end, world.nowNs());
+            if (noRoom != null) {
+                shut(noRoom);
+                return;
+            }
+            onShut = () -> host.nodeLimit().onClosed(service, end);
         }
         Session session = new Session(lane.loop(), lane.routes(), accepted -> attach((SimLoop) lane.loop(), accepted));
         History own = host.historyGate().admit(session, lane.loop(), expected);
@@ -324,6 +334,7 @@ final class SimConnection implements Connection {
             return;
         }
         closed = true;
+        onShut.run();
         incoming.clear();
         if (loop != null) {
             loop.host().connections().remove(this);

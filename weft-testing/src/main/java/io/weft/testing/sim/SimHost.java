@@ -10,6 +10,7 @@ import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.NodeConnectionLimit;
 import io.weft.protocol.net.Service;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -33,6 +34,7 @@ public final class SimHost implements Host {
     private final HistoryGate historyGate = new HistoryGate();
     private final BackgroundBudget background = new BackgroundBudget();
     private final MemoryBudget memory = MemoryBudget.unlimited();
+    private final NodeConnectionLimit nodeLimit = new NodeConnectionLimit();
     private boolean alive = true;
     private boolean paused;
     private @Nullable String haltReason;
@@ -137,6 +139,12 @@ public final class SimHost implements Host {
 
     long monotonicOriginNs() {
         return monotonicOriginNs;
+    }
+
+    /** Only connections count as descriptors here. */
+    NodeConnectionLimit nodeLimit() {
+        nodeLimit.setDescriptors(fileDescriptors() - (connections.size() - nodeLimit.sockets()));
+        return nodeLimit;
     }
 
     Set<SimConnection> connections() {

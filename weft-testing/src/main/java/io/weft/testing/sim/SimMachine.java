@@ -121,7 +121,7 @@ public final class SimMachine {
         memoryLimits.put(use, bytes);
     }
 
-    /** Sets the limit that a process reads at its start. Nothing enforces it. */
+    /** Sets the limit that a process reads at its start. Only its own limit on other nodes' connections heeds it. */
     public void limitFileDescriptors(long limit) {
         fileDescriptors = limit;
     }

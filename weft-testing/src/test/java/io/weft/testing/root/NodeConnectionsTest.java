@@ -3,17 +3,16 @@ package io.weft.testing.root;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Publisher;
 import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each connection between nodes takes a file descriptor at both ends, and a node has only so many. */
 class NodeConnectionsTest {
     @Test
-    @ExpectedToFail("large-cluster-does-not-form")
     void noNodesConnectionsGrowWithTheClusterWhileItForms() {
         int few = mostConnections(40);
         assertThat(mostConnections(160))
@@ -21,15 +20,34 @@ class NodeConnectionsTest {
                 .isLessThan(2 * few);
     }
 
+    /** A node joins on one connection, and all its other loops share a second. */
+    @Test
+    void theLeaderHasAtMostTwoForEachNode() {
+        assertThat(mostConnections(320)).isLessThan(2 * 320 + 100);
+    }
+
+    @Test
+    void aClusterFormsWithMoreNodesThanItsLeaderHasDescriptors() {
+        assertThat(mostConnections(400, 384)).isLessThan(384);
+    }
+
     private static int mostConnections(int nodes) {
+        return mostConnections(nodes, Long.MAX_VALUE);
+    }
+
+    private static int mostConnections(int nodes, long descriptors) {
         SimCluster cluster = new SimCluster(1, 2);
         while (cluster.ids().size() < nodes) {
             cluster.addNode("broker");
         }
+        cluster.machines().forEach(machine -> machine.limitFileDescriptors(descriptors));
         int[] most = {0};
         watch(cluster, most);
         cluster.start().world().run(ofMillis(1_000));
-        return most[0];
+        int whileForming = most[0];
+        Publisher publisher = cluster.await(cluster.client("app").publisher().openAsync());
+        assertThat(cluster.await(publisher.publish("t", new byte[1]))).isZero();
+        return whileForming;
     }
 
     private static void watch(SimCluster cluster, int[] most) {

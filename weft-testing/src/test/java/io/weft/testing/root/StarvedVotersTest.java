@@ -43,7 +43,9 @@ class StarvedVotersTest {
         int leader = cluster.status().rootLeader();
         cluster.machine(leader).pause();
         cluster.world().run(ofMillis(300));
-        assertThat(cluster.metric("weft.root.leader")).as("the frozen one, and the next").isEqualTo(2);
+        assertThat(cluster.metric("weft.root.leader"))
+                .as("the frozen one, and the next")
+                .isEqualTo(2);
     }
 
     private static int newLeadersInAMinute(SimCluster cluster) {

@@ -15,8 +15,12 @@ class DeletedFilesTest {
     @Test
     void aFolderThatRepairHasFilledAgainIsAcceptedAtTheNextStart() throws IOException {
         delete("");
-        filled.cluster.world().runUntil(
-                "a copy is back", Duration.ofMinutes(5), () -> !filled.files(4, ".segment").isEmpty());
+        filled.cluster
+                .world()
+                .runUntil(
+                        "a copy is back",
+                        Duration.ofMinutes(5),
+                        () -> !filled.files(4, ".segment").isEmpty());
         restart();
     }
 

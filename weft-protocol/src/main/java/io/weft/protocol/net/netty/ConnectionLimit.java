@@ -2,6 +2,7 @@ package io.weft.protocol.net.netty;
 
 import io.netty.channel.Channel;
 import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.net.NodeConnectionLimit;
 import io.weft.protocol.wire.Failure;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ public final class ConnectionLimit {
     private static final int TLS_BYTES = 48 << 10;
     private static final long WARNING_PAUSE_NS = 60_000_000_000L;
 
+    private final NodeConnectionLimit nodes = new NodeConnectionLimit();
     private final int maxClients;
     private final MemoryShare memory;
     private final int bytesEach;
@@ -30,6 +32,11 @@ public final class ConnectionLimit {
         this.maxClients = maxClients;
         this.memory = memory;
         this.bytesEach = tls ? TLS_BYTES : PLAIN_BYTES;
+    }
+
+    /** The limit on other nodes, which share the descriptors. */
+    public NodeConnectionLimit nodes() {
+        return nodes;
     }
 
     public int clients() {

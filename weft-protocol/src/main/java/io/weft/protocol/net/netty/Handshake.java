@@ -12,7 +12,9 @@ import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.NodeConnectionLimit;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.util.function.Consumer;
@@ -199,7 +201,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
         }
         boolean client = principal != Principal.TRUSTED
                 || greeting.service().isOpenToClients() && greeting.clusterId().isEmpty();
-        Failure refusal = client ? listener.options().clients().admit(channel) : null;
+        Failure refusal = client ? listener.options().clients().admit(channel) : admitNode(greeting.service());
         if (refusal != null) {
             turnAway(refusal.code(), refusal.message());
             return;
@@ -210,6 +212,17 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
         channel.deregister()
                 .addListener(left ->
                         loop.execute(() -> target.loop().execute(() -> arrive(target, principal, client))));
+    }
+
+    private @Nullable Failure admitNode(Service service) {
+        NodeConnectionLimit nodes = listener.options().clients().nodes();
+        Runnable end =
+                () -> refuse(new Failure(Failure.Code.UNAVAILABLE, "other nodes wait for their turn: try again"));
+        Failure refusal = nodes.admit(service, end, loop.nowNs());
+        if (refusal == null) {
+            whenGone(() -> nodes.onClosed(service, end));
+        }
+        return refusal;
     }
 
     private void arrive(Listener.Lane target, Principal principal, boolean client) {
