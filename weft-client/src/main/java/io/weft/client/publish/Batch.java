@@ -42,6 +42,9 @@ final class Batch {
     interface Carrier {
         BrokerHealth health();
 
+        /** Whether its broker is still receiving what was sent. */
+        boolean isUploading(long nowNs);
+
         /** Frees its part of the window. */
         void discount(Batch batch);
 

@@ -22,13 +22,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It owns the connection, the list of batches that await an answer on it, and the publishers that wait for room in its
  * window. It carries batches only while the broker is heard from. A broker answers every ping however busy its disks and
- * shards are, so a long wait for outcomes is not silence. After silence, the batches go back to their publishers and the
+ * shards are, and while a frame is arriving, so a long wait for outcomes is not silence. After silence, the batches go back to their publishers and the
  * connection stays, since outcomes may still come.
  */
 final class Link implements Receiver, Batch.Carrier {
     private static final long MS = 1_000_000L;
     private static final long CONNECT_NS = 2_000 * MS;
     private static final long WEIGHT_KEPT_NS = 500 * MS;
+    /** Long enough for a batch that has just arrived to reach its shard. */
+    private static final long UPLOAD_KEPT_NS = 200 * MS;
     /** How long it stays connected unwanted. One that is down is tried for a sixth of that. */
     private static final long IDLE_NS = 60_000 * MS;
     /** Smaller batches share a frame. Larger ones go to the socket from their own buffer. */
@@ -77,6 +79,7 @@ final class Link implements Receiver, Batch.Carrier {
     private int weight;
     private long wantedNs;
     private long quietSinceNs;
+    private long uploadsUntilNs = Long.MIN_VALUE;
     private long pingedNs = DeadlineTimer.NEVER;
     /** While a frame is handled: how long its first report's batch was in the broker, or negative once that is used. */
     private long residenceNs;
@@ -117,6 +120,11 @@ final class Link implements Receiver, Batch.Carrier {
     @Override
     public BrokerHealth health() {
         return health;
+    }
+
+    @Override
+    public boolean isUploading(long nowNs) {
+        return nowNs < uploadsUntilNs;
     }
 
     /** What part of the batches its lane wants as a preferred broker. */
@@ -302,6 +310,9 @@ final class Link implements Receiver, Batch.Carrier {
         health.onHeard(Math.max(0, delayUs) * 1000L);
         if (residenceUs == BrokerOutcomes.PONG && pingedNs != DeadlineTimer.NEVER) {
             health.onPath(nowNs - pingedNs, nowNs);
+        }
+        if (residenceUs == BrokerOutcomes.ARRIVING) {
+            uploadsUntilNs = nowNs + UPLOAD_KEPT_NS;
         }
         pingedNs = DeadlineTimer.NEVER;
         residenceNs = residenceUs * 1000L;

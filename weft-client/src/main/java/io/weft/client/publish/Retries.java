@@ -72,8 +72,7 @@ final class Retries {
         }
         Batch.Carrier carrier = batch.state == State.SENT ? batch.link : null;
         if (isOwnAnswer
-                || (batch.asksSinceSend > 0
-                        && (carrier == null || deadlines.mayResend(batch, carrier.health(), nowNs)))) {
+                || (batch.asksSinceSend > 0 && (carrier == null || deadlines.mayResend(batch, carrier, nowNs)))) {
             inFlight.requeue(index);
         }
     }

@@ -54,6 +54,7 @@ public final class Broker {
             agent.onJoined(loop, cluster -> {
                 BrokerLane lane = new BrokerLane(host, cluster, number, pusher, notes);
                 routes.onFrame(FrameType.BATCHES, lane::onBatches)
+                        .onArriving(lane::onArriving)
                         .onWritable(session -> session.connection().setReading(true));
             });
         }

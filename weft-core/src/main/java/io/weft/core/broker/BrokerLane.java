@@ -110,6 +110,10 @@ final class BrokerLane {
         onView();
     }
 
+    void onArriving(Session session) {
+        session.attachment(newClient).onArriving(loop.nowNs());
+    }
+
     void onBatches(Session session, ByteBuf frame) {
         Client client = session.attachment(newClient);
         long nowNs = loop.nowNs();

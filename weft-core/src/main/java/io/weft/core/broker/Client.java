@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Client {
     private static final long SIGN_OF_LIFE_NS = 20_000_000L;
+    /** Less than the silence after which a client leaves a broker. */
+    private static final long ARRIVING_PERIOD_NS = 10_000_000L;
+    /** A thin link can leave this long between two packets. */
+    private static final long ARRIVING_GAP_NS = 1_000_000_000L;
 
     /** What the lane says at the start of each frame. */
     interface Header {
@@ -34,6 +38,10 @@ final class Client {
     private int lastFrameBytes;
     private long sentNs = Long.MIN_VALUE;
     private long heardNs = Long.MIN_VALUE;
+    /** Until when a frame counts as arriving. */
+    private long arrivesUntilNs = Long.MIN_VALUE;
+
+    private boolean watchesArrival;
 
     /** What it has in the ring, which {@link Share} keeps count of. */
     int units;
@@ -75,6 +83,28 @@ final class Client {
             frame(ping ? BrokerOutcomes.PONG : BrokerOutcomes.UNTIMED);
         }
         heardNs = nowNs;
+        arrivesUntilNs = Long.MIN_VALUE;
+    }
+
+    /** A part of a frame has come. Pings wait behind it, and its sender cannot see how far it has got. */
+    void onArriving(long nowNs) {
+        arrivesUntilNs = nowNs + ARRIVING_GAP_NS;
+        if (!watchesArrival) {
+            watchesArrival = true;
+            watchArrival(nowNs);
+        }
+    }
+
+    private void watchArrival(long sinceNs) {
+        loop.schedule(ARRIVING_PERIOD_NS, () -> {
+            watchesArrival = loop.nowNs() < arrivesUntilNs;
+            if (watchesArrival) {
+                if (heardNs <= sinceNs && connection.isWritable()) {
+                    frame(BrokerOutcomes.ARRIVING);
+                }
+                watchArrival(loop.nowNs());
+            }
+        });
     }
 
     /** A batch has been stored. The next outcome may be far off, so it is told before it can run out of window. */

@@ -20,7 +20,9 @@ public enum FrameType {
     EPOCHS,
     FETCH,
     BYTES,
-    CHUNK;
+    CHUNK,
+    /** The length of the next frame. Only the transport sees it. */
+    LENGTH;
 
     private static final FrameType[] ALL = values();
 

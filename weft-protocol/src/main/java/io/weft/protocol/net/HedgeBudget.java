@@ -37,6 +37,11 @@ public final class HedgeBudget {
         return true;
     }
 
+    /** Whether sending has earned so much, beyond what any loop has. */
+    public boolean covers(int bytes) {
+        return savedBytes - LEAST_BYTES >= bytes;
+    }
+
     /** Takes more for a hedge that has been sent, however little is left. */
     public void fine(long bytes) {
         savedBytes -= bytes;

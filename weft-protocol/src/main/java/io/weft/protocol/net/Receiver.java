@@ -16,6 +16,9 @@ public interface Receiver {
     /** On an outgoing connection, before anything else arrives: the history that the node has. */
     default void onWelcome(History history) {}
 
+    /** Bytes have come of a frame that is not whole yet. */
+    default void onArriving() {}
+
     default void onWritable() {}
 
     void onClose(Failure cause);

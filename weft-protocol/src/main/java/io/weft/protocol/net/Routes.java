@@ -25,6 +25,7 @@ public final class Routes {
     private final IntObjectMap<BiConsumer<Session, ByteBuf>> requests = new IntObjectHashMap<>();
     private final IntObjectMap<BiConsumer<Session, ByteBuf>> notices = new IntObjectHashMap<>();
     private final Map<FrameType, BiConsumer<Session, ByteBuf>> frames = new EnumMap<>(FrameType.class);
+    private Consumer<Session> onArriving = session -> {};
     private Consumer<Session> onWritable = session -> {};
     private BiConsumer<Session, Failure> onClose = (session, cause) -> {};
     private @Nullable MemoryShare requestMemory;
@@ -98,6 +99,11 @@ public final class Routes {
         return add(frames, type, handler);
     }
 
+    public Routes onArriving(Consumer<Session> handler) {
+        onArriving = onArriving.andThen(handler);
+        return this;
+    }
+
     public Routes onWritable(Consumer<Session> handler) {
         onWritable = onWritable.andThen(handler);
         return this;
@@ -126,6 +132,10 @@ public final class Routes {
             throw new MalformedException("this service does not know that " + type + " frame");
         }
         handler.accept(session, body);
+    }
+
+    void arriving(Session session) {
+        onArriving.accept(session);
     }
 
     void writable(Session session) {

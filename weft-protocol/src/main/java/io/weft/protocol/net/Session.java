@@ -127,6 +127,11 @@ public final class Session implements Receiver {
     }
 
     @Override
+    public void onArriving() {
+        routes.arriving(this);
+    }
+
+    @Override
     public void onWritable() {
         routes.writable(this);
     }

@@ -21,6 +21,8 @@ public final class BrokerOutcomes {
     public static final int UNTIMED = -1;
     /** In place of a time in the broker: the frame answers a ping. */
     public static final int PONG = -2;
+    /** In place of a time in the broker: a frame of the client's is arriving slowly. */
+    public static final int ARRIVING = -3;
 
     public static final int BYTES = 25;
 

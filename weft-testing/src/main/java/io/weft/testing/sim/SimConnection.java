@@ -30,6 +30,8 @@ final class SimConnection implements Connection {
     private static final long RETRANSMIT_NS = 200_000_000;
     private static final Failure RESET = new Failure(Failure.Code.UNREACHABLE, "connection reset");
 
+    private static final long TRICKLE_NS = 5_000_000;
+
     private final SimWorld world;
     private final SimMachine machine;
     private final Service service;
@@ -155,6 +157,7 @@ final class SimConnection implements Connection {
             post(verdict.delay().toNanos(), type, sent, null);
             if (verdict.trickles()) {
                 peer().trickling.add(sent);
+                peer().trickle(sent);
             }
         }
     }
@@ -191,6 +194,22 @@ final class SimConnection implements Connection {
             full |= to.incomingBytes > HIGH_WATER_BYTES;
             to.pump();
         }
+    }
+
+    /** Tells the receiver of the parts of a packet, for as long as that is under way. */
+    private void trickle(byte[] body) {
+        world.at(world.nowNs() + TRICKLE_NS, () -> {
+            if (!closed && trickling.contains(body)) {
+                if (loop != null && world.network().carries(peer().machine, machine)) {
+                    loop.deliver(() -> {
+                        if (!closed && reading && arrivingBytes() > 0) {
+                            receiver().onArriving();
+                        }
+                    });
+                }
+                trickle(body);
+            }
+        });
     }
 
     private void retransmitBy(long dueNs) {

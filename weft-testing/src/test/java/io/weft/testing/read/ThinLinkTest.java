@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client's own link is so thin that one batch takes many seconds. A frame that is arriving is no silence. */
 class ThinLinkTest {
@@ -52,7 +51,6 @@ class ThinLinkTest {
 
     /** It takes 10 s of the 30 that are allowed. On a real link every further copy would add as much. */
     @Test
-    @ExpectedToFail("core-slow-link-publisher-loses-message")
     void aPublisherSendsOneOnlyOnce() {
         SimCluster cluster = cluster(0);
         Weft weft = cluster.client("app");
@@ -63,6 +61,21 @@ class ThinLinkTest {
         assertThat(cluster.await(publisher.publish("topic", new byte[VALUE_BYTES])))
                 .isEqualTo(1);
         assertThat(weft.publishStats().resends()).isZero();
+    }
+
+    @Test
+    void butGoesThroughAnotherBrokerInTimeIfOnlyOneTrickles() {
+        SimCluster cluster = cluster(0);
+        Publisher publisher = cluster.await(cluster.client("app").publisher().openAsync());
+        int[] copies = {0};
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.body().readableBytes() >= VALUE_BYTES && copies[0]++ == 0
+                        ? Verdict.trickle(ofSeconds(100))
+                        : Verdict.DELIVER);
+
+        assertThat(cluster.await(publisher.publish("topic", new byte[VALUE_BYTES])))
+                .isZero();
     }
 
     private static void makeThin(SimCluster cluster, int secondsForIt) {

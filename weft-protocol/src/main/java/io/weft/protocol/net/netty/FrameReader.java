@@ -42,6 +42,7 @@ final class FrameReader {
     private int partialBodyBytes;
     private long receivedBytes;
     private int trailerBytes;
+    private int announcedLength;
     private boolean lastWasLarge;
     private boolean readingIntoSlab;
     private boolean ended;
@@ -80,9 +81,13 @@ final class FrameReader {
         cut(bytes);
     }
 
-    /** The limit on frames does not count the trailer of {@link Checksums}. */
-    void allowTrailers() {
+    /** The limit on frames does not count the trailer of {@link Checksums}, and long frames must be announced. */
+    void expectChecksums() {
         trailerBytes = Checksums.TRAILER_BYTES;
+    }
+
+    void announce(int length) {
+        announcedLength = length;
     }
 
     /** How much has come of the unfinished frame. */
@@ -138,6 +143,13 @@ final class FrameReader {
                     + MAX_FRAME_BYTES + ", and the least is 1");
         }
         FrameType type = FrameType.of(typeCode);
+        MalformedException.require(
+                trailerBytes == 0
+                        || (announcedLength == 0
+                                ? !Checksums.needsAnnouncing(typeCode, length)
+                                : length == announcedLength),
+                "its length is not the one that was announced");
+        announcedLength = 0;
         int bodyBytes = length - 1;
         lastWasLarge = bodyBytes >= LARGE_FRAME_BYTES;
         if (bytes.readableBytes() >= bodyBytes) {

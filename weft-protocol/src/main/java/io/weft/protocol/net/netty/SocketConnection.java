@@ -58,6 +58,8 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private boolean open = true;
     private boolean watchesFrame;
     private boolean heard;
+    /** Whether the present run of reads has brought a whole frame. */
+    private boolean framed;
 
     /** {@code peer} names the other end in messages. */
     SocketConnection(NettyLoop loop, Channel channel, String peer, Principal principal) {
@@ -117,7 +119,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         peerRelease = release;
         checksums = checked ? new Checksums() : null;
         if (checked) {
-            reader.allowTrailers();
+            reader.expectChecksums();
         }
     }
 
@@ -156,7 +158,12 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
             Frames.seal(frame, tail.readableBytes() + fileBytes);
             return Unpooled.EMPTY_BUFFER;
         }
-        return checksums.trailer(Frames.sealForTrailer(frame, tail.readableBytes() + fileBytes), tail, fileBytes);
+        int length =
+                Frames.sealForTrailer(frame, tail.readableBytes() + fileBytes).getInt(frame.readerIndex());
+        if (!awaitsWelcome && Checksums.needsAnnouncing(frame.getByte(frame.readerIndex() + Integer.BYTES), length)) {
+            send(frame(FrameType.LENGTH, Integer.BYTES).writeInt(length));
+        }
+        return checksums.trailer(frame, tail, fileBytes);
     }
 
     @Override
@@ -281,7 +288,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
             Greeting welcome = Greeting.read(body, History.UNNAMED);
             MalformedException.require(tls || intact || !welcome.lacksItsChecksum(body), "a damaged WELCOME");
             onWelcome(welcome, intact);
+        } else if (type == FrameType.LENGTH) {
+            MalformedException.require(intact && body.readableBytes() == Integer.BYTES, "a bad LENGTH");
+            reader.announce(body.readInt());
         } else if (receiver != null) {
+            framed = true;
             receiver.onFrame(type, body);
         }
         delivering = false;
@@ -319,6 +330,15 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         take((ByteBuf) message);
+    }
+
+    /** With TLS, a read may bring only a part of a record, and so nothing of the frame yet. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (open && receiver != null && (reader.arrivedBytes() > 0 || (tls && !framed))) {
+            receiver.onArriving();
+        }
+        framed = false;
     }
 
     /** Handles bytes that have arrived, and releases them. */

@@ -4,6 +4,7 @@ import static io.weft.protocol.memory.MemoryUse.CONNECTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
@@ -11,6 +12,7 @@ import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
+import io.weft.protocol.wire.Wire;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -97,15 +99,38 @@ class FlippedBitsTest {
         assertThat(served).containsOnly(ASKED);
     }
 
-    /** Gives the reply, or the failure. */
+    /** Nothing follows the request, so its length must be found wrong without waiting for that many bytes. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 100_000})
+    void aLengthThatHasGrownEndsTheConnectionAtOnce(int noteChars) throws Exception {
+        Add add = new Add(10, "x".repeat(noteChars));
+        long longNs = TimeUnit.SECONDS.toNanos(20);
+        assertThat(exchange(add, true, -1, longNs).get()).isEqualTo(new Sum(11));
+        int frameBytes = Connection.HEADER_BYTES
+                + 2 * Integer.BYTES
+                + Wire.toBytes(Add.class, add).length
+                + Checksums.TRAILER_BYTES;
+        int lengthAt = bytesSeen.get() - frameBytes;
+
+        assertThat(exchange(add, true, (lengthAt + 1) * Byte.SIZE + 7, longNs).get())
+                .isInstanceOfSatisfying(
+                        Failure.class, why -> assertThat(why.message()).contains("damaged on its way"));
+    }
+
     private CompletableFuture<Object> exchange(boolean towardsNode, int flipped, long timeoutNs) throws IOException {
+        return exchange(ASKED, towardsNode, flipped, timeoutNs);
+    }
+
+    /** Gives the reply, or the failure. */
+    private CompletableFuture<Object> exchange(Add add, boolean towardsNode, int flipped, long timeoutNs)
+            throws IOException {
         CompletableFuture<Object> outcome = new CompletableFuture<>();
         try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             Endpoint endpoint = new Endpoint("127.0.0.1:" + proxy.getLocalPort(), Service.FRONT);
             loop.execute(() -> {
                 Session session = Session.connect(loop, endpoint, new Routes());
                 outcome.thenRun(session::close);
-                session.call(ASKED, timeoutNs, outcome::complete, outcome::complete);
+                session.call(add, timeoutNs, outcome::complete, outcome::complete);
             });
             Socket ofClient = proxy.accept();
             Socket ofNode = new Socket(InetAddress.getLoopbackAddress(), listener.port());
