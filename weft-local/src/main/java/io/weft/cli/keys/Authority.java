@@ -1,5 +1,7 @@
 package io.weft.cli.keys;
 
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import io.weft.node.SecureGate;
 import java.io.IOException;
 import java.io.Reader;
@@ -49,10 +51,10 @@ public final class Authority {
 
     private final Path folder;
     private final X500Name issuer;
-    private final SubjectPublicKeyInfo issuerKey;
+    private final AuthorityKeyIdentifier issuerKey;
     private final PrivateKey key;
 
-    private Authority(Path folder, X500Name issuer, SubjectPublicKeyInfo issuerKey, PrivateKey key) {
+    private Authority(Path folder, X500Name issuer, AuthorityKeyIdentifier issuerKey, PrivateKey key) {
         this.issuerKey = issuerKey;
         this.folder = folder;
         this.issuer = issuer;
@@ -61,7 +63,7 @@ public final class Authority {
 
     public static Authority create(Path folder, String name) throws IOException {
         KeyPair keys = newKeys();
-        Authority authority = new Authority(folder, subject("weft-ca", name), publicKey(keys), keys.getPrivate());
+        Authority authority = new Authority(folder, subject("weft-ca", name), identifierOf(publicKey(keys)), keys.getPrivate());
         authority.sign(
                 "ca",
                 keys,
@@ -82,7 +84,7 @@ public final class Authority {
             return new Authority(
                     folder,
                     own.getSubject(),
-                    own.getSubjectPublicKeyInfo(),
+                    identifierOf(own),
                     KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(readPem(keyFile))));
         } catch (GeneralSecurityException e) {
             throw new IOException(keyFile + " is not an elliptic curve key in PKCS #8", e);
@@ -120,6 +122,18 @@ public final class Authority {
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
     }
 
+    /** A CA may name its key in any way, and a chain is built only if its certificates repeat that name. */
+    private static AuthorityKeyIdentifier identifierOf(X509CertificateHolder authority) {
+        SubjectKeyIdentifier own = SubjectKeyIdentifier.fromExtensions(authority.getExtensions());
+        return own == null
+                ? identifierOf(authority.getSubjectPublicKeyInfo())
+                : new AuthorityKeyIdentifier(own.getKeyIdentifier());
+    }
+
+    private static AuthorityKeyIdentifier identifierOf(SubjectPublicKeyInfo key) {
+        return new BcX509ExtensionUtils().createAuthorityKeyIdentifier(key);
+    }
+
     private static SubjectPublicKeyInfo publicKey(KeyPair keys) {
         return SubjectPublicKeyInfo.getInstance(keys.getPublic().getEncoded());
     }
@@ -136,7 +150,7 @@ public final class Authority {
                         subject,
                         keys.getPublic())
                 .addExtension(Extension.subjectKeyIdentifier, false, names.createSubjectKeyIdentifier(publicKey(keys)))
-                .addExtension(Extension.authorityKeyIdentifier, false, names.createAuthorityKeyIdentifier(issuerKey));
+                .addExtension(Extension.authorityKeyIdentifier, false, issuerKey);
     }
 
     private void sign(String name, KeyPair keys, X509v3CertificateBuilder draft) throws IOException {
