@@ -10,4 +10,4 @@
 
 **Test.** `RepairInAnUpgradeTest`.
 
-**Cost.** Until the upgrade has ended, such a repair trims the log to the limit, as in 0.2, and so does a restart that takes over 35 s by default. A lost broker's segments wait 30 s longer for their copies there. No format changes.
+**Cost.** Until the upgrade has ended, such a repair trims the log to the limit, as in 0.2, and so does a restart that takes over 35 s by default. A lost broker's segments wait 30 s longer for their copies there. No format changes. [Copies within the limit](ops2-short-restart-in-upgrade-trims.md) now wait as long.

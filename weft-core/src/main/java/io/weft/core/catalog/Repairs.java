@@ -1,5 +1,6 @@
 package io.weft.core.catalog;
 
+import io.weft.core.host.Setting;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CatalogMessages.RetireSegments;
 import io.weft.core.cluster.Member;
@@ -231,18 +232,19 @@ final class Repairs {
 
     /**
      * A broker is taken beyond its {@code retention.bytes} only if no other will do, and beyond twice that as a last resort.
-     * Before format 3 the catalog trims the log for that, so it is done only for a copy that will not come back.
+     * Before format 3 every new copy counts against the limit and brings a trim nearer, so one is made only for a copy that will not come back.
      */
     private @Nullable Member target(Need need, Closed segment) {
         int from = ReplicaPlacement.anywhere(need.group.nodes.hashCode() * TARGETS_FOR_A_GROUP
                 + leadership.loop().random().nextInt(TARGETS_FOR_A_GROUP));
         Predicate<Member> usable = member -> copies.counts(member.id()) && !resting.contains(member);
         if (!root.view().hasFormat(3)) {
+            if (!hasLostACopy(need.group)) {
+                return copies.placement().next(need.staying, from, usable.and(member -> isUnlimited(member, segment)));
+            }
             Member within =
                     copies.placement().next(need.staying, from, usable.and(member -> isWithin(1, member, segment)));
-            return within == null && hasLostACopy(need.group)
-                    ? copies.placement().next(need.staying, from, usable)
-                    : within;
+            return within == null ? copies.placement().next(need.staying, from, usable) : within;
         }
         Member any = copies.placement().next(need.staying, from, usable);
         if (any == null || isWithin(1, any, segment)) {
@@ -273,6 +275,10 @@ final class Repairs {
     private static boolean adds(Need need, Member member, Member rival, Function<Member, String> place) {
         List<String> taken = need.staying.stream().map(place).toList();
         return !taken.contains(place.apply(member)) || taken.contains(place.apply(rival));
+    }
+
+    private boolean isUnlimited(Member member, Closed segment) {
+        return segment.kind() != Kind.BATCHES || retention.limitOf(member.id()) == Setting.UNLIMITED;
     }
 
     private boolean isWithin(int limits, Member member, Closed segment) {

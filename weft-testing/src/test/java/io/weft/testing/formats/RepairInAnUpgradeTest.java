@@ -51,6 +51,26 @@ class RepairInAnUpgradeTest {
         cluster.await(admin.remove(old));
     }
 
+    /** The others would keep those copies, and so reach their limits sooner than the log's size calls for. */
+    @Test
+    void aShortOutageMovesNoCopiesToBrokersThatHaveRoomEither() {
+        cluster.await(admin.changeSettings(Map.of("retention.bytes", "1300KiB")));
+        long before = closedSegmentsOn(old);
+        cluster.machine(old).kill();
+        cluster.world().run(ofSeconds(20));
+        cluster.start(old);
+        cluster.awaitHealthy();
+        cluster.world().run(ofSeconds(20));
+
+        assertThat(closedSegmentsOn(old)).isPositive().isGreaterThan(before * 3 / 4);
+    }
+
+    private long closedSegmentsOn(int node) {
+        return cluster.machine(node).disk().paths().stream()
+                .filter(path -> path.endsWith(".segment"))
+                .count();
+    }
+
     @Test
     void aDrainDoesNotWaitThatLong() {
         cluster.machine(old).kill();
