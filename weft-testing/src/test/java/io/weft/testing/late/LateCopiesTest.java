@@ -77,6 +77,7 @@ class LateCopiesTest {
             "KeepMember",
             "ListGroups",
             "ListSettings",
+            "ListUnfitBrokers",
             "ListTopics",
             "ListUsers",
             "Locate",
