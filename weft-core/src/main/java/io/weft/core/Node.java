@@ -195,7 +195,8 @@ public final class Node {
         TopicRegistry topics = root.add(new TopicRegistry(root.state()));
         root.add(new UserTable(host.settings())).setTopics(() -> topics.names().topics());
         root.add(new NodeKeys(root.state()));
-        root.add(new SettingsRegistry(root.state()));
+        SettingsRegistry registry = root.add(new SettingsRegistry(root.state()));
+        catalog.retention().setInterim(registry::interimRetentionNs);
         SummaryTable table = root.add(
                 new SummaryTable(root.state(), summaries, topics, catalog.retention(), KafkaSettings.PARTITIONS));
         topics.observe(table::onListing, table::forget);

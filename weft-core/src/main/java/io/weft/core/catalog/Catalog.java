@@ -248,6 +248,7 @@ public final class Catalog implements RootPart {
     @Override
     public void lead(Leadership leadership) {
         leadership.onEnd(() -> memory.count(0));
+        retention.lead(leadership);
         new Trimmer(leadership, root, retention).start();
         new Repairs(leadership, settings, root, closed, copies, retention).start(this::lossMessage);
     }

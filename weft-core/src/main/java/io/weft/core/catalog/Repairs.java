@@ -1,11 +1,11 @@
 package io.weft.core.catalog;
 
-import io.weft.core.host.Setting;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CatalogMessages.RetireSegments;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;

@@ -5,6 +5,7 @@ import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
+import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootState;
@@ -20,7 +21,9 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The floor of each kind of segment, which only rises. That of batches is the log's trim point.
@@ -58,6 +61,8 @@ public final class Retention {
     private Observer observer = (cause, from, to) -> {};
     private Supplier<Wait> wait = () -> Wait.NEVER;
     private long clockMs;
+    private LongSupplier interimNs = () -> Setting.UNLIMITED;
+    private @Nullable InterimRetention interim;
 
     /** How long a trim that is due is left to the leader. */
     public enum Wait {
@@ -97,6 +102,21 @@ public final class Retention {
     /** Where the log should begin next. It is above the trim point only if a limit has been passed. */
     public long due() {
         return Math.max(dueByTime(), dueBySize());
+    }
+
+    /** Gives the {@code retention.time} for {@link InterimRetention}, which is unlimited once the cluster has one. */
+    public void setInterim(LongSupplier retentionNs) {
+        interimNs = retentionNs;
+    }
+
+    void lead(Leadership leadership) {
+        interim = new InterimRetention(leadership, root, interimNs);
+        leadership.onEnd(() -> interim = null);
+    }
+
+    /** On the leader alone: where {@link InterimRetention} would have the log begin. No voter can check it, so it is trimmed to as an admin's position is. */
+    public long interimDue() {
+        return interim == null ? 0 : interim.due();
     }
 
     /** How far one command can trim towards a position. */
@@ -294,7 +314,9 @@ public final class Retention {
                     "position " + command.position() + " is past the end of the log: trim at " + root.end()
                             + " or below");
         }
-        trimTo(command.position(), BY_ADMIN);
+        // The cause is only logged, by the leader.
+        boolean isInterim = command.position() <= interimDue();
+        trimTo(command.position(), isInterim ? "retention.time, as the root's nodes have it in their files" : BY_ADMIN);
         return new AdminMessages.Trimmed(floor(Kind.BATCHES));
     }
 

@@ -6,6 +6,7 @@ import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.host.Setting;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
@@ -31,6 +32,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A value begins as the largest in the files of the nodes that use it. If the log has messages already, as after an
- *       upgrade, it waits until every member has reported its file.
+ *       upgrade, it waits until all those have reported their files, and before format 3 for every member.
  *   <li>While the log is empty it follows from the set of files alone, and not from the order in which they came. The first
  *       message waits for the file of every node that is up and has a say.
  *   <li>It changes when the files of all those nodes state the same other value.
@@ -110,7 +112,29 @@ public final class SettingsRegistry implements RootPart {
     private boolean owesFile(Member member) {
         return member.up()
                 && SharedSetting.ALL.stream().anyMatch(shared -> shared.usedBy().test(member))
-                && nodesByFile.values().stream().noneMatch(nodes -> nodes.contains(member.id()));
+                && !hasReported(member);
+    }
+
+    private boolean hasReported(Member member) {
+        return nodesByFile.values().stream().anyMatch(nodes -> nodes.contains(member.id()));
+    }
+
+    private boolean haveAllReported(String key) {
+        Predicate<Member> hasASay =
+                SharedSetting.find(key).map(SharedSetting::usedBy).orElse(member -> true);
+        return root.view().members().values().stream().filter(hasASay).allMatch(this::hasReported);
+    }
+
+    /** The first {@code retention.time}, if it waits only for files that have no say in it. Otherwise it is unlimited. */
+    public long interimRetentionNs() {
+        String key = StoreSettings.RETENTION_TIME.key();
+        if (values.containsKey(key) || !haveAllReported(key)) {
+            return Setting.UNLIMITED;
+        }
+        return votes().getOrDefault(key, List.of()).stream()
+                .mapToLong(vote -> vote.value.number)
+                .max()
+                .orElse(Setting.UNLIMITED);
     }
 
     /** In format 2 the first file gave a new cluster's value, and later ones could only {@link #raise} it. */
@@ -157,7 +181,7 @@ public final class SettingsRegistry implements RootPart {
 
     private void followFiles() {
         boolean isEmpty = root.end() == 0;
-        boolean allReported =
+        boolean everyMember =
                 nodesByFile.values().stream().mapToInt(SortedSet::size).sum()
                         == root.view().members().size();
         votes().forEach((key, all) -> {
@@ -165,6 +189,7 @@ public final class SettingsRegistry implements RootPart {
                     ? all.stream().filter(Vote::stated).toList()
                     : all;
             Value largest = Collections.max(votes, Comparator.comparingLong(vote -> vote.value.number)).value;
+            boolean allReported = everyMember || (root.view().hasFormat(3) && haveAllReported(key));
             boolean allStated = votes.stream().allMatch(Vote::stated);
             boolean allSame = votes.stream().allMatch(vote -> vote.value.number == largest.number);
             boolean adopts = values.containsKey(key) && !isNew()

@@ -36,6 +36,9 @@ final class TrimPreparer {
 
     private boolean trimming;
 
+    /** Whether the trim is for {@link Retention#interimDue}, which only this leader can check. */
+    private boolean isInterim;
+
     TrimPreparer(Leadership leadership, Trims trims, EdgeFinder finder) {
         this.leadership = leadership;
         this.trims = trims;
@@ -54,11 +57,13 @@ final class TrimPreparer {
         if (trimming || !leadership.isActive()) {
             return;
         }
+        long interimDue = retention.interimDue();
+        isInterim = interimDue > root.view().start();
         if (!root.view().hasFormat(3)) {
-            trimInTime(summaries.hasKafkaTopics() ? retention.due() : 0);
+            trimInTime(isInterim ? interimDue : summaries.hasKafkaTopics() ? retention.due() : 0);
             return;
         }
-        long due = retention.due();
+        long due = isInterim ? interimDue : retention.due();
         if (due > root.view().start()) {
             trimOnceKnown(due);
         }
@@ -67,12 +72,12 @@ final class TrimPreparer {
     private void trimInTime(long due) {
         long nowNs = leadership.loop().nowNs();
         boolean isDue = due > root.view().start();
-        boolean whole = !isDue || summaries.isWholeBelow(due);
+        boolean whole = !isDue || !summaries.hasKafkaTopics() || summaries.isWholeBelow(due);
         wholeNs = whole ? nowNs : wholeNs;
         boolean late = nowNs - wholeNs > TimeUnit.MILLISECONDS.toNanos(Retention.GRACE_MS);
         if (isDue && (late || Shortage.isIn(root.view()))) {
             trimming = true;
-            submit(new TrimAtEdges(due, false, List.of()));
+            submit(due, new TrimAtEdges(due, isInterim, List.of()));
         } else if (isDue && whole) {
             trim(due, false);
         }
@@ -98,11 +103,19 @@ final class TrimPreparer {
                 patient,
                 leadership.loop(),
                 edges -> submit(
-                        patient ? new TrimIfKnown(position, false, edges) : new TrimAtEdges(position, false, edges)),
+                        position,
+                        patient
+                                ? new TrimIfKnown(position, isInterim, edges)
+                                : new TrimAtEdges(position, isInterim, edges)),
                 failure -> trimming = false);
     }
 
-    private void submit(Request<Trimmed> trim) {
+    private void submit(long position, Request<Trimmed> trim) {
+        if (isInterim && position > retention.interimDue()) {
+            // A setting has changed while the edges were read.
+            trimming = false;
+            return;
+        }
         long before = root.view().start();
         leadership.submit(
                 trim,

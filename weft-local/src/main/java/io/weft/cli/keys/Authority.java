@@ -1,7 +1,5 @@
 package io.weft.cli.keys;
 
-import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
-import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import io.weft.node.SecureGate;
 import java.io.IOException;
 import java.io.Reader;
@@ -24,6 +22,7 @@ import java.util.Date;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -31,6 +30,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
@@ -63,7 +63,8 @@ public final class Authority {
 
     public static Authority create(Path folder, String name) throws IOException {
         KeyPair keys = newKeys();
-        Authority authority = new Authority(folder, subject("weft-ca", name), identifierOf(publicKey(keys)), keys.getPrivate());
+        Authority authority =
+                new Authority(folder, subject("weft-ca", name), identifierOf(publicKey(keys)), keys.getPrivate());
         authority.sign(
                 "ca",
                 keys,

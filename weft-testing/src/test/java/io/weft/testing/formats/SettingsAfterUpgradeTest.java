@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.weft.client.Weft;
 import io.weft.protocol.net.FrameType;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An upgrade from release 0.1, which had no settings of the whole cluster, with {@code retention.time} in every file. */
 class SettingsAfterUpgradeTest {
@@ -22,14 +24,42 @@ class SettingsAfterUpgradeTest {
     }
 
     @Test
-    @ExpectedToFail("ops-upgrade-leaves-no-retention")
     void oldMessagesAreTrimmedThoughARelayDiedBeforeItReportedItsFile() throws IOException {
         assertThat(messagesKept(true)).isZero();
     }
 
+    @Test
+    void theLongestTimeInTheFilesIsKeptInFull() throws IOException {
+        SimCluster cluster = upgraded("relay", true, "100s");
+        assertThat(messagesKept(cluster)).isPositive();
+        cluster.world().run(ofSeconds(60));
+        assertThat(messagesKept(cluster)).isZero();
+    }
+
+    @Test
+    void anAdminsLongerTimeCountsAtOnce() throws IOException {
+        SimCluster cluster = upgraded("relay", true, "100s");
+        Weft operator = Weft.on(List.of(cluster.clientMachine("admin").newLoop()), List.of("n1:7400"));
+        cluster.await(operator.admin().changeSettings(Map.of("retention.time", "1h")));
+        cluster.world().run(ofSeconds(90));
+        assertThat(messagesKept(cluster)).isPositive();
+    }
+
+    /** Its file may keep messages for longer. */
+    @Test
+    void nothingIsTrimmedBeforeEveryFileThatHasASayIsKnown() throws IOException {
+        assertThat(messagesKept(upgraded("root", true, "5s"))).isPositive();
+    }
+
     private static long messagesKept(boolean relayDies) throws IOException {
+        return messagesKept(upgraded("relay", relayDies, "5s"));
+    }
+
+    private static SimCluster upgraded(String addedRole, boolean addedDies, String timeOfNode2) throws IOException {
         SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("2a076a4.zip")));
-        int relay = cluster.set("retention.time", "5s").addNode("relay");
+        int added = cluster.set("retention.time", "5s")
+                .set(2, "retention.time", timeOfNode2)
+                .addNode(addedRole);
         // The cluster stays at format 2, as it does when a member dies before the upgrade's first step has ended.
         cluster.machine(3).speakRelease(2);
         var tag = Unpooled.copyInt(REPORT_FILE_TAG);
@@ -40,13 +70,17 @@ class SettingsAfterUpgradeTest {
                         : Verdict.DELIVER);
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
-        if (relayDies) {
-            cluster.machine(relay).kill();
+        if (addedDies) {
+            cluster.machine(added).kill();
         }
         cluster.world().network().intercept(frame -> Verdict.DELIVER);
         cluster.world().run(ofSeconds(60));
 
         assertThat(cluster.node(1).format()).isEqualTo(2);
+        return cluster;
+    }
+
+    private static long messagesKept(SimCluster cluster) {
         var bounds = cluster.await(cluster.client("operator").log().boundsAsync());
         return bounds.end() - bounds.start();
     }
