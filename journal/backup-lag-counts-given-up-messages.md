@@ -16,5 +16,5 @@ would have needed the topics of messages that can no longer be read.
 **Cost** (reasoned). Until a group has passed the log's end as of the last recovery, its lag takes a read within the usual
 ration, or is an estimate that may be too high. No format changes.
 
-**Left**, from reading: `weft topics delete` still takes a topic whose messages were all given up to have some, until they are
-trimmed, and the number of messages that `weft admin trim --dry-run` would drop includes given-up ones.
+The same mistake made `weft topics delete` refuse a topic whose messages were all given up. Now it reads such topics, for up to 5 s
+(`CountsAfterFaultsTest.aTopicWhoseMessagesWereAllGivenUpCanBeDeleted`). `weft admin trim --dry-run` says "up to" while the log has given-up positions.

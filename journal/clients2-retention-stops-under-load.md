@@ -1,6 +1,6 @@
 # Under a steady load, retention stopped once the cluster had a Kafka topic
 
-**Found by** an independent test of clients, and a review of the change that made trims wait.
+**Found by** independent tests of clients and of the core, and a review of the change that made trims wait.
 
 **How it showed.** Three nodes of 1 GiB with `retention.bytes=64MiB` got 1.5 million small messages a second. The log's start stood still, and a node held
 700 MiB or more within 11 s.

@@ -60,7 +60,10 @@ final class TrimCommand implements Runnable {
                                     : "position " + position + " is past the end of the log, which is " + status.end());
                 }
                 nameGroups(weft, status.start());
-                System.err.println("This would delete " + Math.max(0, position - status.start()) + " messages.");
+                long positions = Math.max(0, position - status.start());
+                boolean someGivenUp =
+                        positions > 0 && weft.admin().endOfGivenUp().join() > status.start();
+                System.err.println("This would delete " + (someGivenUp ? "up to " : "") + positions + " messages.");
                 return;
             }
             if (position <= status.end()) {

@@ -28,6 +28,8 @@ import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.protocol.admin.SettingsMessages.SettingsList;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.summary.SummaryMessages.AskGivenUp;
+import io.weft.protocol.summary.SummaryMessages.GivenUpTopics;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
@@ -39,6 +41,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -126,22 +129,38 @@ public final class Admin {
         if (topics.isEmpty()) {
             return CompletableFuture.completedFuture(new DeleteTopics.Outcome(List.of(), List.of()));
         }
-        List<Partitioned> some = topics.stream()
-                .limit(TOPICS_AT_ONCE)
-                .map(topic -> new Partitioned(topic, 1))
-                .toList();
-        return log.get()
-                .summarizeAsync(some)
-                .thenCompose(summaries -> change(new DeleteTopics(
-                        IntStream.range(0, some.size())
-                                .filter(i -> summaries.get(i).contents(0).countFrom(0) == 0)
-                                .mapToObj(topics::get)
-                                .toList(),
-                        ticket,
-                        second)))
+        List<String> some = topics.stream().limit(TOPICS_AT_ONCE).toList();
+        return emptyAmong(some)
+                .thenCompose(empty -> change(new DeleteTopics(empty, ticket, second)))
                 .thenCompose(head -> deleteIfEmpty(topics.subList(some.size(), topics.size()), ticket, second)
                         .thenApply(tail -> new DeleteTopics.Outcome(
                                 concat(head.deleted(), tail.deleted()), concat(head.marked(), tail.marked()))));
+    }
+
+    private CompletableFuture<List<String>> emptyAmong(List<String> topics) {
+        return log.get()
+                .summarizeAsync(
+                        topics.stream().map(topic -> new Partitioned(topic, 1)).toList())
+                .thenCompose(summaries -> {
+                    Map<Boolean, List<String>> byEmptiness = IntStream.range(0, topics.size())
+                            .boxed()
+                            .collect(Collectors.partitioningBy(
+                                    i -> summaries.get(i).contents(0).countFrom(0) == 0,
+                                    Collectors.mapping(topics::get, Collectors.toList())));
+                    return givenUp(byEmptiness.getOrDefault(false, List.of()))
+                            .thenApply(givenUp -> concat(byEmptiness.getOrDefault(true, List.of()), givenUp.topics()));
+                });
+    }
+
+    /** No message at or after this position has been given up by a recovery. It is 0 until every node runs release 0.3. */
+    public CompletableFuture<Long> endOfGivenUp() {
+        return givenUp(List.of()).thenApply(GivenUpTopics::end);
+    }
+
+    private CompletableFuture<GivenUpTopics> givenUp(List<String> topics) {
+        return log.get()
+                .askIfUpgraded(new AskGivenUp(topics))
+                .thenApply(answer -> answer.orElse(new GivenUpTopics(0, List.of())));
     }
 
     private static List<String> concat(List<String> first, List<String> second) {

@@ -85,7 +85,8 @@ final class Collector {
     }
 
     private void fill() {
-        SummaryTable.Range lacking = filling || !leadership.isActive() ? null : summaries.lacking(step);
+        ReadingOrder.Range lacking =
+                filling || !leadership.isActive() ? null : summaries.reading().next(step, summaries.hasKafkaTopics());
         if (lacking == null) {
             return;
         }
@@ -101,7 +102,7 @@ final class Collector {
             if (tracks.isPresent()) {
                 leadership.submit(
                         new FillSummary(from, to, partitioning, tracks.get()),
-                        done -> rest(summaries.isHurried() ? 0 : 3 * tookNs),
+                        done -> rest(summaries.reading().isHurried() ? 0 : 3 * tookNs),
                         failure -> rest(PERIOD_NS));
             } else {
                 rest(PERIOD_NS);

@@ -26,10 +26,12 @@ import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.summary.SummaryMessages.AskGivenUp;
 import io.weft.protocol.summary.SummaryMessages.AskLags;
 import io.weft.protocol.summary.SummaryMessages.AskSummaries;
 import io.weft.protocol.summary.SummaryMessages.AskTopicLosses;
 import io.weft.protocol.summary.SummaryMessages.AskTopicTotals;
+import io.weft.protocol.summary.SummaryMessages.GivenUpTopics;
 import io.weft.protocol.summary.SummaryMessages.Lags;
 import io.weft.protocol.summary.SummaryMessages.NamedCount;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
@@ -94,10 +96,17 @@ public final class SummaryService {
                 AskTopicTotals.class,
                 (AskTopicTotals request, Reply<TopicTotals> reply) ->
                         withMemory(FURTHER_RUNS_BYTES, reply, this::countTopics));
-        onQuestion(
-                AskTopicLosses.class,
-                (AskTopicLosses request, Reply<TopicLosses> reply) ->
-                        withMemory(FURTHER_RUNS_BYTES, reply, this::listLosses));
+        onQuestion(AskTopicLosses.class, (AskTopicLosses request, Reply<TopicLosses> reply) -> {
+            if (hasFormat3(reply)) {
+                withMemory(FURTHER_RUNS_BYTES, reply, this::listLosses);
+            }
+        });
+        onQuestion(AskGivenUp.class, (AskGivenUp request, Reply<GivenUpTopics> reply) -> {
+            if (FrontRoutes.isAdmin(reply) && hasFormat3(reply)) {
+                withMemory(
+                        FURTHER_RUNS_BYTES, reply, paid -> GivenUpFinder.find(joined().reader, request.topics(), paid));
+            }
+        });
         agent.onJoined(loop, cluster -> {
             SummaryReader reader = new SummaryReader(host, cluster);
             joined.complete(new Joined(cluster, reader, new LagCounter(cluster, reader, questions)));
@@ -209,20 +218,25 @@ public final class SummaryService {
                         reply::fail);
     }
 
-    private void listLosses(Reply<TopicLosses> reply) {
-        Cluster cluster = joined().cluster;
-        if (!cluster.view().hasFormat(3)) {
+    /** Otherwise it refuses the question. */
+    private boolean hasFormat3(Reply<?> reply) {
+        boolean has = joined().cluster.view().hasFormat(3);
+        if (!has) {
             reply.fail(Failure.Code.INVALID, Upgrade.UNFINISHED.message());
-            return;
         }
-        cluster.askRoot(
-                new AskTopicLosses(),
-                all -> reply.send(new TopicLosses(
-                        all.start(),
-                        all.topics().stream()
-                                .filter(loss -> mayRead(sender(reply), loss.topic()))
-                                .toList())),
-                reply::fail);
+        return has;
+    }
+
+    private void listLosses(Reply<TopicLosses> reply) {
+        joined().cluster
+                .askRoot(
+                        new AskTopicLosses(),
+                        all -> reply.send(new TopicLosses(
+                                all.start(),
+                                all.topics().stream()
+                                        .filter(loss -> mayRead(sender(reply), loss.topic()))
+                                        .toList())),
+                        reply::fail);
     }
 
     private static boolean mayRead(Principal sender, String topic) {

@@ -8,6 +8,7 @@ import static io.weft.core.summary.TrackRoom.runsForEach;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.Retention;
 import io.weft.core.host.Setting;
 import io.weft.core.root.Leadership;
@@ -44,7 +45,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The root's summaries of what the log holds: a track for each topic and each Kafka partition, which outlives trims.
@@ -65,24 +65,20 @@ public final class SummaryTable implements RootPart {
     private final Holes holes = new Holes();
     private final DeletedTopics deleted = new DeletedTopics();
     private final Trims trims;
+    private final ReadingOrder reading;
 
     private long covered;
     private long partitioning;
     private int tracks;
+    private boolean lossesNoted;
 
     /** The most runs that any track has. It follows the number of tracks, in powers of two. */
     private int trackRuns = MOST_TRACK_RUNS;
 
-    /** Whether this node has been asked for a summary or for totals. Only the leader's work reads it. */
-    private boolean asked;
-
-    /** The highest position that a trim has waited for at this node. The same goes for it. */
-    private long hurriedEnd;
-
     record SavedSummaries(
             long covered, long partitioning, Track holes, List<TopicTracks.Saved> topics, long[] forgottenEnds) {}
 
-    record SavedLosses(List<DeletedTopics.Loss> deleted, List<Partitioned> untracked) {}
+    record SavedLosses(List<DeletedTopics.Loss> deleted, List<Partitioned> untracked, boolean noted) {}
 
     /** The root's list of topics. */
     public interface TopicList {
@@ -92,9 +88,6 @@ public final class SummaryTable implements RootPart {
         void relist(String topic);
     }
 
-    /** Positions that must be read from the log. */
-    record Range(long from, long to) {}
-
     public SummaryTable(
             RootState root,
             SummaryService service,
@@ -103,6 +96,7 @@ public final class SummaryTable implements RootPart {
             Setting<Integer> kafkaPartitions) {
         this.trims = new Trims(root, this, retention, kafkaPartitions);
         retention.setWait(trims::patience);
+        this.reading = new ReadingOrder(root, holes, topics.values());
         this.list = list;
         this.root = root;
         this.service = service;
@@ -147,7 +141,7 @@ public final class SummaryTable implements RootPart {
                     .filter(topic -> topic.getValue().untracked > 0)
                     .map(topic -> new Partitioned(topic.getKey(), topic.getValue().untracked))
                     .toList();
-            Wire.write(out, SavedLosses.class, new SavedLosses(deleted.losses(), untracked));
+            Wire.write(out, SavedLosses.class, new SavedLosses(deleted.losses(), untracked, lossesNoted));
         }
     }
 
@@ -159,8 +153,10 @@ public final class SummaryTable implements RootPart {
         covered = saved.covered;
         partitioning = saved.partitioning;
         holes.load(saved.holes);
-        SavedLosses losses =
-                version == WITH_LOSSES ? Wire.read(in, SavedLosses.class) : new SavedLosses(List.of(), List.of());
+        SavedLosses losses = version == WITH_LOSSES
+                ? Wire.read(in, SavedLosses.class)
+                : new SavedLosses(List.of(), List.of(), false);
+        lossesNoted = losses.noted;
         deleted.load(saved.forgottenEnds, losses.deleted);
         topics.clear();
         saved.topics.forEach(topic -> topics.put(topic.topic(), TopicTracks.of(topic)));
@@ -175,16 +171,21 @@ public final class SummaryTable implements RootPart {
     /** From a command: a topic is about to be listed. */
     public void onListing(String name) {
         if (root.view().upgraded()) {
+            noteEarlierLosses();
             topic(name);
         }
     }
 
-    /** From a command: drops a topic's tracks, unless they show a message that is kept. Returns whether it did. */
+    /** From a command: drops a topic's tracks, unless they show a message that is kept. Returns whether it did. Only the sender can
+     * tell whether a recovery has left any of the earlier ones. */
     public boolean forget(String name) {
         TopicTracks topic = find(name);
         long start = root.view().start();
         long end = topic.whole.endBelow(Long.MAX_VALUE);
-        if (end > start) {
+        if (end
+                > Math.max(
+                        start,
+                        root.view().hasFormat(3) ? GivenUp.of(root.view()).endPosition() : 0)) {
             return false;
         }
         long blindEnd = topic.blindEnd(start, holes);
@@ -224,9 +225,10 @@ public final class SummaryTable implements RootPart {
         return position <= summarizedEnd() && topics.values().stream().allMatch(topic -> topic.unsortedEnd <= start);
     }
 
-    TrimLosses losses(long start, long to) {
+    /** Of all topics, or of none. */
+    TrimLosses losses(boolean all, long start, long to) {
         return new TrimLosses(
-                start < to ? topics : Map.of(),
+                all ? topics : Map.of(),
                 TrimLosses.presumed(trims.defaultPartitions(), topics.size()),
                 holes,
                 covered,
@@ -234,13 +236,8 @@ public final class SummaryTable implements RootPart {
                 to);
     }
 
-    void hurryBelow(long position) {
-        hurriedEnd = Math.max(hurriedEnd, position);
-    }
-
-    /** Whether a trim waits for a hole to be read. */
-    boolean isHurried() {
-        return holes.firstFrom(root.view().start()) < hurriedEnd;
+    ReadingOrder reading() {
+        return reading;
     }
 
     /** The topics that have more than one partition. */
@@ -251,33 +248,17 @@ public final class SummaryTable implements RootPart {
                 .toList();
     }
 
-    /**
-     * The next range of the log to read: the first that a trim waits for, or else the last that the summaries lack, if anybody uses
-     * them. It lies wholly inside or outside a hole, and wholly on one side of each topic's {@code unsortedEnd}.
-     */
-    @Nullable
-    Range lacking(long most) {
-        if (isHurried()) {
-            long first = holes.firstFrom(root.view().start());
-            return new Range(
-                    first,
-                    topics.values().stream()
-                            .mapToLong(topic -> topic.unsortedEnd)
-                            .filter(end -> end > first)
-                            .reduce(Math.min(first + most, holes.endOf(first)), Math::min));
-        } else if (!asked && !hasKafkaTopics()) {
-            return null;
+    /** Release 0.2 wrote no loss down that the tracks showed. So that is done in format 3, before they first grow coarser. */
+    private void noteEarlierLosses() {
+        long start = root.view().start();
+        if (!lossesNoted && root.view().hasFormat(3)) {
+            lossesNoted = true;
+            losses(start > 0, start, start).outcome(List.of()).store();
         }
-        long holesEnd = holes.endBelow(Long.MAX_VALUE);
-        long to = topics.values().stream().mapToLong(topic -> topic.unsortedEnd).reduce(holesEnd, Math::max);
-        long from = topics.values().stream()
-                .mapToLong(topic -> topic.unsortedEnd)
-                .filter(end -> end < to)
-                .reduce(Math.max(root.view().start(), to == holesEnd ? holes.lastFrom() : holesEnd), Math::max);
-        return from < to ? new Range(Math.max(from, to - most), to) : null;
     }
 
     private Done add(AddSummary command) {
+        noteEarlierLosses();
         if (command.from() != covered) {
             return new Done();
         }
@@ -298,6 +279,7 @@ public final class SummaryTable implements RootPart {
     }
 
     private Done fill(FillSummary command) {
+        noteEarlierLosses();
         long from = command.from();
         long to = command.to();
         boolean wasHole = holes.fill(from, to);
@@ -382,6 +364,7 @@ public final class SummaryTable implements RootPart {
     }
 
     private Done partition(PartitionTopics command) {
+        noteEarlierLosses();
         List<Partitioned> changed =
                 command.topics().stream().filter(wanted -> !isSet(wanted)).toList();
 
@@ -445,7 +428,7 @@ public final class SummaryTable implements RootPart {
     }
 
     private StoredTotals totals() {
-        asked = true;
+        reading.onAsked();
         if (summarizedEnd() < covered) {
             throw new Refusal(SummaryReader.UNCOUNTED.code(), SummaryReader.UNCOUNTED.message());
         }
@@ -478,7 +461,7 @@ public final class SummaryTable implements RootPart {
     }
 
     private StoredSummary summarize(AskStoredSummary query) {
-        asked = true;
+        reading.onAsked();
         long start = root.view().start();
         TrackBuilder thinned = holes.from(start);
         thinned.thin(LEAST_TRACK_RUNS * LEAST_TRACK_RUNS, 0);

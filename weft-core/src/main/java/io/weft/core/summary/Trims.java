@@ -47,7 +47,7 @@ record Trims(RootState root, SummaryTable summaries, Retention retention, Settin
             return new NextTrim(wanted, true, false);
         }
         long position = retention.reach(wanted);
-        summaries.hurryBelow(position);
+        summaries.reading().hurryBelow(position);
         return new NextTrim(position, position <= summaries.summarizedEnd(), retention.hasLostSegments());
     }
 
@@ -63,8 +63,7 @@ record Trims(RootState root, SummaryTable summaries, Retention retention, Settin
     }
 
     private TrimLosses lossesUpTo(long position) {
-        long start = root.view().start();
-        return summaries.losses(start, movesStart(position) ? position : start);
+        return summaries.losses(movesStart(position), root.view().start(), position);
     }
 
     private Trimmed trimIfKnown(TrimIfKnown command) {
@@ -84,7 +83,10 @@ record Trims(RootState root, SummaryTable summaries, Retention retention, Settin
         long before = root.view().start();
         Trimmed trimmed = moveStart(command.position(), command.byAdmin());
         if (trimmed.start() > before && root.view().hasFormat(3)) {
-            summaries.losses(before, trimmed.start()).outcome(command.edges()).store();
+            summaries
+                    .losses(true, before, trimmed.start())
+                    .outcome(command.edges())
+                    .store();
         } else if (trimmed.start() > before) {
             command.edges().forEach(named -> summaries.find(named.topic()).setEdge(named.edge()));
         }

@@ -204,6 +204,11 @@ public final class TopicTable {
         return create(wanted, false);
     }
 
+    /** Also takes back their deletion, if that is under way. Afterwards the table is as fresh as this call. */
+    CompletableFuture<Set<String>> revive(Map<String, Shape> wanted) {
+        return create(wanted, true);
+    }
+
     private CompletableFuture<Set<String>> create(Map<String, Shape> wanted, boolean revives) {
         if (wanted.isEmpty()) {
             return completedFuture(Set.of());

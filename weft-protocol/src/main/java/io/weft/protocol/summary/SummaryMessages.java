@@ -46,13 +46,37 @@ public final class SummaryMessages {
 
     /** Asks what trims have taken from each topic that the sender may read. It is refused as invalid before format 3. */
     @Tag(0x58C3F1A7)
-    public record AskTopicLosses() implements Request<TopicLosses> {}
+    public record AskTopicLosses() implements Request<TopicLosses> {
+        @Override
+        public int release() {
+            return 3;
+        }
+    }
 
     /** For the log that begins at {@code start}. It has deleted topics too, and the highest end first. */
     public record TopicLosses(long start, List<TopicLoss> topics) {}
 
     /** {@code end} is one past the last message that it has surely lost. */
     public record TopicLoss(String topic, long end) {}
+
+    /** Asks which of the topics hold only messages that a recovery has given up. It needs the admin right, and format 3. */
+    @Tag(0x47E91B62)
+    public record AskGivenUp(List<String> topics) implements Request<GivenUpTopics> {
+        public AskGivenUp {
+            if (topics.size() > MAX_PARTITIONS_ASKED) {
+                throw new IllegalArgumentException("ask for " + MAX_PARTITIONS_ASKED + " topics at most");
+            }
+            topics.forEach(Topics::check);
+        }
+
+        @Override
+        public int release() {
+            return 3;
+        }
+    }
+
+    /** No message from {@code end} on has been given up. A topic that takes too long to read is left out. */
+    public record GivenUpTopics(long end, List<String> topics) {}
 
     /** A topic whose messages fall into partitions by their routing number modulo {@code partitions}. */
     public record Partitioned(String topic, int partitions) {

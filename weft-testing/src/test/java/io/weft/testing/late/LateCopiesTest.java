@@ -69,6 +69,7 @@ class LateCopiesTest {
             "AskRootRemains",
             "AskSummaries",
             "AskTopicLosses",
+            "AskGivenUp",
             "AskTopicTotals",
             "Describe",
             "DescribeGroup",

@@ -9,6 +9,7 @@ import io.weft.client.PlannedRecovery;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimDisk;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -127,6 +128,42 @@ class CountsAfterFaultsTest {
         publish(10);
 
         assertThat(lag(0).exact()).isFalse();
+    }
+
+    @Test
+    void aTopicWhoseMessagesWereAllGivenUpCanBeDeleted() {
+        publish(1000);
+        cluster.world().run(ofSeconds(2));
+        assertThat(cluster.await(weft.admin().endOfGivenUp())).isZero();
+        loseAllBrokersDisks(0, 1000);
+        cluster.await(cluster.await(weft.publisher().openAsync()).publish("later", new byte[1]));
+
+        assertThat(cluster.await(weft.admin().endOfGivenUp())).isEqualTo(1000);
+        assertThat(cluster.await(weft.admin().deleteEmptyTopics(List.of("orders", "later"))))
+                .containsExactly("orders");
+    }
+
+    @Test
+    void aTopicOfWhichARecoveryLeftAMessageIsNotDeleted() {
+        publish(1);
+        cluster.world().run(ofSeconds(2));
+        List<SimDisk.Backup> old =
+                BROKERS.stream().map(id -> cluster.machine(id).disk().backUp()).toList();
+        publish(1000);
+        cluster.world().run(ofSeconds(2));
+        for (int id : BROKERS) {
+            cluster.machine(id).kill();
+            cluster.machine(id).disk().restore(old.get(BROKERS.indexOf(id)));
+        }
+        BROKERS.forEach(cluster::start);
+        cluster.world().run(ofSeconds(10));
+        PlannedRecovery recovery = cluster.await(weft.admin().planRecovery(work -> {}));
+        assertThat(recovery.plan().lostMessages()).isEqualTo(1000);
+        cluster.await(recovery.accept());
+        cluster.awaitHealthy();
+
+        assertThat(cluster.await(cluster.client("after").admin().deleteEmptyTopics(List.of("orders"))))
+                .isEmpty();
     }
 
     private void loseAllBrokersDisks(long position, long kept) {

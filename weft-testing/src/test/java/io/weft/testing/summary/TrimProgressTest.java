@@ -32,8 +32,8 @@ class TrimProgressTest {
         List.of(1, 2, 3).forEach(id -> cluster.world().network().cap(cluster.machine(id), 2 << 20));
         load("orders", 200);
 
-        assertThat(cluster.metric("weft.summary.scanned")).isGreaterThan(50_000);
         assertThat(cluster.status().start()).as("less than 5 s of 20 are kept").isGreaterThan(75_000);
+        assertThat(cluster.metric("weft.summary.scanned")).isGreaterThan(50_000);
     }
 
     @Test

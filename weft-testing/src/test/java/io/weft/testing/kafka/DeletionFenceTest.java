@@ -1,0 +1,97 @@
+package io.weft.testing.kafka;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.GroupInfo.Offset;
+import io.weft.client.Weft;
+import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.SharedSettings;
+import io.weft.kafka.topic.DeletionFence;
+import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.net.Loop;
+import io.weft.testing.cluster.SimCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A listener has taken a record for the last of five partitions, and it is ordered only once the topic's deletion has got somewhere. */
+class DeletionFenceTest {
+    private final SimCluster cluster = new SimCluster(1, 1).start();
+    private final Weft client = cluster.client("operator");
+    private Loop loop;
+    private TopicTable table;
+    private DeletionFence fence;
+
+    @BeforeEach
+    void takeRecord() {
+        loop = Objects.requireNonNull(cluster.machine(1).host()).newLoop("kafka");
+        long none = Long.MAX_VALUE;
+        table = new TopicTable(
+                loop,
+                Weft.on(List.of(loop), List.of(cluster.machine(1).address())),
+                1,
+                () -> new SharedSettings(1, 1, none, none, none, none, none));
+        create(5, 1);
+        fence = new DeletionFence(table, Stream.of("orders"));
+        assertThat(fence.holds()).isTrue();
+    }
+
+    @Test
+    void aTopicThatIsBeingDeletedIsSpared() {
+        CompletableFuture<List<String>> deleted = client.admin().deleteEmptyTopics(List.of("orders"));
+        cluster.world().run(ofSeconds(3));
+
+        assertThat(orderAndAnswer()).isEqualTo(Errors.NONE);
+        assertThat(cluster.await(deleted)).isEmpty();
+        assertThat(table.partitions("orders")).isEqualTo(5);
+    }
+
+    @Test
+    void aDeletedTopicComesBackWithItsPartitions() {
+        delete();
+
+        assertThat(orderAndAnswer()).isEqualTo(Errors.NONE);
+        assertThat(table.partitions("orders")).isEqualTo(5);
+    }
+
+    @Test
+    void theRecordIsNotAcknowledgedIfTheTopicHasOtherPartitionsByNow() {
+        delete();
+        create(2, 1L << 40);
+
+        assertThat(orderAndAnswer()).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+        assertThat(table.partitions("orders")).isEqualTo(2);
+    }
+
+    private void delete() {
+        assertThat(cluster.await(client.admin().deleteEmptyTopics(List.of("orders"))))
+                .containsExactly("orders");
+    }
+
+    private void create(int partitions, long tableFence) {
+        cluster.await(client.groups()
+                .commitOffsetsAsync(TopicTable.GROUP, tableFence, Map.of("orders", new Offset(partitions, ""))));
+        cluster.world().run(ofSeconds(2));
+    }
+
+    private Errors orderAndAnswer() {
+        long offset = cluster.await(
+                cluster.await(client.publisher().openAsync()).publish("orders", 4, 0, null, List.of(), null));
+        PartitionProduceResponse answer =
+                new PartitionProduceResponse().setIndex(4).setBaseOffset(offset);
+        ProduceResponseData response = new ProduceResponseData();
+        response.responses().add(new TopicProduceResponse().setName("orders").setPartitionResponses(List.of(answer)));
+        assertThat(fence.holds()).isFalse();
+        cluster.await(Futures.on(loop, () -> fence.mend(response)));
+        return Errors.forCode(answer.errorCode());
+    }
+}
