@@ -1,16 +1,20 @@
 package io.weft.cli;
 
+import io.weft.cli.common.Caller;
 import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.UsageException;
 import io.weft.client.Admin;
 import io.weft.client.Weft;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.admin.AccessMessages.RevokeKey;
+import io.weft.protocol.front.AskPin;
+import io.weft.protocol.front.Describe;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.netty.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -25,6 +29,7 @@ import picocli.CommandLine.Parameters;
         subcommands = {ClusterSettingsCommand.class, TrimCommand.class, RecoverCommand.class, BackupCommand.class})
 final class AdminCommand {
     private static final long POLL_MS = 200;
+    private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
     private static final String NO_WAIT = "Returns once the change has begun.";
 
     @Command(description = "Prints the settings of a new node. It joins when `weft node --config FILE` starts it.")
@@ -168,12 +173,12 @@ final class AdminCommand {
         try (Weft weft = server.connect()) {
             weft.admin().move(shard, node).join();
             if (!noWait) {
-                await(weft.admin(), report -> leftToMove(report, shard, node));
+                await(weft.admin(), report -> leftToMove(server, report, shard, node));
             }
         }
     }
 
-    private static String leftToMove(Status.Report report, int id, int node) {
+    static String leftToMove(ServerOptions server, Status.Report report, int id, int node) {
         Status.Shard shard = report.shards().stream()
                 .filter(listed -> listed.id() == id)
                 .findAny()
@@ -181,7 +186,23 @@ final class AdminCommand {
         if (report.nodes().stream().noneMatch(listed -> listed.id() == node && listed.up() && !listed.draining())) {
             throw new IllegalStateException("node " + node + " can no longer take a shard: see `weft status`");
         }
+        if (shard.node() != node && isCalledOff(server, id, node)) {
+            throw new IllegalStateException(
+                    "another move, a reshard or a failure of node " + node + " has called this move off");
+        }
         return shard.node() == node ? "" : "node " + node + " to take shard " + id;
+    }
+
+    /** False if that cannot be learned now. */
+    private static boolean isCalledOff(ServerOptions server, int shard, int node) {
+        try (Caller caller = server.caller()) {
+            AskPin request = new AskPin(shard);
+            caller.askAny(server.servers(), new Describe(), ASK_TIMEOUT);
+            return caller.isKnown(request)
+                    && caller.askAny(server.servers(), request, ASK_TIMEOUT).node() != node;
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     /** Polls until nothing is left, and tells the user each time that what is left changes. */

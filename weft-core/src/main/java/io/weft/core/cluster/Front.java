@@ -15,6 +15,7 @@ import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
 import io.weft.protocol.admin.RecoveryMessages.RootRemains;
+import io.weft.protocol.front.AskPin;
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.front.ListUnfitBrokers;
 import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
@@ -72,6 +73,7 @@ public final class Front implements FrontRoutes {
 
         changes.addRoute();
         onRequest(ListUnfitBrokers.class, new RequestLimiter<>(4, Front::listUnfit));
+        onRequest(AskPin.class, new RequestLimiter<>(4, Front::askPin));
         onChange(Drain.class, this::drain);
         forwardAdmin(Remove.class, request -> request);
         forwardAdmin(Reshard.class, request -> request);
@@ -112,6 +114,14 @@ public final class Front implements FrontRoutes {
     @Override
     public <R, Q extends AdminChange<R>> void onChange(Class<Q> type, PendingChange.Handler<Q, R> handler) {
         changes.add(type, handler);
+    }
+
+    private static void askPin(Cluster cluster, AskPin request, Reply<AskPin.Pin> reply) {
+        if (cluster.view().hasFormat(3)) {
+            cluster.askRoot(request, reply::send, reply::fail);
+        } else {
+            reply.fail(Request.TOO_NEW);
+        }
     }
 
     private static void listUnfit(Cluster cluster, ListUnfitBrokers request, Reply<UnfitBrokers> reply) {

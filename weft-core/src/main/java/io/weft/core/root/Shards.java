@@ -16,6 +16,7 @@ import io.weft.core.epoch.Propose;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
 import io.weft.protocol.admin.AdminMessages.Reshard;
+import io.weft.protocol.front.AskPin;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -78,6 +79,7 @@ final class Shards implements RootPart {
         requests.command(SlowNodes.DeclareSlow.class, this::declareSlow);
         requests.command(Reshard.class, this::reshard);
         requests.command(MoveShard.class, this::pin);
+        requests.query(AskPin.class, query -> new AskPin.Pin(pinOf(query.shard())));
         requests.query(ConfirmShard.class, this::confirm);
         requests.command(FewestDescriptors.Report.class, this::onDescriptors);
     }

@@ -65,6 +65,7 @@ class LateCopiesTest {
     private static final Set<String> READS = Set.of(
             "AskBounds",
             "AskLags",
+            "AskPin",
             "AskReach",
             "AskRootRemains",
             "AskSummaries",
