@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +83,7 @@ public final class Reader implements AutoCloseable {
             Weft weft, ReadLoop home, ReadOptions options, GroupListener listener, long from, long until) {
         Reader reader = new Reader(weft, home, options, listener, until);
         if (reader.membership == null) {
-            reader.restart(options.slots(), from, false);
+            reader.restart(options.slots(), slot -> from, false);
             return CompletableFuture.completedFuture(reader);
         }
         return Weft.start(home.loop(), reader.membership.join(from)).thenApply(joined -> {
@@ -217,8 +218,8 @@ public final class Reader implements AutoCloseable {
      * Goes on from another position. If that lies outside the log, the next polls throw. In a group this moves the keys
      * that the reader has now, and the next commit stores that.
      *
-     * <p>Two seeks only carry on after a poll, and leave slots that are further ahead where they are: {@code
-     * seek(position())}, and one to what is kept after a {@link TrimmedException}.
+     * <p>After a poll, {@code seek(position())} only carries on, and leaves slots that are further ahead where they are. A
+     * seek to what is kept after a {@link TrimmedException} moves no slot back behind its commit.
      */
     public void seek(long position) {
         if (toldPosition != NOWHERE && position == toldPosition) {
@@ -226,7 +227,7 @@ public final class Reader implements AutoCloseable {
             subscribe(position, true);
         } else {
             boolean onward = keptPosition != NOWHERE && position >= keptPosition;
-            seek(onward ? share.notBeyond(position) : share.slots(), position);
+            seek(share.slots(), position, slot -> onward ? Math.max(position, share.done(slot)) : position);
             share.tell(position);
         }
     }
@@ -237,12 +238,13 @@ public final class Reader implements AutoCloseable {
         if (moved.size() != slots.size()) {
             throw new IllegalArgumentException("this reader does not have all of those slots: see slots()");
         }
-        seek(moved, position);
+        seek(moved, position, slot -> position);
     }
 
     /** Goes on from the first message that was ordered at or after a time. */
     public void seek(Instant time) {
-        seek(share.slots(), weft.log().positionAt(time));
+        long position = weft.log().positionAt(time);
+        seek(share.slots(), position, slot -> position);
     }
 
     /**
@@ -321,7 +323,7 @@ public final class Reader implements AutoCloseable {
         return left.handle((done, failure) -> true);
     }
 
-    private void seek(Slots moved, long position) {
+    private void seek(Slots moved, long position, IntToLongFunction positions) {
         checkOpen();
         if (!announcer.isCalling()) {
             checkNotPolling();
@@ -331,7 +333,7 @@ public final class Reader implements AutoCloseable {
         keptPosition = NOWHERE;
         if (!moved.isEmpty()) {
             soughtPosition = moved.equals(share.slots()) ? position : Math.max(soughtPosition, position);
-            restart(moved, position, true);
+            restart(moved, positions, true);
         }
     }
 
@@ -382,8 +384,8 @@ public final class Reader implements AutoCloseable {
         }
     }
 
-    private void restart(Slots moved, long position, boolean check) {
-        share.seek(moved, position, cursor.position());
+    private void restart(Slots moved, IntToLongFunction positions, boolean check) {
+        share.seek(moved, positions, cursor.position());
         subscribe(share.lowest(), check);
     }
 

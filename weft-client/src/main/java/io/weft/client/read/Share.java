@@ -4,6 +4,7 @@ import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.Progress;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,15 +74,15 @@ public final class Share {
     }
 
     /** Moves some of its slots, when reading has got to {@code reached}. Reading must start afresh, at {@link #lowest}. */
-    public void seek(Slots moved, long position, long reached) {
+    public void seek(Slots moved, IntToLongFunction positions, long reached) {
         slots.stream().forEach(slot -> floors[slot] = Math.max(floors[slot], reached));
-        moved.stream().forEach(slot -> begin(slot, position));
+        moved.stream().forEach(slot -> begin(slot, positions.applyAsLong(slot)));
         passes.begin(reached, slots, floors, lowest());
     }
 
-    /** Its slots that have not got beyond a position. */
-    public Slots notBeyond(long position) {
-        return Slots.where(slot -> slots.has(slot) && floors[slot] <= position);
+    /** Where the slot began, or the application has last committed it. */
+    public long done(int slot) {
+        return done[slot];
     }
 
     /** Its slots that it is asked to release, but still owns. */

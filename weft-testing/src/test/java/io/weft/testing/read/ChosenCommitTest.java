@@ -63,7 +63,29 @@ class ChosenCommitTest {
                 .filter(position -> !own.contains(position))
                 .toList();
         assertThat(leftAfter(worker)).isEqualTo(others);
-        assertThat(worker.positions()).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 100})
+    void theSeekThatFollowsATrimBringsBackExactlyWhatIsKeptAndNotCommitted(int percentCommitted) {
+        App worker = besideALaggard();
+        List<Long> own = worker.positions();
+        List<Long> committed = own.subList(0, own.size() * percentCommitted / 100);
+        if (!committed.isEmpty()) {
+            scene.cluster.await(worker.reader.commitAsync(committed.get(committed.size() - 1) + 1));
+        }
+        scene.cluster.await(scene.cluster.client("admin").admin().trim(10));
+        scene.run(1_000);
+        scene.cluster.await(laggard.close());
+        scene.runUntil("it meets the trim", () -> worker.failure instanceof TrimmedException);
+
+        worker.reader.seek(((TrimmedException) worker.failure).start());
+        scene.run(1_000);
+
+        assertThat(worker.positions().stream().skip(own.size()))
+                .containsExactlyElementsOf(scene.log.tailMap(10L).keySet().stream()
+                        .filter(position -> !committed.contains(position))
+                        .toList());
     }
 
     @ParameterizedTest
