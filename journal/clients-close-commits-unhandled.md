@@ -12,4 +12,4 @@
 
 **Cost.** A program that commits only in its listener, and reads the list by index or stops a search in it early, gets its last poll again after a close. Work that fails after the whole list was read or copied cannot be seen, so the manual says to commit a chosen position there. It needs a new client.
 
-**Tried and failed.** Never counting the last poll in a close was rejected: members that commit only in `onRevoked` would repeat a poll at every orderly stop. [It was chosen later](close-still-commits-unhandled.md), and replaces this fix.
+**Tried and failed.** Never counting the last poll in a close was rejected: members that commit only in `onRevoked` would repeat a poll at every orderly stop.

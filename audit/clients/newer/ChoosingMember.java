@@ -20,8 +20,6 @@ final class ChoosingMember extends Membership {
   /** The positions of the messages in hand, in the order in which they were returned. */
   private final Deque<Long> inHand = new ArrayDeque<>();
 
-  private boolean polling;
-
   ChoosingMember(Recorder recorder, Random random) {
     super(recorder, random);
     this.recorder = recorder;
@@ -40,12 +38,8 @@ final class ChoosingMember extends Membership {
           @Override
           public void onRevoked(Reader reader, Set<Integer> slots) {
             history.event("revoked", slots.toArray());
-            boolean commits = random.nextBoolean();
-            if (commits && polling) {
+            if (random.nextBoolean()) {
               commitAll(history, reader);
-            } else if (commits) {
-              // In a close, only a chosen position counts the last poll.
-              commitFirst(history, reader, inHand.size());
             }
             history.event("gone");
           }
@@ -65,14 +59,11 @@ final class ChoosingMember extends Membership {
   @Override
   List<Message> poll(History history, Reader reader) {
     List<Message> messages;
-    polling = true;
     try {
       messages = super.poll(history, reader);
     } catch (TrimmedException e) {
       inHand.clear(); // The seek that follows may go back past them.
       throw e;
-    } finally {
-      polling = false;
     }
     history.event("slots", messages.stream().map(Message::slot).distinct().toArray());
     messages.forEach(message -> inHand.add(message.position()));
@@ -85,10 +76,7 @@ final class ChoosingMember extends Membership {
       commitAll(history, reader);
       return;
     }
-    commitFirst(history, reader, random.nextInt(inHand.size() + 1));
-  }
-
-  private void commitFirst(History history, Reader reader, int count) {
+    int count = random.nextInt(inHand.size() + 1);
     if (count == 0) {
       return;
     }

@@ -15,8 +15,7 @@ public interface GroupListener {
 
     /**
      * These slots pass to another member once this returns, or after the session timeout. So finish the work on them here,
-     * and commit. A commit that is asked for here takes effect first, even if it is not waited for. In a close, {@link
-     * Reader#commit()} leaves out the last poll, whose work may have failed.
+     * and commit. A commit that is asked for here takes effect first, even if it is not waited for.
      */
     default void onRevoked(Reader reader, Set<Integer> slots) {}
 

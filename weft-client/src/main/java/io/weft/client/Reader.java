@@ -64,6 +64,9 @@ public final class Reader implements AutoCloseable {
     /** Where the log began, if the last poll threw because the next position had been deleted. */
     private long keptPosition = NOWHERE;
 
+    /** What the last poll returned, if that was a list with messages. */
+    private @Nullable PolledMessages inHand;
+
     private boolean polled;
     private boolean polling;
     private boolean closing;
@@ -109,25 +112,24 @@ public final class Reader implements AutoCloseable {
 
     /** Polls for copies. They count as handed to the application only once all have been made. */
     List<Message> copy(Duration timeout, int maxMessages, Function<MessageView, Message> copier) {
-        PolledCopies copies = new PolledCopies();
-        List<Message> messages = copies.messages;
+        PolledMessages messages = new PolledMessages();
         Predicate<MessageView> gather = view -> {
-            copies.add(copier.apply(view));
-            return copies.heapBytes() < POLL_BYTES;
+            messages.gather(copier.apply(view));
+            return messages.heapBytes() < POLL_BYTES;
         };
         try {
             read(timeout, maxMessages, gather);
         } catch (RuntimeException | Error e) {
             if (!messages.isEmpty()) {
-                long first = messages.get(0).position();
                 messages.clear();
-                subscribe(first, false);
+                subscribe(messages.firstPosition(), false);
             }
             throw e;
         }
         if (!messages.isEmpty()) {
-            share.hand(messages.get(0).position());
+            share.hand(messages.firstPosition());
             share.hand(messages.get(messages.size() - 1).position());
+            inHand = messages;
         }
         return messages;
     }
@@ -161,6 +163,7 @@ public final class Reader implements AutoCloseable {
         long startNs = home.loop().nowNs();
         polling = true;
         polled = true;
+        inHand = null;
         share.onPoll();
         keptPosition = NOWHERE;
         try {
@@ -249,7 +252,7 @@ public final class Reader implements AutoCloseable {
 
     /**
      * Stores, for the group, that every message returned so far has been dealt with. From the listener in a {@link
-     * #close}, that leaves out the last poll, since its work may have failed. So commit before an orderly close.
+     * #close}, that leaves out the last poll's list, if a loop over it was left early or none has begun.
      *
      * @throws WeftException as {@code FENCED} if the group has given some of those messages to another member, or as
      *     {@code UNREACHABLE} or {@code UNAVAILABLE} if it is not known whether they were stored. It can go on polling
@@ -261,8 +264,9 @@ public final class Reader implements AutoCloseable {
     /** Commits take effect in the order in which they were asked for. */
     public CompletableFuture<Void> commitAsync() {
         checkInGroup();
+        boolean unfinished = closing && inHand != null && !inHand.isGoneThrough();
         List<Progress> progress =
-                closing ? share.finishEarlierPolls(cursor.position()) : share.finishAll(cursor.position());
+                unfinished ? share.finishEarlierPolls(cursor.position()) : share.finishAll(cursor.position());
         return progress.isEmpty() ? CompletableFuture.completedFuture(null) : store(progress);
     }
 

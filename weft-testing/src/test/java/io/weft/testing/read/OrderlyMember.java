@@ -67,9 +67,6 @@ final class OrderlyMember implements GroupListener {
 
     private void poll() {
         if (closing) {
-            if (style == Style.WHEN_REVOKED) {
-                commits.add(reader.commitAsync());
-            }
             reader.closeAsync().thenRun(() -> closed.complete(null));
             return;
         }
