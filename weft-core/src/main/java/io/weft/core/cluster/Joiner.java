@@ -120,7 +120,7 @@ final class Joiner {
         }
         OneCall.send(
                 loop,
-                new Endpoint(self.address(), Service.PEER),
+                Endpoint.dialed(self.address(), Service.PEER),
                 new PeerMessages.AskProcess(),
                 Math.min(4 * timeoutNs, LONGEST_SELF_CALL_NS),
                 there -> {

@@ -71,7 +71,8 @@ final class StatusService {
         }
     }
 
-    /** A restarted node is up a little before it votes again, and only the voter itself knows when that is. */
+    /** A restarted node is up a little before it votes again, and only the voter itself knows when that is. The leader has
+     * listed those that store nothing. */
     private void addAbsentVoters(Status.Report report, Consumer<Status.Report> onReport) {
         List<Status.Node> voters =
                 report.nodes().stream().filter(Status.Node::voter).toList();
@@ -86,7 +87,8 @@ final class StatusService {
                 new AskWaiting(),
                 VOTERS_NS,
                 answers -> onReport.accept(report.withAbsentVoters(voters.stream()
-                        .filter(voter -> !answers.containsValue(new Waiting(voter.id(), "")))
+                        .filter(voter -> report.absentVoters().contains(voter.id())
+                                || !answers.containsValue(new Waiting(voter.id(), "")))
                         .map(Status.Node::id)
                         .toList())));
     }

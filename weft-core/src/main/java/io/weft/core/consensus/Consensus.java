@@ -39,6 +39,9 @@ public interface Consensus {
     /** Says what this voter waits for before it takes part, or is empty. */
     String waitingFor();
 
+    /** On the leader, which must ask regularly: the voters that have stored no new entry for some seconds, though others have. */
+    List<Integer> stalledVoters();
+
     /** On the leader: has a spare node with the root role take a voter's place. Asking again does no harm. */
     void replaceVoter(int oldNode, Voter spare);
 

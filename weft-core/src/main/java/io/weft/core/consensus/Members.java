@@ -56,6 +56,10 @@ record Members(List<Identity> seats, List<Identity> learners) {
         return own != null ? own : seatOf(learner.seat());
     }
 
+    boolean has(Identity identity) {
+        return seats.contains(identity) || learners.contains(identity);
+    }
+
     boolean names(int node) {
         return all().stream().anyMatch(member -> member.node() == node);
     }

@@ -59,6 +59,7 @@ public final class RaftConsensus implements Consensus {
     private final RaftContext context;
     private final Consent consent;
     private final OriginCheck origins;
+    private final SeatClaims claims;
     private final Voter self;
     private final Settings settings;
     private final List<Runnable> listeners = new ArrayList<>();
@@ -66,6 +67,9 @@ public final class RaftConsensus implements Consensus {
     private @Nullable Restart restart;
     private @Nullable Replica replica;
     private @Nullable Cluster joined;
+
+    /** While this node leads. */
+    private @Nullable StalledVoters stalled;
 
     /** The image that is being written, between a restart and its replica or between two replicas. */
     private @Nullable Image starting;
@@ -86,6 +90,7 @@ public final class RaftConsensus implements Consensus {
                 loop, NodeSettings.address(settings), LINK_PATIENCE_TICKS * tickNs, this::onEnvelope);
         this.context = new RaftContext(loop, store, links, new Applier(machine), tickNs, entries);
         this.consent = new Consent(context);
+        this.claims = new SeatClaims(context);
         this.origins = new OriginCheck(
                 host, context, machine, this::image, () -> restart == null ? null : restart.retiredTo());
         this.self = new Voter(settings.get(NodeSettings.NODE_ID), NodeSettings.address(settings));
@@ -141,13 +146,20 @@ public final class RaftConsensus implements Consensus {
                 .onRequest(JoinVoters.class, this::onJoin)
                 .onRequest(NewLog.Declare.class, this::onDeclare)
                 .onRequest(FetchImage.class, (request, reply) -> ImageCopy.serve(request, reply, this::image));
-        context.links().accept(routes, node -> {
+        context.links().accept(routes, this::isReplaced, node -> {
             if (replica != null) {
                 replica.onHangUp(node);
             }
         });
         host.serve(Service.RAFT, List.of(new Host.Lane(context.loop(), routes)));
         context.loop().every(REPORT_TICKS * context.tickNs(), this::report);
+    }
+
+    /** Only a leader can tell. */
+    private boolean isReplaced(Identity identity) {
+        return replica != null
+                && leading() != null
+                && !replica.instance().members().has(identity);
     }
 
     private void await(Restart.Holdings own) {
@@ -204,6 +216,10 @@ public final class RaftConsensus implements Consensus {
     private void onSurvey(Survey survey, Reply<Standing> reply) {
         if (restart != null) {
             restart.wake(survey.node(), survey.address());
+        }
+        if (!isLeader() && survey.node() != self.node() && !claims.claim(survey.node(), survey.address())) {
+            reply.fail(Failure.Code.FENCED, "node " + survey.node() + " has just asked from another address");
+        } else if (restart != null) {
             consent.adopt(survey.consentNs());
             reply.send(restart.standing());
         } else if (replica != null
@@ -320,6 +336,11 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
+    public List<Integer> stalledVoters() {
+        return stalled == null ? List.of() : stalled.find();
+    }
+
+    @Override
     public void replaceVoter(int oldNode, Voter spare) {
         Leader leader = leading();
         if (leader != null) {
@@ -395,9 +416,14 @@ public final class RaftConsensus implements Consensus {
             }
             if (leads && !wasLeader) {
                 LOG.info("Node {} leads the root", node);
+                stalled = new StalledVoters(
+                        context, Objects.requireNonNull(replica).instance());
+            } else if (!leads) {
+                stalled = null;
             }
             if (node != 0) {
                 consent.end();
+                claims.clear();
             }
             wasLeader = leads;
             knownLeader = node;

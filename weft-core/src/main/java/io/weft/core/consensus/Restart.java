@@ -99,6 +99,7 @@ final class Restart {
     private boolean lost;
     private boolean isRosterFresh;
     private boolean searching;
+    private boolean wasCalled;
 
     Restart(
             RaftContext context,
@@ -173,6 +174,7 @@ final class Restart {
         if (node == self.node() && address.equals(self.address())) {
             return;
         }
+        wasCalled |= node != self.node();
         contacts.put(node, address);
         wake();
     }
@@ -334,6 +336,10 @@ final class Restart {
         } else if (!start.obstacle().isEmpty() && (consent.leftNs() == 0 || !start.isRecoverable())) {
             search(start.missing());
             waitFor(start.obstacle());
+        } else if (!listensWhereAdvertised
+                && !wasCalled
+                && best.members().voters().size() > 1) {
+            waitFor("another voter to reach it at " + self.address() + ". Check node.id and advertise");
         } else if (image == null || best.isBetterThan(image.summary())) {
             copy(start.holder());
         } else if (start.confirms(before)) {
@@ -373,7 +379,7 @@ final class Restart {
                 askOthers();
                 return;
             }
-            Session own = session(self.address());
+            Session own = sessions.to(Endpoint.dialed(self.address(), Service.RAFT));
             own.call(
                     new Survey(self.node(), self.address(), 0),
                     ANSWER_TICKS * context.tickNs(),

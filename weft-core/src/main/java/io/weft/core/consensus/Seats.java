@@ -117,9 +117,17 @@ final class Seats {
         }
     }
 
+    /** Whether a later spare has been called for the same seat. */
+    private static boolean isPassedOver(Identity learner, Members members) {
+        List<Identity> learners = members.learners();
+        return learner.node() != learner.seat()
+                && learners.subList(learners.indexOf(learner) + 1, learners.size()).stream()
+                        .anyMatch(later -> later.seat() == learner.seat() && later.node() != later.seat());
+    }
+
     private @Nullable Members stepFor(Identity learner, Members members) {
         Identity seat = members.seatFor(learner);
-        if (seat == null || leader.silentTicks(learner) > ABANDONED_TICKS) {
+        if (seat == null || leader.silentTicks(learner) > ABANDONED_TICKS || isPassedOver(learner, members)) {
             return members.withoutLearner(learner.node());
         }
         long needed = Math.max(instance.membersIndex(), instance.commitIndex() - CAUGHT_UP_ENTRIES);

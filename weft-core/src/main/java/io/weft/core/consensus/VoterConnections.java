@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 
 /**
  * The connections between voters: one each way for each node. Answers go back the way their requests came, so the asking
@@ -42,11 +43,14 @@ final class VoterConnections {
         });
     }
 
-    /** Adds the routes for accepted connections. {@code onHangUp} gets a node whose connection has broken. */
-    Routes accept(Routes routes, IntConsumer onHangUp) {
+    /** Adds the routes for accepted connections. {@code onHangUp} gets a node whose connection has broken. A sender that
+     * {@code isReplaced} may be a second process, and says nothing of where its node is. */
+    Routes accept(Routes routes, Predicate<Identity> isReplaced, IntConsumer onHangUp) {
         return routes.onNotice(Letter.class, (session, letter) -> {
                     Envelope envelope = letter.envelope();
-                    seen(envelope.from().node(), letter.replyTo());
+                    if (!isReplaced.test(envelope.from())) {
+                        seen(envelope.from().node(), letter.replyTo());
+                    }
                     Session old = askers.put(envelope.from().node(), session);
                     if (old != null && old != session) {
                         old.close();

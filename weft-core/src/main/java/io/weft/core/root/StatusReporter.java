@@ -8,7 +8,6 @@ import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Failure;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -109,6 +108,6 @@ final class StatusReporter {
                 machine.parts().stream()
                         .mapToLong(RootPart::underReplicatedSegments)
                         .sum(),
-                List.of());
+                consensus.stalledVoters());
     }
 }

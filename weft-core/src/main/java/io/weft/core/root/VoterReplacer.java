@@ -12,12 +12,17 @@ import java.util.Objects;
 import java.util.Optional;
 
 /**
- * The leader's work on voters: a spare takes the place of one that has stayed dead, that the operator has drained, or that shares
+ * The leader's work on voters: a spare takes the place of one that has stayed dead or stored nothing, that the operator has drained, or that shares
  * a machine or a rack which the spare does not. Only a drain ever leaves more voters on one machine than before, since a machine
  * that has a majority acknowledges entries that nobody else has.
  */
 final class VoterReplacer {
     private static final long TICK_NS = 500_000_000L;
+
+    /** A spare that has no seat this long after it was called may have no disk to store the log on. */
+    private static final long ATTEMPT_NS = 15_000_000_000L;
+
+    private static final long PASSED_OVER_NS = 120_000_000_000L;
 
     /** With how many other voters a node shares its machine, and its rack. Machines count first. */
     private record Crowding(int machine, int rack) implements Comparable<Crowding> {
@@ -37,6 +42,10 @@ final class VoterReplacer {
     private final Members members;
     private final Consensus consensus;
     private final Map<Integer, Long> downSinceNs = new HashMap<>();
+    private final Map<Integer, Long> passedOverSinceNs = new HashMap<>();
+    private List<Integer> stalled = List.of();
+    private int calledSpare;
+    private long calledSinceNs;
     private long replaceAfterNs;
 
     VoterReplacer(Leadership leadership, RootState state, Members members, Consensus consensus, long replaceAfterNs) {
@@ -58,6 +67,8 @@ final class VoterReplacer {
     private void tick() {
         long nowNs = leadership.loop().nowNs();
         List<Integer> voters = consensus.voters().stream().map(Voter::node).toList();
+        stalled = consensus.stalledVoters();
+        passedOverSinceNs.values().removeIf(sinceNs -> nowNs - sinceNs > PASSED_OVER_NS);
         downSinceNs.keySet().removeIf(node -> !voters.contains(node) || isUp(node));
         voters.stream().filter(node -> !isUp(node)).forEach(node -> downSinceNs.putIfAbsent(node, nowNs));
         boolean isWhole = downSinceNs.isEmpty() && state.view().hasFormat(3);
@@ -67,7 +78,7 @@ final class VoterReplacer {
                 .min(Comparator.comparing((Move move) -> isUp(move.node))
                         .thenComparing(move -> !members.isDrained(move.node))
                         .thenComparing(move -> move.node == consensus.leader()))
-                .ifPresent(move -> make(move, voters.size()));
+                .ifPresentOrElse(move -> make(move, voters.size(), nowNs), () -> calledSpare = 0);
     }
 
     private boolean isDue(Move move, long nowNs) {
@@ -75,10 +86,10 @@ final class VoterReplacer {
         return members.isDrained(move.node) || (isDead && move.after.machine <= move.before.machine);
     }
 
-    /** A node that has come back without the root role is as good as dead. */
+    /** A node that has come back without the root role is as good as dead, and so is one that stores nothing. */
     private boolean isUp(int node) {
         Member member = state.view().members().get(node);
-        return member != null && member.up() && member.has(Role.ROOT);
+        return member != null && member.up() && member.has(Role.ROOT) && !stalled.contains(node);
     }
 
     private Optional<Move> bestMove(int node, List<Integer> voters) {
@@ -94,7 +105,8 @@ final class VoterReplacer {
         return all.values().stream()
                 .filter(member -> member.takes(Role.ROOT) && !voters.contains(member.id()))
                 .map(spare -> new Move(node, spare, before, crowding(spare, staying)))
-                .min(Comparator.comparing(Move::after));
+                .min(Comparator.comparing((Move move) -> passedOverSinceNs.containsKey(move.spare.id()))
+                        .thenComparing(Move::after));
     }
 
     private static Crowding crowding(Member member, List<Member> others) {
@@ -107,11 +119,17 @@ final class VoterReplacer {
                         .count());
     }
 
-    private void make(Move move, int voters) {
+    private void make(Move move, int voters, long nowNs) {
         if (move.node == consensus.leader() && voters > 1) {
             consensus.handOver(done -> {});
         } else {
             consensus.replaceVoter(move.node, new Voter(move.spare.id(), move.spare.address()));
+            if (calledSpare != move.spare.id()) {
+                calledSpare = move.spare.id();
+                calledSinceNs = nowNs;
+            } else if (nowNs - calledSinceNs > ATTEMPT_NS) {
+                passedOverSinceNs.put(calledSpare, nowNs);
+            }
         }
     }
 }

@@ -8,14 +8,24 @@ import java.util.stream.Stream;
  * @param address the node's {@code host:port}
  * @param lane any number from 0. A node that runs the service on n loops hands the connection to loop {@code lane % n}
  * @param history the one that is expected there, or none for that of this process
+ * @param alwaysDialed whether it goes over the network even to the address that this process advertises
  */
-public record Endpoint(String address, Service service, int lane, History history) {
+public record Endpoint(String address, Service service, int lane, History history, boolean alwaysDialed) {
+    public Endpoint(String address, Service service, int lane, History history) {
+        this(address, service, lane, history, false);
+    }
+
     public Endpoint(String address, Service service, int lane) {
         this(address, service, lane, History.NONE);
     }
 
     public Endpoint(String address, Service service) {
         this(address, service, 0);
+    }
+
+    /** For finding out who answers at a process's own address. */
+    public static Endpoint dialed(String address, Service service) {
+        return new Endpoint(address, service, 0, History.NONE, true);
     }
 
     /** An address without its port. */

@@ -63,7 +63,7 @@ final class ScriptedPeers implements Replica.Owner, Consensus.StateMachine {
         loop = host.newLoop("root");
         VoterConnections links =
                 new VoterConnections(loop, SELF.address(), Long.MAX_VALUE, envelope -> replica.receive(envelope));
-        host.serve(Service.RAFT, List.of(new Host.Lane(loop, links.accept(new Routes(), node -> {}))));
+        host.serve(Service.RAFT, List.of(new Host.Lane(loop, links.accept(new Routes(), sender -> false, node -> {}))));
         LogStore store = new LogStore(host, loop, 1 << 16);
         RaftContext context = new RaftContext(loop, store, links, new Applier(this), TICK.toNanos(), 1024);
         loop.execute(() -> store.read(found -> store.replace(image, () -> {

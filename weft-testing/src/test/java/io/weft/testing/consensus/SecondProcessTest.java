@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.testing.consensus.Group.Node;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -60,6 +61,45 @@ class SecondProcessTest {
         assertThat(both).anyMatch(node -> node.consensus().waitingFor().contains("Check node.id"));
 
         twin.machine.kill();
+        group.awaitHealth();
+    }
+
+    /** Nobody answers at the address, so the second process finds no objection there. */
+    @Test
+    void atAColdStartBeforeTheFirstProcessRuns() {
+        Group group = Group.running(1, 3, 0);
+        Node twin = twinOf(group, group.nodes.get(0), true);
+        group.nodes.forEach(node -> node.machine.kill());
+        group.nodes.subList(1, 3).forEach(Node::start);
+
+        twin.start();
+        group.world.run(A_WHILE);
+
+        assertThat(twin.machine.disk().paths()).as("what it has stored").isEmpty();
+        group.nodes.get(0).start();
+        group.awaitHealth();
+    }
+
+    /** It has an address of its own, and is paused before the others have heard that it runs. */
+    @Test
+    void afterTheOtherProcessHasTakenTheSeat() {
+        Group group = Group.running(1, 3, 0);
+        Node real = group.nodes.get(0);
+        Node twin = twinOf(group, real, false);
+        group.nodes.forEach(node -> node.machine.kill());
+        group.nodes.subList(1, 3).forEach(Node::start);
+        group.world.run(Duration.ofSeconds(1));
+        twin.start();
+        group.world.runUntil(
+                "it has the seat", A_WHILE, () -> twin.consensus().waitingFor().isEmpty());
+        twin.machine.pause();
+
+        real.start();
+        group.awaitHealth();
+        twin.machine.resume();
+        group.world.run(A_WHILE);
+
+        assertThat(twin.consensus().waitingFor()).contains("Check node.id");
         group.awaitHealth();
     }
 

@@ -106,7 +106,7 @@ public final class NettyLoop implements Loop {
     @Override
     public Connection connect(Endpoint endpoint, Receiver receiver) {
         requireCurrent();
-        Listener own = transport.listenerAt(endpoint.address());
+        Listener own = endpoint.alwaysDialed() ? null : transport.listenerAt(endpoint.address());
         return own == null
                 ? Dialer.dial(this, endpoint, receiver)
                 : LocalConnection.open(this, own, endpoint, receiver);

@@ -28,12 +28,16 @@ class ReusedAddressTest {
     }
 
     private static Endpoint listen(Transport node, Gate gate) throws IOException {
+        return listen(node, gate, "own:1");
+    }
+
+    private static Endpoint listen(Transport node, Gate gate, String advertised) throws IOException {
         MemoryBudget memory = MemoryBudget.unlimited();
         Listener listener = new Listener(
                 node,
                 new Listener.Options(
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                        "own:1",
+                        advertised,
                         null,
                         gate,
                         new ConnectionLimit(10, memory.share(CONNECTIONS), false),
@@ -61,6 +65,21 @@ class ReusedAddressTest {
         Failure failure = new Peer(node.newLoop("peer"), stranger).failure();
 
         assertThat(failure.isPassing()).isTrue();
+        assertThat(failure.message()).contains("another cluster");
+    }
+
+    @Test
+    void aProcessCanFindOutWhoAnswersAtTheAddressThatItAdvertises() throws Exception {
+        Endpoint taken = listen(transport(new Credentials("theirs", "", null)), Gate.OPEN);
+        Transport node = transport(new Credentials("ours", "", null));
+        listen(node, Gate.OPEN, taken.address());
+        NettyLoop loop = node.newLoop("peer");
+        Peer itself = new Peer(loop, taken);
+        itself.send(FrameType.BYTES, new byte[0]);
+        itself.next();
+
+        Failure failure = new Peer(loop, Endpoint.dialed(taken.address(), taken.service())).failure();
+
         assertThat(failure.message()).contains("another cluster");
     }
 

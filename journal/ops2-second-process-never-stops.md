@@ -1,0 +1,15 @@
+# A second process at a node's advertised address never stopped
+
+**Found by** an independent test of the operator's tools, on real processes.
+
+**How it showed.** Two processes with one id and one advertised address ended each other's incarnations for ever, although a process asks
+who answers at its address.
+
+**Cause.** The transport serves a process's own advertised address without a socket, so the asker answered itself. The simulator has no such
+shortcut, and the check's tests ran only there.
+
+**Fix.** These two questions go to an `Endpoint` that is always dialed.
+
+**Test.** `ReusedAddressTest.aProcessCanFindOutWhoAnswersAtTheAddressThatItAdvertises`, beside `AdvertisedAddressTest`.
+
+**Cost.** That of [the check](admin-second-process-takes-leaders-seat.md), which now takes place.

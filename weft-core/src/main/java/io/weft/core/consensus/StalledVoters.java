@@ -1,0 +1,54 @@
+package io.weft.core.consensus;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The leader's watch on what the voters store. Echoes wait for no disk, so one that hangs or is full shows only here. */
+final class StalledVoters {
+    private static final int TICKS = 20 * RaftContext.TIMEOUT_TICKS;
+
+    /** An index that had committed at some time, and that a voter has yet to be seen with. */
+    private record Due(long index, long sinceNs) {}
+
+    private final RaftContext context;
+    private final RaftInstance instance;
+    private final Map<Integer, Due> dues = new HashMap<>();
+    private long ownIndex;
+    private boolean syncing;
+
+    StalledVoters(RaftContext context, RaftInstance instance) {
+        this.context = context;
+        this.instance = instance;
+    }
+
+    /** The nodes that lack an entry which had committed at a call some seconds ago. */
+    List<Integer> find() {
+        if (!syncing) {
+            syncing = true;
+            long index = instance.lastIndex();
+            context.store().whenSynced(() -> {
+                syncing = false;
+                ownIndex = index;
+            });
+        }
+        List<Integer> voters = instance.members().voters();
+        dues.keySet().retainAll(voters);
+        return voters.stream().filter(this::isStalled).toList();
+    }
+
+    private boolean isStalled(int node) {
+        long nowNs = context.loop().nowNs();
+        Due due = dues.get(node);
+        if (due == null || storedBy(node) >= due.index) {
+            dues.put(node, new Due(instance.commitIndex(), nowNs));
+            return false;
+        }
+        return nowNs - due.sinceNs > TICKS * context.tickNs();
+    }
+
+    private long storedBy(int node) {
+        Identity seat = instance.members().seatOf(node);
+        return seat == null ? 0 : seat.equals(instance.self()) ? ownIndex : instance.matchIndex(seat);
+    }
+}

@@ -1,0 +1,64 @@
+package io.weft.testing.root;
+
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.protocol.front.Status;
+import io.weft.testing.cluster.SimCluster;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes with the root role alone that run and answer, on a disk that stores nothing. Nodes 1 to 3 vote, and 4 and 5 are spares. */
+class FailingVoterDiskTest {
+    private final SimCluster cluster = new SimCluster(1, 1).set("voter.replace.after", "20s");
+
+    private void start() {
+        List.of(1, 2, 3).forEach(node -> cluster.set(node, "roles", "root"));
+        List.of("root", "root", "broker,sequencer", "broker,sequencer").forEach(cluster::addNode);
+        cluster.start().awaitHealthy();
+    }
+
+    private int aFollower() {
+        return cluster.status().rootLeader() == 3 ? 2 : 3;
+    }
+
+    private static List<Integer> voters(Status.Report report) {
+        return report.nodes().stream()
+                .filter(Status.Node::voter)
+                .map(Status.Node::id)
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aVoterWhoseDiskHangsIsAbsentAndThenReplaced(int node) {
+        start();
+        cluster.machine(node).disk().stall(ofHours(1));
+
+        cluster.awaitStatus("it is absent", report -> report.absentVoters().contains(node));
+        cluster.awaitStatus(
+                "it is replaced", report -> report.ready() && !voters(report).contains(node));
+
+        assertThat(cluster.awaitHealthy().survives()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSpareThatCannotStoreTheLogIsPassedOver(boolean drained) {
+        start();
+        cluster.machine(4).disk().takeAllFreeSpace(true);
+        int leaving = aFollower();
+
+        if (drained) {
+            cluster.await(cluster.client("operator").admin().drain(leaving));
+        } else {
+            cluster.machine(leaving).kill();
+            cluster.world().run(ofSeconds(20));
+        }
+
+        cluster.awaitStatus("the other spare votes", report -> voters(report).contains(5));
+        assertThat(voters(cluster.status())).doesNotContain(leaving, 4);
+    }
+}
