@@ -152,6 +152,10 @@ final class Cursor implements MessageView {
         return batch.routing(message);
     }
 
+    int partitioning() {
+        return batch.partitioning(message);
+    }
+
     @Override
     public Message toMessage() {
         return new Message(

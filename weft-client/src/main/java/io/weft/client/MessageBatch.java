@@ -63,6 +63,19 @@ public final class MessageBatch {
             byte @Nullable [] value,
             int offset,
             int length) {
+        return add(topic, routing, false, timestampMs, key, headers, value, offset, length);
+    }
+
+    MessageBatch add(
+            String topic,
+            int routing,
+            boolean pinned,
+            long timestampMs,
+            byte @Nullable [] key,
+            List<Header> headers,
+            byte @Nullable [] value,
+            int offset,
+            int length) {
         Objects.checkFromIndexSize(offset, length, value == null ? 0 : value.length);
         int mostBytes = publisher.measure(topic, key, headers, length);
         if (builder == null) {
@@ -74,7 +87,7 @@ public final class MessageBatch {
         }
         int chosenRouting = routing >= 0 ? routing : key == null ? keylessRouting : Routing.ofKey(key);
         try {
-            builder.add(topic, chosenRouting, timestampMs, key, headers, value, offset, length);
+            builder.add(topic, chosenRouting, pinned, timestampMs, key, headers, value, offset, length);
         } finally {
             if (builder.messages() == 0) {
                 clear();

@@ -48,7 +48,7 @@ record Lane(
                         IssuedIds.of(weft, options.history()),
                         control.listeners,
                         control.topics,
-                        new Unpacker(),
+                        new Unpacker(options.format()),
                         new Budget(loop, requests, 2 * options.threads()),
                         new OpenQueues(producers, producers.limitBytes() / 4 * 3 / options.threads()),
                         options.shared()),

@@ -2,7 +2,6 @@ package io.weft.core.summary;
 
 import static io.weft.protocol.group.GroupMessages.NO_POSITION;
 
-import io.weft.protocol.feed.Slots;
 import io.weft.protocol.summary.Contents;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import java.util.Arrays;
@@ -133,10 +132,10 @@ final class Backlog {
     }
 
     /** Takes a message of its topic. */
-    void see(long position, int routing) {
+    void see(long position, int slot, int partitioning) {
         long[] positions = key.marks.positions;
-        long mark = positions[positions.length == 1 ? 0 : Slots.ofRouting(routing)];
-        boolean own = mark != NO_POSITION && position >= mark && routing % key.topic.partitions() == key.partition;
+        long mark = positions[positions.length == 1 ? 0 : slot];
+        boolean own = mark != NO_POSITION && position >= mark && partitioning % key.topic.partitions() == key.partition;
         seen += own && position >= doubtFrom && position < doubtTo ? 1 : 0;
     }
 

@@ -113,7 +113,7 @@ final class Collector {
                 from,
                 to,
                 RangeScan.PATIENT,
-                tally::add,
+                (position, topic, slot, number, latestMs) -> tally.add(position, topic, number, latestMs),
                 whole -> onRootLoop(Optional.of(tally).filter(any -> whole), onRead)));
     }
 

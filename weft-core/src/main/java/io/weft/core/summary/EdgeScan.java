@@ -76,10 +76,10 @@ final class EdgeScan {
                 }));
     }
 
-    private void see(long position, String topic, int routing, long latestMs) {
+    private void see(long position, String topic, int slot, int partitioning, long latestMs) {
         long[] found = ends.get(topic);
         if (found != null) {
-            found[routing % found.length] = Math.max(found[routing % found.length], position + 1);
+            found[partitioning % found.length] = Math.max(found[partitioning % found.length], position + 1);
         }
     }
 

@@ -117,9 +117,10 @@ final class LagRefiner {
                 from,
                 to,
                 allowedNs,
-                (position, topic, routing, latestMs) -> {
-                    byTopic.getOrDefault(topic, List.of()).forEach(backlog -> backlog.see(position, routing));
-                    ofAll.forEach(backlog -> backlog.see(position, routing));
+                (position, topic, slot, partitioning, latestMs) -> {
+                    byTopic.getOrDefault(topic, List.of())
+                            .forEach(backlog -> backlog.see(position, slot, partitioning));
+                    ofAll.forEach(backlog -> backlog.see(position, slot, partitioning));
                 },
                 whole -> {
                     creditNs -= loop.nowNs() - beganNs;

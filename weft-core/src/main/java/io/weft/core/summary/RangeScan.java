@@ -6,6 +6,7 @@ import io.weft.client.read.ChunkSource;
 import io.weft.client.read.ReadContext;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.util.function.Consumer;
@@ -30,7 +31,7 @@ final class RangeScan implements ChunkSource.Listener {
 
     /** Takes each message, with the latest timestamp of its batch. */
     interface Visitor {
-        void visit(long position, String topic, int routing, long latestMs);
+        void visit(long position, String topic, int slot, int partitioning, long latestMs);
     }
 
     /** {@code onDone} gets false if the range could not be read in time. */
@@ -60,7 +61,12 @@ final class RangeScan implements ChunkSource.Listener {
             for (int message = 0; message < batch.messages(); message++) {
                 long at = position + batch.place(message);
                 if (chunk.firstPosition() <= at && at < chunk.endPosition()) {
-                    visitor.visit(at, batch.topic(message), batch.routing(message), latestMs);
+                    visitor.visit(
+                            at,
+                            batch.topic(message),
+                            Slots.ofRouting(batch.routing(message)),
+                            batch.partitioning(message),
+                            latestMs);
                 }
             }
         }

@@ -9,14 +9,14 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The topics, routing numbers and positions of the batches that one lane of a broker has taken lately. The lane writes these
+ * The topics, partitioning numbers and positions of the batches that one lane of a broker has taken lately. The lane writes these
  * notes, and the summary's loop reads and releases them, so the lane does little more than copy.
  *
  * <p>They are soft state. When the ring is full a batch goes unnoted, and its range is later read from the log. The reader
  * may also miss a position that has just been written. Either way the range's check does not add up.
  *
  * <p>Trims wait for that reading, which a heavy load outruns. So once the ring begins to fill, a batch whose topics have no
- * partitions gets a brief note, without routing numbers.
+ * partitions gets a brief note, without partitioning numbers.
  */
 public final class RecentBatches {
     /** Stands for the note of a batch that has none. */
@@ -32,7 +32,7 @@ public final class RecentBatches {
     private static final long UNANSWERED = -1;
     private static final long NOT_ORDERED = -2;
 
-    /** A note is the position, the latest timestamp, the number of messages, and each one's topic and routing number. */
+    /** A note is the position, the latest timestamp, the number of messages, and each one's topic and partitioning number. */
     private static final int HEADER_WORDS = 3;
 
     /** Added to the third word of a brief note. Each of its rows is a topic and how many messages in a row have it. */
@@ -83,7 +83,7 @@ public final class RecentBatches {
         for (int message = 0; message < messages; ) {
             int next = brief ? endOfRun(batch, message) : message + 1;
             words[at++ & mask] =
-                    batchTopics[batch.topicNumber(message)] | (brief ? next - message : batch.routing(message));
+                    batchTopics[batch.topicNumber(message)] | (brief ? next - message : batch.partitioning(message));
             message = next;
         }
         written.setRelease(note + HEADER_WORDS + rows);

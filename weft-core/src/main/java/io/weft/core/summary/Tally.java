@@ -37,8 +37,8 @@ final class Tally {
             builders = new TrackBuilder[partitions > 1 ? 1 + partitions : 1];
         }
 
-        int partitionOf(int routing) {
-            return builders.length == 1 ? WHOLE_TOPIC : routing % (builders.length - 1);
+        int partitionOf(int partitioning) {
+            return builders.length == 1 ? WHOLE_TOPIC : partitioning % (builders.length - 1);
         }
 
         /** Takes consecutive messages of one partition. */
@@ -89,10 +89,10 @@ final class Tally {
     }
 
     /** Takes a message that has been read from the log. */
-    void add(long position, String name, int routing, long latestMs) {
+    void add(long position, String name, int partitioning, long latestMs) {
         Topic topic = topic(name);
         if (topic != null) {
-            topic.add(topic.partitionOf(routing), position, 1, latestMs);
+            topic.add(topic.partitionOf(partitioning), position, 1, latestMs);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.weft.kafka.fetch;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.client.KafkaPartitions;
 import io.weft.client.MessageView;
 import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.Header;
@@ -32,7 +33,7 @@ final class Block {
     private long to;
     private int[] places;
     private int[] topicOf;
-    private int[] routings;
+    private int[] partitionings;
     private int[] headerIndexes;
     private int[] ends;
     private long[] timestamps;
@@ -44,7 +45,7 @@ final class Block {
         this.bytes = Transport.ALLOCATOR.directBuffer(capacityBytes);
         places = new int[expectedMessages];
         topicOf = new int[expectedMessages];
-        routings = new int[expectedMessages];
+        partitionings = new int[expectedMessages];
         headerIndexes = new int[expectedMessages];
         ends = new int[expectedMessages];
         timestamps = new long[expectedMessages];
@@ -55,7 +56,8 @@ final class Block {
         if (message.position() < to) {
             throw new IllegalStateException("expected position " + to + " or later, but read " + message.position());
         }
-        if (!reach(message.position()) || (selection.has(message.topic(), message.routing()) && !keep(message))) {
+        if (!reach(message.position())
+                || (selection.has(message.topic(), KafkaPartitions.partitioning(message)) && !keep(message))) {
             return false;
         }
         to++;
@@ -91,7 +93,7 @@ final class Block {
         }
         places[count] = (int) (to - from);
         topicOf[count] = number(message.topic());
-        routings[count] = message.routing();
+        partitionings[count] = KafkaPartitions.partitioning(message);
         timestamps[count] = message.timestamp();
         ends[count++] = bytes.writerIndex();
         return true;
@@ -137,8 +139,8 @@ final class Block {
         return topicOf[row];
     }
 
-    int routing(int row) {
-        return routings[row];
+    int partitioning(int row) {
+        return partitionings[row];
     }
 
     long timestamp(int row) {
@@ -171,7 +173,7 @@ final class Block {
     private void grow() {
         places = Arrays.copyOf(places, 2 * count);
         topicOf = Arrays.copyOf(topicOf, 2 * count);
-        routings = Arrays.copyOf(routings, 2 * count);
+        partitionings = Arrays.copyOf(partitionings, 2 * count);
         headerIndexes = Arrays.copyOf(headerIndexes, 2 * count);
         ends = Arrays.copyOf(ends, 2 * count);
         timestamps = Arrays.copyOf(timestamps, 2 * count);

@@ -51,9 +51,9 @@ final class Interests {
 
     /** Which messages a block keeps. It never changes. */
     record Selection(long version, int epoch, boolean everything, Map<String, boolean[]> partitions) {
-        boolean has(String topic, int routing) {
+        boolean has(String topic, int partitioning) {
             boolean[] wanted = partitions.get(topic);
-            return everything || (wanted != null && wanted[routing % wanted.length]);
+            return everything || (wanted != null && wanted[partitioning % wanted.length]);
         }
     }
 

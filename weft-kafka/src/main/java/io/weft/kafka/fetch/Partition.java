@@ -64,7 +64,7 @@ abstract class Partition {
             row = number < 0 ? block.count() : row;
             while (row < block.count()
                     && (block.topicNumber(row) != number
-                            || block.routing(row) % partitions != index
+                            || block.partitioning(row) % partitions != index
                             || take(block, row))) {
                 row++;
             }

@@ -1,6 +1,7 @@
 package io.weft.kafka.produce;
 
 import com.github.luben.zstd.Zstd;
+import io.weft.client.KafkaPartitions;
 import io.weft.client.MessageBatch;
 import io.weft.client.Publisher;
 import io.weft.protocol.batch.Batches;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.compress.Compression;
@@ -33,8 +35,14 @@ public final class Unpacker {
     private static final int SNAPPY_HEADER_BYTES = 16;
 
     private final BufferSupplier buffers = BufferSupplier.create();
+    private final IntSupplier format;
     private byte[] plain = new byte[0];
     private int keylessHash;
+
+    /** {@code format} gives the newest that the cluster may use. */
+    public Unpacker(IntSupplier format) {
+        this.format = format;
+    }
 
     /** The libraries unpack native code into the temporary folder. Failing at the first batch would kill a thread. */
     public static void loadCodecs() throws IOException {
@@ -102,19 +110,31 @@ public final class Unpacker {
 
     private void add(MessageBatch batch, Append append, KafkaRecord record) {
         byte[] key = Utils.toNullableArray(record.key());
-        int routing =
-                routing(key == null ? keylessHash >>> 1 : Routing.ofKey(key), append.partition, append.partitions);
+        int hash = key == null ? keylessHash >>> 1 : Routing.ofKey(key);
+        int routing = routing(hash, append.partition, append.partitions);
+        long timestampMs = append.batch.baseTimestamp() + record.timestampDeltaMs();
         ByteBuffer value = record.value();
+        byte[] array = value == null ? null : value.array();
+        int offset = value == null ? 0 : value.arrayOffset() + value.position();
+        int length = value == null ? 0 : value.remaining();
         try {
-            batch.add(
-                    append.topic,
-                    routing,
-                    append.batch.baseTimestamp() + record.timestampDeltaMs(),
-                    key,
-                    record.headers(),
-                    value == null ? null : value.array(),
-                    value == null ? 0 : value.arrayOffset() + value.position(),
-                    value == null ? 0 : value.remaining());
+            if (key != null
+                    && routing != hash
+                    && key.length <= Batches.MAX_PINNED_KEY_BYTES
+                    && format.getAsInt() >= 3) {
+                KafkaPartitions.addPinned(
+                        batch,
+                        append.topic,
+                        append.partition,
+                        timestampMs,
+                        key,
+                        record.headers(),
+                        array,
+                        offset,
+                        length);
+            } else {
+                batch.add(append.topic, routing, timestampMs, key, record.headers(), array, offset, length);
+            }
         } catch (IllegalArgumentException | IllegalStateException e) {
             throw tooLarge();
         }

@@ -84,6 +84,20 @@ public final class BatchBuilder {
             byte @Nullable [] value,
             int valueOffset,
             int valueLength) {
+        add(topic, routing, false, timestampMs, key, headers, value, valueOffset, valueLength);
+    }
+
+    /** The same for a message that may be {@link Batches pinned}, and then has a key of a length that allows it. */
+    public void add(
+            String topic,
+            int routing,
+            boolean pinned,
+            long timestampMs,
+            byte @Nullable [] key,
+            List<Header> headers,
+            byte @Nullable [] value,
+            int valueOffset,
+            int valueLength) {
         int topicNumber = numberOf(topic);
         boolean isNewTopic = topicNumber == topics.size();
         int newTableBytes = tableBytes + Batches.ROW_BYTES + (isNewTopic ? 1 + topic.length() : 0);
@@ -94,7 +108,9 @@ public final class BatchBuilder {
         int start = out.writerIndex();
         int end = start;
         try {
-            writeBody(timestampMs, key, headers, value, valueOffset, valueLength);
+            out.writeLong(timestampMs);
+            writeKey(key, pinned);
+            writeRest(headers, value, valueOffset, valueLength);
             out.ensureWritable(newTableBytes); // So that finishing needs no memory.
             int crc = checksums.crc(out, start, out.writerIndex() - start);
             rows[row + 3] = Batches.checksum(crc, topic, routing, messages);
@@ -168,16 +184,18 @@ public final class BatchBuilder {
         return known < 0 ? topics.size() : known;
     }
 
-    private void writeBody(
-            long timestampMs,
-            byte @Nullable [] key,
-            List<Header> headers,
-            byte @Nullable [] value,
-            int valueOffset,
-            int valueLength) {
+    private void writeKey(byte @Nullable [] key, boolean pinned) {
+        if (pinned && key != null) {
+            int length = key.length + 1;
+            out.writeInt(Batches.PADDING | (length & 0x7F) << 24 | (length >>> 7 & 0x7F) << 16 | length >>> 14 << 8)
+                    .writeBytes(key);
+        } else {
+            writeBytes(key);
+        }
+    }
+
+    private void writeRest(List<Header> headers, byte @Nullable [] value, int valueOffset, int valueLength) {
         int headerCount = headers.size();
-        out.writeLong(timestampMs);
-        writeBytes(key);
         writeVarint(headerCount);
         for (int i = 0; i < headerCount; i++) {
             Header header = headers.get(i);

@@ -118,6 +118,15 @@ public final class BatchReader {
         return bytes.getInt(row(message) + 2);
     }
 
+    /** The number whose remainder is the message's Kafka partition: its routing number, unless it is {@link Batches pinned}. */
+    public int partitioning(int message) {
+        int keyAt = bodyStart(message) + Long.BYTES;
+        boolean pinned = compression() == Compression.NONE
+                && keyAt + Integer.BYTES <= bodyEnd(message)
+                && (bytes.getInt(bodiesIndex() + keyAt) & Batches.PADDING_MASK) == Batches.PADDING;
+        return pinned ? routing(message) >>> Byte.SIZE : routing(message);
+    }
+
     /** What to add to the original batch's first position, or first sequence, to get this message's. */
     public int place(int message) {
         return isSelection() ? bytes.getInt(row(message) + Batches.ROW_BYTES) : message;

@@ -16,6 +16,9 @@ import io.netty.buffer.ByteBuf;
  * is a varint, and bytes follow a varint of their length plus one, with 0 for null. Compression covers the bodies alone,
  * and the rows describe them uncompressed. A selection is a batch that holds some of another's messages. Each of its rows
  * ends with the message's place in the original (4).
+ *
+ * <p>From format 3 on, a message is <i>pinned</i> if its key's length is padded to four bytes, which readers of every release
+ * pass over. Its routing number is then its Kafka partition, above the eight bits of its slot. Its batch is not compressed.
  */
 public final class Batches {
     public static final int HEADER_BYTES = 28;
@@ -25,6 +28,13 @@ public final class Batches {
     public static final int MAX_MESSAGES = 1 << 16;
     public static final int MAX_TOPICS = 1 << 10;
 
+    /** A longer key's length leaves no byte for padding. */
+    public static final int MAX_PINNED_KEY_BYTES = (1 << 21) - 2;
+
+    /** The bits of a padded length that do not depend on its value. */
+    static final int PADDING_MASK = 0x808080FF;
+
+    static final int PADDING = 0x80808000;
     static final int VERSION = 1;
     static final int SELECTION = 0x80;
     static final int ROW_BYTES = 14;

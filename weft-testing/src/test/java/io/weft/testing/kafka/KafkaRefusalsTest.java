@@ -12,6 +12,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -28,7 +32,6 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a listener refuses, with which code, and what it must not refuse. */
 class KafkaRefusalsTest extends OnThreeListeners {
@@ -133,7 +136,6 @@ class KafkaRefusalsTest extends OnThreeListeners {
     }
 
     @Test
-    @ExpectedToFail("clients-kafka-key-split-between-members")
     void aKeyHasOneSlotInWhicheverPartitionItsProducerPutsIt() throws Exception {
         cluster.create("keyed", 2);
         byte[] key = "key".getBytes(UTF_8);
@@ -150,6 +152,33 @@ class KafkaRefusalsTest extends OnThreeListeners {
             }
         }
         assertThat(cluster.readAll("keyed")).hasSize(2).allMatch(message -> message.slot() == Message.slotOf(key));
+    }
+
+    @Test
+    void aKeyStaysInThePartitionThatItsProducerChose() throws Exception {
+        List<TopicPartition> partitions = cluster.create("chosen", 4);
+        List<Long> offsets = new ArrayList<>();
+        String key = "k".repeat(20_000);
+        try (KafkaProducer<String, String> producer = cluster.producer()) {
+            for (int partition = 0; partition < 4; partition++) {
+                offsets.add(producer.send(new ProducerRecord<>("chosen", partition, key, "" + partition))
+                        .get()
+                        .offset());
+            }
+        }
+
+        assertThat(cluster.fetchAll(partitions))
+                .hasSize(4)
+                .allMatch(record -> record.key().equals(key) && record.value().equals("" + record.partition()));
+        try (KafkaConsumer<String, String> consumer = cluster.consumer()) {
+            List<Long> ends = offsets.stream().map(offset -> offset + 1).toList();
+            while (!partitions.stream()
+                    .map(consumer.endOffsets(partitions)::get)
+                    .toList()
+                    .equals(ends)) {
+                Thread.sleep(20); // Latest offsets are upper bounds until the summaries have the records.
+            }
+        }
     }
 
     @Test
