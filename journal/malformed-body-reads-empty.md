@@ -13,7 +13,7 @@ code `MALFORMED`. Clients of 0.1 and 0.2 take an unknown code as a lasting refus
 **Test.** `FailedPublishTest.aBodyThatCannotBeReadIsNeverAcknowledged`, for each compression.
 
 **Cost.** Not measured. A lane reads a few lengths for each message, and expands each compressed batch once, which lowers the rate
-that it can take of those. That briefly takes up to 32 MiB of heap for each lane, which no share counts.
+that it can take of those. The heap that this takes is [bounded for the whole broker](body-check-outside-the-budget.md).
 
 **Left.** Bodies that earlier releases stored still read as empty. A node that cannot load zstd takes such batches unchecked,
 since it must go on storing and serving them (`MissingCodecTest`). A wrong checksum of a readable message is still corrected.

@@ -45,6 +45,7 @@ public final class Broker {
     public static void start(Host host, Agent agent, Pusher pusher, Supplier<RecentBatches> newNotes) {
         int count = host.settings().get(NodeSettings.LANES);
         List<Host.Lane> lanes = new ArrayList<>();
+        BodyCheck bodies = new BodyCheck();
         for (int i = 0; i < count; i++) {
             int number = i;
             Loop loop = host.newLoop("broker-" + number);
@@ -52,7 +53,7 @@ public final class Broker {
             Routes routes = new Routes();
             lanes.add(new Host.Lane(loop, routes));
             agent.onJoined(loop, cluster -> {
-                BrokerLane lane = new BrokerLane(host, cluster, number, pusher, notes);
+                BrokerLane lane = new BrokerLane(host, cluster, number, pusher, notes, bodies);
                 routes.onFrame(FrameType.BATCHES, lane::onBatches)
                         .onArriving(lane::onArriving)
                         .onWritable(session -> session.connection().setReading(true));

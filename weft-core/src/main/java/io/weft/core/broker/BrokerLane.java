@@ -59,6 +59,7 @@ final class BrokerLane {
     private final ShardLinks shards;
     private final KnownTopics topics;
     private final RecentBatches recent;
+    private final BodyCheck bodies;
     private final LaneMetrics metrics;
     private final BatchReader batch = new BatchReader();
     private final Records checksums = new Records();
@@ -71,10 +72,11 @@ final class BrokerLane {
     private Map<Integer, Member> members = Map.of();
     private int brokersDigest;
 
-    BrokerLane(Host host, Cluster cluster, int number, Pusher pusher, RecentBatches recent) {
+    BrokerLane(Host host, Cluster cluster, int number, Pusher pusher, RecentBatches recent, BodyCheck bodies) {
         Settings settings = host.settings();
         this.cluster = cluster;
         this.recent = recent;
+        this.bodies = bodies;
         this.loop = cluster.loop();
         this.ring = new Ring(
                 settings.get(BrokerSettings.RING_SLOTS),
@@ -151,7 +153,7 @@ final class BrokerLane {
         }
         int crc = Submissions.batchCrc(frame, at);
         require(checksums.crc(view, index, batchBytes) == crc, "a batch was damaged on its way to the broker");
-        if (hasBadBody()) {
+        if (!bodies.passes(batch)) {
             metrics.refused++;
             refuse(client, BrokerOutcomes.MALFORMED, 0);
             return;
@@ -173,14 +175,6 @@ final class BrokerLane {
         metrics.messages += slot.messages;
         metrics.bytes += batchBytes;
         writer.append(frame, index, batchBytes, crc, slot.token);
-    }
-
-    private boolean hasBadBody() {
-        try {
-            return !batch.areReadable();
-        } catch (LinkageError e) {
-            return false; // A node that cannot load a codec still stores and serves its batches, and cannot tell.
-        }
     }
 
     /** Tells the client if the current batch cannot be taken however long it waits, and returns whether it did. */

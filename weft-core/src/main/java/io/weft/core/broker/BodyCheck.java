@@ -1,0 +1,29 @@
+package io.weft.core.broker;
+
+import io.weft.protocol.batch.BatchReader;
+import io.weft.protocol.batch.Compression;
+
+/**
+ * Parses the bodies of batches before they are stored, for all lanes of a broker. A compressed batch takes up to twice its plain size
+ * of the heap for that, so the lanes take turns with large ones. A turn lasts some tens of milliseconds at most.
+ */
+final class BodyCheck {
+    private static final int LARGE_BYTES = 1 << 20;
+
+    boolean passes(BatchReader batch) {
+        if (batch.compression() == Compression.NONE || batch.bodyBytes() <= LARGE_BYTES) {
+            return areReadable(batch);
+        }
+        synchronized (this) {
+            return areReadable(batch);
+        }
+    }
+
+    private static boolean areReadable(BatchReader batch) {
+        try {
+            return batch.areReadable();
+        } catch (LinkageError e) {
+            return true; // A node that cannot load a codec still stores and serves its batches, and cannot tell.
+        }
+    }
+}
