@@ -69,6 +69,10 @@ final class BrokerChooser {
 
     private @Nullable Link preferred(long publisher, long nowNs) {
         int count = links.count();
+        int newcomer = brokers.drawNewcomer(nowNs);
+        if (newcomer >= 0 && newcomer < count && isGood(links.want(newcomer, nowNs), nowNs)) {
+            return links.want(newcomer, nowNs);
+        }
         int ranks = Math.min(count - 1, ownConnections ? Preference.RANKS / 2 : Preference.RANKS);
         for (int rank = 0; rank < ranks; rank++) {
             int index = Preference.brokerAt(brokers.turn(nowNs), rank, brokerAt(publisher, 0, count), count);

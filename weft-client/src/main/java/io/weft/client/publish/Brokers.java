@@ -8,9 +8,12 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.wire.Failure;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class Brokers {
     private static final Logger LOG = LoggerFactory.getLogger(Brokers.class);
     private static final long TROUBLE_NS = 10_000_000_000L;
+    private static final long WELCOME_NS = 10_000_000_000L;
 
     final Loop loop;
     final Timers timers;
@@ -37,6 +41,14 @@ final class Brokers {
     private final Map<String, Broker> known = new LinkedHashMap<>();
 
     private List<String> addresses = List.of();
+
+    /** The ids of all brokers that it has heard of. */
+    private final Set<Integer> met = new HashSet<>();
+
+    /** Those that the latest new ids belong to, and when they came. */
+    private List<String> newcomers = List.of();
+
+    private long newcomersNs;
     private int digest;
     private String trouble = "";
     private long troubleNs;
@@ -77,10 +89,30 @@ final class Brokers {
         return turn;
     }
 
+    /** A broker that was just added has an even chance, whatever the {@link Preference}. Returns its index if it is drawn, or -1. */
+    int drawNewcomer(long nowNs) {
+        if (newcomers.isEmpty() || addresses.isEmpty() || nowNs - newcomersNs > WELCOME_NS) {
+            return -1;
+        }
+        int index = loop.random().nextInt(addresses.size());
+        return newcomers.contains(addresses.get(index)) ? index : -1;
+    }
+
     void onTopology() {
         List<Server> servers =
                 context.topology().servers().stream().filter(Server::broker).toList();
         addresses = servers.stream().map(Server::address).toList();
+        boolean isFirst = met.isEmpty();
+        List<String> added = new ArrayList<>();
+        for (Server server : servers) {
+            if (met.add(server.id()) && !isFirst) {
+                added.add(server.address());
+            }
+        }
+        if (!added.isEmpty()) {
+            newcomers = added;
+            newcomersNs = loop.nowNs();
+        }
         oneMachine = Endpoint.areOnOneHost(addresses.stream());
         digest = BrokerOutcomes.digest(servers.stream().mapToInt(Server::id));
     }

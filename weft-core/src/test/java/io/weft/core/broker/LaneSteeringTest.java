@@ -24,6 +24,13 @@ class LaneSteeringTest {
     }
 
     @Test
+    void aQueueThatGrowsATenthAsFastIsNoLonger() {
+        limit.onStored(MS, 4);
+
+        assertThat(overload(60_000, units -> 1, units -> units / 100)).isLessThanOrEqualTo(15.0);
+    }
+
+    @Test
     void aFastLaneKeepsEnoughQueuedForLargeSyncs() {
         assertThat(overload(10_000, units -> 1 + units / 200, units -> 0)).isBetween(50.0, 65.0);
     }

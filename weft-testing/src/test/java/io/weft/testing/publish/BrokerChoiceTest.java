@@ -285,6 +285,11 @@ class BrokerChoiceTest {
     @Test
     void withNoWeightsANewBrokerIsUsedAtOnce() {
         app.speakRelease(1);
+        aNewBrokerIsUsedAtOnce();
+    }
+
+    @Test
+    void aNewBrokerIsUsedAtOnce() {
         List<Sender> senders = warmSenders();
         int added = cluster.addNode("broker");
         countPayloads(frame -> Verdict.DELIVER);

@@ -28,12 +28,22 @@ class FeedTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
     void aReaderOfOnePercentReceivesAboutOnePercent(int relays) {
+        readOnePercent(relays, reader -> reader);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void soDoesOneThatKeepsToRelays(int relays) {
+        readOnePercent(relays, reader -> reader.useRelays(true));
+    }
+
+    private static void readOnePercent(int relays, UnaryOperator<ReaderBuilder> way) {
         Scene scene = new Scene(1, relays).valueBytes(1024);
         scene.cluster.set("relay.stripe.positions", "1000");
         scene.start().publish(20_000);
         App all = scene.app("all", reader -> reader);
-        App topic = scene.app("topic", reader -> reader.topics("topic-7").useRelays(true));
-        App keys = scene.app("keys", reader -> reader.keyShare(3, 100).useRelays(true));
+        App topic = scene.app("topic", reader -> way.apply(reader.topics("topic-7")));
+        App keys = scene.app("keys", reader -> way.apply(reader.keyShare(3, 100)));
 
         scene.assertReadAll(all);
         scene.assertRead(topic, 0, sent -> sent.topic().equals("topic-7"));
@@ -140,6 +150,8 @@ class FeedTest {
         scene.publish(2_000);
 
         scene.assertReadAll(scene.app("all", reader -> reader));
+        scene.assertRead(
+                scene.app("default", reader -> reader.keyShare(1, 2)), 0, sent -> Routing.ofKey(sent.key()) % 2 == 1);
         scene.assertRead(
                 scene.app("half", reader -> reader.keyShare(1, 2).useRelays(true)),
                 0,

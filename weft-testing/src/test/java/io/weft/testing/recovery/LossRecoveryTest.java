@@ -107,8 +107,10 @@ class LossRecoveryTest {
     /** A power cut leaves data in the journals alone one time in three. Every try must keep all, and one must be that case. */
     @Test
     void whatIsStillInAJournalIsNotGivenUp() {
-        assertThat(IntStream.rangeClosed(1, 32).anyMatch(LossRecoveryTest::waitsForJournalsAndKeepsAll))
-                .isTrue();
+        assertThat(IntStream.rangeClosed(1, 32)
+                        .filter(LossRecoveryTest::waitsForJournalsAndKeepsAll)
+                        .count())
+                .isPositive();
     }
 
     /** The first plan is made while the brokers that have the journals are down. */

@@ -43,6 +43,13 @@ class ScaleTest {
             return new Load(frames + other.frames, bytes + other.bytes, connections + other.connections);
         }
 
+        Load max(Load other) {
+            return new Load(
+                    Math.max(frames, other.frames),
+                    Math.max(bytes, other.bytes),
+                    Math.max(connections, other.connections));
+        }
+
         /** Turns the sum of all runs into one second of one run. */
         Load mean() {
             return new Load(frames / SEEDS / WINDOW_S, bytes / SEEDS / WINDOW_S, connections / SEEDS);
@@ -77,6 +84,7 @@ class ScaleTest {
     @ValueSource(booleans = {true, false})
     void noNodesTrafficGrowsFasterThanTheShards(boolean gathered) {
         Map<Integer, Map<Service, Load>> busiest = new TreeMap<>();
+        Map<Integer, Map<Service, Load>> bursts = new TreeMap<>();
         for (int size : SIZES) {
             Map<Service, Load> sums = busiest.computeIfAbsent(size, unused -> new EnumMap<>(Service.class));
             for (int seed = 1; seed <= SEEDS; seed++) {
@@ -85,12 +93,18 @@ class ScaleTest {
                     cluster.set("shard.gather.batches", "0");
                 }
                 warmLoad(cluster.start());
-                busiestInWindow(cluster).forEach((service, most) -> sums.merge(service, most, Load::plus));
+                Map<Service, Load> burst = bursts.computeIfAbsent(size, unused -> new EnumMap<>(Service.class));
+                busiestInWindow(cluster, burst).forEach((service, most) -> sums.merge(service, most, Load::plus));
             }
             sums.forEach((service, sum) -> System.out.println(
                     size + (gathered ? " nodes, gathered, " : " nodes, ") + service + ": " + sum.mean()));
         }
 
+        assertGrowsWithTheSize(busiest);
+        assertGrowsWithTheSize(bursts);
+    }
+
+    private static void assertGrowsWithTheSize(Map<Integer, Map<Service, Load>> busiest) {
         int least = SIZES.get(0);
         busiest.forEach((size, loads) -> loads.forEach((service, most) -> {
             Load base = busiest.get(least).get(service);
@@ -127,24 +141,29 @@ class ScaleTest {
         assertThat(verdict.acknowledged()).isEqualTo(cluster.status().end());
     }
 
-    private static Map<Service, Load> busiestInWindow(SimCluster cluster) {
-        List<Map<Service, Load>> before =
-                cluster.machines().stream().map(ScaleTest::total).toList();
-        cluster.world().run(ofSeconds(WINDOW_S));
-        List<Map<Service, Load>> after =
-                cluster.machines().stream().map(ScaleTest::total).toList();
+    /** Also raises {@code burst} to the most that any node has had in one second. */
+    private static Map<Service, Load> busiestInWindow(SimCluster cluster, Map<Service, Load> burst) {
+        List<Map<Service, Load>> first = totals(cluster);
+        for (int second = 0; second < WINDOW_S; second++) {
+            List<Map<Service, Load>> before = totals(cluster);
+            cluster.world().run(ofSeconds(1));
+            busiest(before, totals(cluster)).forEach((service, most) -> burst.merge(service, most, Load::max));
+        }
+        return busiest(first, totals(cluster));
+    }
+
+    private static List<Map<Service, Load>> totals(SimCluster cluster) {
+        return cluster.machines().stream().map(ScaleTest::total).toList();
+    }
+
+    private static Map<Service, Load> busiest(List<Map<Service, Load>> before, List<Map<Service, Load>> after) {
         Map<Service, Load> busiest = new EnumMap<>(Service.class);
         for (int i = 0; i < after.size(); i++) {
             for (Service service : Service.values()) {
                 Load from = before.get(i).get(service);
                 Load to = after.get(i).get(service);
                 busiest.merge(
-                        service,
-                        new Load(to.frames - from.frames, to.bytes - from.bytes, to.connections),
-                        (one, other) -> new Load(
-                                Math.max(one.frames, other.frames),
-                                Math.max(one.bytes, other.bytes),
-                                Math.max(one.connections, other.connections)));
+                        service, new Load(to.frames - from.frames, to.bytes - from.bytes, to.connections), Load::max);
             }
         }
         return busiest;
