@@ -15,6 +15,7 @@ Any number of names can be deleted, so no bounded memory holds them all. Beyond 
 deletions would leave no way to free a place under `topics.max`.
 
 **Test.** `KafkaBoundsTest.aDeletedTopicsOldConsumerIsToldWhatItLost`, `UntoldLossTest.aDeletedTopicsLossOutlivesRestartsAndOtherNumbersOfPartitions`, `DeletedTopicsTest`.
+The check `deleted` of `weft-kafka/interop/run` expected three clients not to be told. Now it expects a reset after a loss, and none without one.
 
 **Cost.** Up to 4 MiB in the root's state, whose section has version 2 from format 3 on. An old consumer with `auto.offset.reset=latest` that did lose
 records is reset to the end, as it is without a deletion.

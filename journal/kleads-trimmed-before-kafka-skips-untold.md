@@ -18,7 +18,8 @@ counts, the partitions of one say nothing about those of the other. Only a posit
 **Test.** `UntoldLossTest.aTrimFromBeforeTheTopicHadPartitionsIsTold` passes. `aTrimFromBeforeTheTopicsNumberOfPartitionsWasChosenIsTold` is expected to fail.
 
 **Cost.** Retention waits in every cluster with a listener, and not only in those with Kafka topics. With `kafka.partitions` above 1, the leader reads an
-unused topic back until it has met each partition, which may be all that is trimmed.
+unused topic back until it has met each partition, which may be all that is trimmed. Each trim also goes through all topics on the
+root's loop: with 9,000 topics of 4 partitions, a simulated trim took 80 to 250 ms of one busy core for three voters and its reading.
 
 **Considered.** "Out of range" on a doubt resets a consumer that has lost nothing, and it skips kept records. An error that resets nobody would stop such
 a consumer for good. Fixing the number at the first trim would forbid creating the topic later.
