@@ -6,7 +6,10 @@ import java.util.Map;
 
 /** The leader's watch on what the voters store. Echoes wait for no disk, so one that hangs or is full shows only here. */
 final class StalledVoters {
-    private static final int TICKS = 20 * RaftContext.TIMEOUT_TICKS;
+    private static final long PATIENCE_NS = 5_000_000_000L;
+
+    /** A follower may get an entry only with the next tick, however long that is. */
+    private static final int LEAST_TICKS = 2 * RaftContext.TIMEOUT_TICKS;
 
     /** An index that had committed at some time, and that a voter has yet to be seen with. */
     private record Due(long index, long sinceNs) {}
@@ -44,7 +47,7 @@ final class StalledVoters {
             dues.put(node, new Due(instance.commitIndex(), nowNs));
             return false;
         }
-        return nowNs - due.sinceNs > TICKS * context.tickNs();
+        return nowNs - due.sinceNs > Math.max(PATIENCE_NS, LEAST_TICKS * context.tickNs());
     }
 
     private long storedBy(int node) {

@@ -68,6 +68,10 @@ final class VoterReplacer {
         long nowNs = leadership.loop().nowNs();
         List<Integer> voters = consensus.voters().stream().map(Voter::node).toList();
         stalled = consensus.stalledVoters();
+        if (stalled.contains(consensus.leader())) {
+            // The followers commit without it, and all that it cannot write would pile up in its memory.
+            consensus.handOver(node -> !stalled.contains(node), done -> {});
+        }
         passedOverSinceNs.values().removeIf(sinceNs -> nowNs - sinceNs > PASSED_OVER_NS);
         downSinceNs.keySet().removeIf(node -> !voters.contains(node) || isUp(node));
         voters.stream().filter(node -> !isUp(node)).forEach(node -> downSinceNs.putIfAbsent(node, nowNs));

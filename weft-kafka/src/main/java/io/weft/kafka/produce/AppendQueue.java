@@ -100,6 +100,10 @@ abstract class AppendQueue {
         Append append = queue.remove();
         MessageBatch batch;
         try {
+            if (append.batch.hasProducerId()) {
+                // A recovery may have begun another history while it waited.
+                context.ids().check(append.batch.producerId());
+            }
             batch = context.unpacker()
                     .unpack(append, current, context.shared().get().maxBatchBytes());
         } catch (KafkaException e) {

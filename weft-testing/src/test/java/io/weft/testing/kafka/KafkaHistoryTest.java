@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -21,6 +22,7 @@ import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -135,6 +137,37 @@ class KafkaHistoryTest {
 
             assertThat(fetch(replay, 0, 2000)).isEmpty();
             assertThat(cluster.fetchAll(List.of(PARTITION))).isEmpty();
+        }
+    }
+
+    /** The record goes to a partition that is new to its producer, so it waits in the listener for a sequencer to open its name. */
+    @Test
+    void aRecordThatWaitsThroughARecoveryIsFenced() throws Exception {
+        Layout layout = new Layout()
+                .set(1, "roles", "root")
+                .set(2, "roles", "broker")
+                .set(3, "roles", "sequencer")
+                .set("faults", "0");
+        try (KafkaCluster cluster = new KafkaCluster(folder, 3, layout);
+                KafkaProducer<String, String> producer = cluster.producer()) {
+            cluster.create("t", 2);
+            producer.send(new ProducerRecord<>("t", 0, null, "given up")).get();
+            Cli weft = Cli.at(cluster.nodes.node(1).address());
+            cluster.nodes.node(2).kill();
+            cluster.nodes.node(2).wipe();
+            cluster.nodes.node(2).start();
+            while (!weft.run("admin recover").out().contains("no whole copy")) {
+                Thread.sleep(200);
+            }
+            cluster.nodes.node(3).kill();
+
+            Future<RecordMetadata> waiting = producer.send(new ProducerRecord<>("t", 1, null, "waits"));
+            while (weft.run("admin recover --accept-data-loss").status() != 0) {
+                Thread.sleep(200);
+            }
+            cluster.nodes.node(3).start();
+
+            assertThatThrownBy(waiting::get).hasMessageContaining("history");
         }
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +43,19 @@ class FailingVoterDiskTest {
                 "it is replaced", report -> report.ready() && !voters(report).contains(node));
 
         assertThat(cluster.awaitHealthy().survives()).isOne();
+    }
+
+    /** It would keep every entry in memory until its write ends. */
+    @Test
+    void aLeaderWhoseDiskHangsHandsOverThoughItIsNotReplaced() {
+        cluster.set("voter.replace.after", "1h");
+        start();
+        int leader = cluster.status().rootLeader();
+
+        cluster.machine(leader).disk().stall(ofHours(1));
+
+        cluster.awaitStatus("another leads", report -> report.ready() && report.rootLeader() != leader);
+        cluster.awaitStatus("it is absent", report -> report.absentVoters().equals(List.of(leader)));
     }
 
     @ParameterizedTest
