@@ -10,7 +10,7 @@
 
 So a leader's connections still grow with the cluster, by one or two a node, but only up to what its `ulimit -n` allows.
 
-**Test.** `NodeConnectionsTest`, in which 400 simulated nodes form with 384 descriptors each, and `NodeConnectionLimitTest`. No more than 480 simulated nodes were run, and no large cluster of processes.
+**Test.** `NodeConnectionsTest`, in which 400 simulated nodes form with 384 descriptors each, `NodeConnectionLimitTest`, and a case in `TransportTest` on real sockets. No more than 480 simulated nodes were run, and no large cluster of processes.
 
 **Cost.** In a large cluster a request to the root passes through one more thread. A leader that is short of descriptors ends shards' connections too, which delays publishers, and it logs a warning.
 

@@ -205,6 +205,30 @@ class TransportTest {
     }
 
     @Test
+    void nodesThatAskTheRootAreRefusedWhileFewDescriptorsAreLeft() throws Exception {
+        listener.serve(Service.ROOT, List.of(new Listener.Lane(lanes.get(0), routes())));
+        clients.nodes().setDescriptors(0);
+        NettyLoop loop = node.newLoop("peer");
+        Endpoint root = new Endpoint(address(), Service.ROOT);
+        List<Peer> peers = new ArrayList<>();
+        for (int i = 0; i < 64; i++) {
+            peers.add(new Peer(loop, root));
+            assertEchoes(peers.get(i));
+        }
+        assertThat(new Peer(loop, root).failure().message()).contains("ulimit -n");
+        assertEchoes(new Peer(loop, new Endpoint(address(), Service.STORE)));
+
+        for (Peer peer : peers) {
+            peer.use(Connection::close);
+        }
+        for (int waits = 0; waits < 3000 && clients.nodes().sockets() > 0; waits++) {
+            Thread.sleep(10);
+        }
+        assertThat(clients.nodes().sockets()).isZero();
+        assertEchoes(new Peer(loop, root));
+    }
+
+    @Test
     void silentSocketsTakeFewDescriptorsAndKeepNoNodeOut() throws Exception {
         clients.setDescriptors(1);
         NettyLoop loop = client.newLoop("client");
