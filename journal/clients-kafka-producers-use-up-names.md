@@ -8,9 +8,9 @@
 
 **Fix.** They may take seven eighths of a shard's and a bucket's names. The rest is for named publishers, and for the partitions of producers without idempotence.
 
-New idempotent producers are still refused at their own limit, with `KAFKA_STORAGE_ERROR` and a line in the node's log that names the remedy. Forgetting
+**Open.** New idempotent producers are still refused at their own limit, with `KAFKA_STORAGE_ERROR` and a line in the node's log that names the remedy. Forgetting
 names sooner was rejected: nothing tells a producer that has gone from one that will retry, and forgetting an hour's stamp ends every new producer of that hour.
 
-**Test.** `KafkaNamesRoomTest`.
+**Test.** `KafkaNamesRoomTest`, in which `producersThatHaveGoneLeaveRoomForNewOnes` is expected to fail.
 
 **Cost.** Idempotent producers reach their limit an eighth sooner.

@@ -19,5 +19,6 @@ until the right records come can go on for ever, once two sends have each been s
 **Test.** `KafkaJsTest`, and `KafkaRefusalsTest.otherRecordsUnderAUsedSequenceNumberAreNotAcknowledgedAsARetry`.
 
 **Cost.** One listener carries all that kafkajs does under one client id. Each of its idempotent batches takes one more round trip to a shard. Without
-idempotence, it and sarama take a temporary name for each client id and partition. The fix waits for format 3. Keyless records that the client
+idempotence, it and sarama take a temporary name for each client id and partition. The fix waits for format 3, and for the client to fetch metadata after that: a producer that ran through an upgrade
+lost 17 records to a failure seconds after its end, and none with a `metadataMaxAge` of 3 s. Forcing a fetch by an error would cause that very loss. Keyless records that the client
 spreads anew are still stored twice, since they come as new batches of other partitions.

@@ -9,11 +9,11 @@
 **Fix.** A partition's writer keeps the first record of each of its 16 youngest connections. It refuses a batch whose connection has not been answered since one
 of those was made, if that one began with the same record, or if it came from the same host and client id after a timeout and began with a record that is no older.
 
-Such a batch does not say who sent it, so no rule is exact. This one misses a request that is held while 16 more connections write the partition, and one that was never
+**Open.** Such a batch does not say who sent it, so no rule is exact. This one misses a request that is held while 16 more connections write the partition, and one that was never
 sent again and whose successor has an earlier timestamp. Refusing every older connection of a host and client id was rejected, since healthy producers would close each other's.
 Waiting for the close that follows a held request was rejected, since it rests on time and holds up the partition.
 
 **Test.** In `KafkaRefusalsTest`: `aRequestThatTheNetworkHeldDoesNotLandAfterALaterRecord`, `aHeldRequestThatWasNotSentAgainDoesNotLandAfterALaterRecord` and
-`producersThatShareAHostAndAClientIdDoNotDisturbEachOther`.
+`producersThatShareAHostAndAClientIdDoNotDisturbEachOther`. `aRequestThatIsHeldWhileManyProducersComeDoesNotLand` is expected to fail.
 
 **Cost.** An idle producer with old timestamps must reconnect and retry once, if another of its host and client id has begun to write the partition meanwhile.

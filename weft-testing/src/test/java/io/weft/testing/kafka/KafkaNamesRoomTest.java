@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The room that Kafka's producers leave for the names of Weft's own publishers. */
 @Timeout(180)
@@ -25,6 +26,20 @@ class KafkaNamesRoomTest {
 
             try (Publisher publisher = cluster.weft.publisher().name("import").open()) {
                 assertThat(publisher.orderedBefore()).isZero();
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail("clients-kafka-producers-use-up-names")
+    void producersThatHaveGoneLeaveRoomForNewOnes(@TempDir Path folder) throws Exception {
+        try (KafkaCluster cluster = new KafkaCluster(folder, 1, false, "shard.names=9")) {
+            cluster.create("job", 1);
+            for (int run = 0; run < 200; run++) {
+                try (Line line = new Line(cluster.port(1))) {
+                    OnThreeListeners.appendSurely(
+                            line, "job", OnThreeListeners.batch(OnThreeListeners.newProducer(line), 0, 0));
+                }
             }
         }
     }

@@ -32,6 +32,7 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a listener refuses, with which code, and what it must not refuse. */
 class KafkaRefusalsTest extends OnThreeListeners {
@@ -118,6 +119,22 @@ class KafkaRefusalsTest extends OnThreeListeners {
             assertThat(old.append("dropped", plain("1", 1_001))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
         }
         assertThat(cluster.values("dropped")).containsExactly("0", "2");
+    }
+
+    @Test
+    @ExpectedToFail("kleads-held-request-lands-after-later-record")
+    void aRequestThatIsHeldWhileManyProducersComeDoesNotLand() throws Exception {
+        cluster.create("crowded", 1);
+        try (Line old = toLeader("crowded")) {
+            old.append("crowded", plain("0"));
+            for (int value = 1; value <= 17; value++) {
+                try (Line fresh = toLeader("crowded")) {
+                    fresh.append("crowded", plain("" + value));
+                }
+            }
+
+            assertThat(old.append("crowded", plain("1"))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        }
     }
 
     @Test
