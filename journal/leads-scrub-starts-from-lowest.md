@@ -8,6 +8,6 @@
 
 **Fix.** The first round begins at a random copy, and the next follows without a pause.
 
-**Test.** `DiskErrorsTest.aBrokerThatRestartsOftenStillScrubsItsLaterCopies`.
+**Test.** `DiskErrorsTest.aBrokerThatRestartsOftenStillScrubsItsLaterCopies`. It first read its counter before each stop, and so missed damage that was found while the node was leaving. It now reads it afterwards, and still fails without the fix.
 
 **Cost.** Such a broker reaches each copy by chance, and not within a fixed time.

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * are not used: they join a round that began earlier, so a deposed leader can answer one.
  */
 final class Leader {
+    private static final long LONGEST_SEAT_STEP_NS = 250_000_000;
     private static final int OVERDUE_TICKS = TIMEOUT_TICKS / 2 + 1;
     private static final int LOST_TICKS = 2 * TIMEOUT_TICKS;
     private static final int HAND_OVER_TICKS = 4 * TIMEOUT_TICKS;
@@ -231,11 +232,21 @@ final class Leader {
             instance.announce();
         }
         if (handOverTicksLeft == 0) {
-            seats.step();
+            stepSeats(context.tickNs());
         } else if (--handOverTicksLeft > 0) {
             nudgeSuccessor();
         } else {
             onChange.run();
+        }
+    }
+
+    /** A long election timeout makes ticks rare, which is no reason to seat a voter slowly. */
+    private void stepSeats(long untilTickNs) {
+        if (!ended && !quiet && handOverTicksLeft == 0) {
+            seats.step();
+            if (untilTickNs > LONGEST_SEAT_STEP_NS) {
+                context.loop().schedule(LONGEST_SEAT_STEP_NS, () -> stepSeats(untilTickNs - LONGEST_SEAT_STEP_NS));
+            }
         }
     }
 

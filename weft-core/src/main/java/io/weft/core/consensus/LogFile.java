@@ -13,8 +13,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A voter's log on disk: a header, an image, and then one record of changes for each sync. Every call blocks.
@@ -31,13 +29,10 @@ final class LogFile {
     static final int HEADROOM_BYTES = 4 << 20;
 
     private static final int VERSION = 1;
-    private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
     private static final String PREFIX = "log-";
     private static final String SPARE = "spare";
     private static final int GROWTH_BYTES = 256 << 10;
     private static final int LEAST_HEADROOM_BYTES = HEADROOM_BYTES / 4 * 3;
-    /** Beyond the least headroom, a file grows only if the disk has this many times as much free. */
-    private static final int FREE_FOR_GROWTH = 16;
 
     private static final byte[] ZEROS = new byte[64 << 10];
 
@@ -59,6 +54,7 @@ final class LogFile {
     private record Page(long salt, List<Change> changes) {}
 
     private final Disk folder;
+    private final LogGrowth growth;
     private final Disk.File file;
     private final String cluster;
     private final long salt;
@@ -68,8 +64,14 @@ final class LogFile {
     private volatile long end;
     private volatile long size;
 
+    /** Writes an image to the spare, with no room after it. {@link #publish} follows. */
+    LogFile(Disk folder, String cluster, Image image) throws IOException {
+        this(folder, new LogGrowth(() -> 0), cluster, 1, image, 0);
+    }
+
     /** Writes an image to the spare, and {@code roomBytes} of zeros after it if they fit. {@link #publish} follows. */
-    LogFile(Disk folder, String cluster, long salt, Image image, long roomBytes) throws IOException {
+    LogFile(Disk folder, LogGrowth growth, String cluster, long salt, Image image, long roomBytes) throws IOException {
+        this.growth = growth;
         this.folder = folder;
         this.cluster = cluster;
         this.salt = salt;
@@ -147,20 +149,7 @@ final class LogFile {
     }
 
     private long grow(Disk.File growing, long bytes) throws IOException {
-        boolean isPlenty = folder.freeBytes() / FREE_FOR_GROWTH >= bytes - growing.size();
-        return fill(growing, isPlenty ? bytes : Math.min(bytes, stepAfter(end + LEAST_HEADROOM_BYTES)));
-    }
-
-    /** Adds zeros up to a size, as far as the disk allows, and returns the size. */
-    private static long fill(Disk.File file, long bytes) throws IOException {
-        try {
-            for (long at = file.size(); at < bytes; at += ZEROS.length) {
-                file.write(at, Unpooled.wrappedBuffer(ZEROS, 0, (int) Math.min(ZEROS.length, bytes - at)));
-            }
-        } catch (IOException e) {
-            LOG.debug("The root's log cannot grow: {}", e.getMessage());
-        }
-        return file.size();
+        return growth.grow(folder, growing, bytes, stepAfter(end + LEAST_HEADROOM_BYTES));
     }
 
     /** Whether the medium still has the records of the folder's log, which this must be. Appends may go on meanwhile. */

@@ -43,6 +43,7 @@ final class LogStore {
     private final Loop imager;
     private final String cluster;
     private final long fileBytes;
+    private final LogGrowth growth;
     private final Timer syncs;
     private final OncePerTurn flush;
     private List<Change> unwritten = new ArrayList<>();
@@ -73,6 +74,7 @@ final class LogStore {
         this.host = host;
         this.loop = loop;
         this.fileBytes = fileBytes;
+        this.growth = new LogGrowth(loop::nowNs);
         this.appender = host.newLoop("root-log");
         this.imager = host.newLoop("root-snapshot");
         this.cluster = host.settings().get(NodeSettings.CLUSTER_ID);
@@ -153,20 +155,23 @@ final class LogStore {
         rewriting = true;
         sinceImage = new ArrayList<>();
         long salt = loop.random().nextLong() ^ loop.wallMs();
-        run(imager, () -> new LogFile(folder(), cluster, salt, image, fileBytes + LogFile.HEADROOM_BYTES), file -> {
-            prepared = file;
-            waiting.add(() -> {
-                rewriting = false;
-                spareBytes = 0;
-                onDone.run();
-                Runnable next = nextRewrite;
-                nextRewrite = null;
-                if (next != null) {
-                    next.run();
-                }
-            });
-            flush();
-        });
+        run(
+                imager,
+                () -> new LogFile(folder(), growth, cluster, salt, image, fileBytes + LogFile.HEADROOM_BYTES),
+                file -> {
+                    prepared = file;
+                    waiting.add(() -> {
+                        rewriting = false;
+                        spareBytes = 0;
+                        onDone.run();
+                        Runnable next = nextRewrite;
+                        nextRewrite = null;
+                        if (next != null) {
+                            next.run();
+                        }
+                    });
+                    flush();
+                });
     }
 
     /** Whether the voters can do without this loop for as long as a sync may hang. */

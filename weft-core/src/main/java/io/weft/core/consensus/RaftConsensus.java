@@ -127,7 +127,7 @@ public final class RaftConsensus implements Consensus {
             throw new IllegalArgumentException(
                     shortage + ". A node of a cluster that exists starts without `weft init`");
         }
-        LogFile file = new LogFile(folder, settings.get(NodeSettings.CLUSTER_ID), 1, Image.first(seeds), 0);
+        LogFile file = new LogFile(folder, settings.get(NodeSettings.CLUSTER_ID), Image.first(seeds));
         file.publish(List.of());
         file.close();
         return true;

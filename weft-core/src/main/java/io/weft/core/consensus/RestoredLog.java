@@ -45,7 +45,7 @@ public final class RestoredLog {
                 pieces,
                 List.of(new Change.Entry(FIRST_ENTRY, term, firstEntry, null)));
         RosterFile.delete(rootDisk.folder(LogStore.FOLDER));
-        LogFile file = new LogFile(rootDisk.folder(LogStore.FOLDER), clusterId, 1, image, 0);
+        LogFile file = new LogFile(rootDisk.folder(LogStore.FOLDER), clusterId, image);
         file.publish(List.of());
         file.close();
     }

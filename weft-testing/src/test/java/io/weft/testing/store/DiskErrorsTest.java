@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.core.host.Disk;
 import io.weft.testing.sim.SimDisk.Operation;
+import io.weft.testing.sim.SimHost;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,8 +128,9 @@ class DiskErrorsTest {
         for (int i = 0; i < 20; i++) {
             filled.cluster.start(4);
             filled.run(5);
-            found += filled.cluster.metric("weft.store.damaged");
+            SimHost host = Objects.requireNonNull(filled.cluster.machine(4).host());
             filled.cluster.stop(4);
+            found += host.metrics().counter("weft.store.damaged").count();
         }
         assertThat(found).isPositive();
     }
