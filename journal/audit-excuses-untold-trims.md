@@ -15,4 +15,6 @@ that now, and one with `latest` from the first offset that has lost nothing.
 
 **Test.** `audit/test_checker.py` plants an untold loss beside a fault. `KafkaBoundsTest.aDeletedTopicFreesItsEntryAndItsOldConsumersAreToldAndSkipNothing`.
 
+Without the excuse, `f2-tls-bytes`, `f1-time`, `f1-tls-trim`, `f2-heavy` and `f1-tls-heavy` each passed one run of 200 s with seed 1. `f2-crowd` was not run.
+
 **Cost.** None.
