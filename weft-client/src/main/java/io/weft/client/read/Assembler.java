@@ -305,9 +305,20 @@ public final class Assembler implements ChunkSource {
             if (window.bytes() >= IDLE_BYTES) {
                 onAssembler(() -> {
                     setLoad(Math.min(loadBytes, leftBytes));
+                    if (leftBytes < window.bytes() / 2 && pending.contains(this)) {
+                        excuseEarlier();
+                    }
                     cutting.request();
                 });
             }
+        }
+
+        /** What is left of earlier windows has been overtaken, so it waits for late brokers and not for the loop or its link. */
+        private void excuseEarlier() {
+            pending.stream()
+                    .takeWhile(earlier -> earlier != this)
+                    .filter(earlier -> earlier.worker == worker)
+                    .forEach(earlier -> earlier.setLoad(0));
         }
 
         void abandon() {

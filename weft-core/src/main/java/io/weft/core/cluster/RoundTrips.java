@@ -7,6 +7,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.ArrayList;
@@ -87,6 +88,21 @@ public final class RoundTrips {
                     member.incarnation(), key -> before.containsKey(key) ? before.remove(key) : new Target(member));
         }
         before.values().forEach(target -> target.session.close());
+    }
+
+    /** Has a member measure. The pings' connection takes the request, since opening one would wait twice in a link's growing queue. */
+    public void ask(
+            Member member,
+            MeasureDelays request,
+            long timeoutNs,
+            Consumer<Measured> onReport,
+            Consumer<Failure> onFailure) {
+        Target target = targets.get(member.incarnation());
+        if (target != null && target.session.isOpen()) {
+            target.session.call(request, timeoutNs, onReport, onFailure);
+        } else {
+            OneCall.send(loop, new Endpoint(member.address(), Service.PEER), request, timeoutNs, onReport, onFailure);
+        }
     }
 
     /** The delays since the last call. That of a member which has not answered is the window's length. */

@@ -49,9 +49,9 @@ final class DelayReports {
 
     /**
      * A few members without which the others all reach each other, those with the most broken links first. Of two with as
-     * many it takes the leader, unless one link is all that is broken.
+     * many it takes the leader, unless one link is all that is broken and the leader hears most voters in time.
      */
-    List<Long> badlyConnected(Collection<Long> members, long leader) {
+    List<Long> badlyConnected(Collection<Long> members, long leader, boolean isLeaderLate) {
         Set<Set<Long>> links = brokenLinks();
         links.removeIf(link -> !members.containsAll(link) || link.stream().anyMatch(this::answersNobody));
         List<Long> chosen = new ArrayList<>();
@@ -60,7 +60,7 @@ final class DelayReports {
                     .max(Comparator.<Long>comparingLong(member -> links.stream()
                                     .filter(link -> link.contains(member))
                                     .count())
-                            .thenComparing(member -> (member == leader) == (links.size() > 1)))
+                            .thenComparing(member -> (member == leader) == (isLeaderLate || links.size() > 1)))
                     .orElseThrow();
             chosen.add(worst);
             links.removeIf(link -> link.contains(worst));

@@ -5,7 +5,6 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Member;
-import io.weft.core.cluster.OneCall;
 import io.weft.core.cluster.Pinger;
 import io.weft.core.cluster.RoundTrips;
 import io.weft.core.cluster.RoundTrips.Delay;
@@ -18,9 +17,7 @@ import io.weft.core.consensus.Consensus.Voter;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.protocol.net.Backoff;
-import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.Service;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -200,9 +197,8 @@ final class SlowNodeDetector {
         Round round = new Round(suspects, new DelayReports(voters, state.faults(), noiseNs), witnesses.size());
         measuring = !witnesses.isEmpty();
         for (Member witness : witnesses) {
-            OneCall.send(
-                    loop,
-                    new Endpoint(witness.address(), Service.PEER),
+            trips.ask(
+                    witness,
                     request,
                     3 * lengthNs,
                     report -> {
@@ -252,7 +248,9 @@ final class SlowNodeDetector {
             upMembers()
                     .filter(member -> !before.includes(member))
                     .forEach(member -> unlisted.put(member.incarnation(), member));
-            List<Long> cutOff = due || unanswered == 0 ? reports.badlyConnected(unlisted.keySet(), self) : List.of();
+            List<Long> cutOff = due || unanswered == 0
+                    ? reports.badlyConnected(unlisted.keySet(), self, areMostVotersLate())
+                    : List.of();
             Stream<Long> inCharge = Stream.concat(
                     Stream.of(self),
                     state.view().shards().stream().map(ShardInfo::incarnation).filter(suspects::contains));
