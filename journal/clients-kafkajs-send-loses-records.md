@@ -11,7 +11,7 @@ brings other records under it. The listener acknowledged those as a retry.
 
 **Fix.** kafkajs is told that one listener leads every partition, so each try of a send is one request. Its idempotent batches are numbered by the
 listener, which knows a retry by its records. For any other client that does not name itself, and during an upgrade, a repeated number is
-acknowledged only if the log has the same records. The same run now loses none of 354,000, and stores no keyed record of an idempotent producer twice.
+acknowledged only if the log has the same records. The same run now loses none of 354,000, and stored no keyed record of an idempotent producer twice. [A later change](fix7-kafkajs-equal-send-dropped.md) knows only the last batch's retry.
 
 Rejected on reading the client: changing a broker's rack at each move makes it resend everything, except to its seed. Refusing a reused number
 until the right records come can go on for ever, once two sends have each been stored in a partition that the other needs.

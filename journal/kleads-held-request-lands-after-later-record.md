@@ -7,13 +7,13 @@
 **Cause.** Nothing ordered two connections of one client to a leader that stays.
 
 **Fix.** A partition's writer keeps the first record of each of its 16 youngest connections. It refuses a batch whose connection has not been answered since one
-of those was made, if that one began with the same record, or if it came from the same host and client id after a timeout and began with a record that is no older.
+of those was made, if that one began with the same record.
 
 **Open.** Such a batch does not say who sent it, so no rule is exact. This one misses a request that is held while 16 more connections write the partition, and one that was never
-sent again and whose successor has an earlier timestamp. Refusing every older connection of a host and client id was rejected, since healthy producers would close each other's.
+sent again. A guess at the latter [hurt innocent producers](fix7-neighbour-reorders-producer.md), and was taken out. Refusing every older connection of a host and client id was rejected, since healthy producers would close each other's.
 Waiting for the close that follows a held request was rejected, since it rests on time and holds up the partition.
 
-**Test.** In `KafkaRefusalsTest`: `aRequestThatTheNetworkHeldDoesNotLandAfterALaterRecord`, `aHeldRequestThatWasNotSentAgainDoesNotLandAfterALaterRecord` and
-`producersThatShareAHostAndAClientIdDoNotDisturbEachOther`. `aRequestThatIsHeldWhileManyProducersComeDoesNotLand` is expected to fail.
+**Test.** In `KafkaRefusalsTest`: `aRequestThatTheNetworkHeldDoesNotLandAfterALaterRecord` and
+`producersThatShareAHostAndAClientIdDoNotDisturbEachOther`. `aRequestThatIsHeldWhileManyProducersComeDoesNotLand` and `aHeldRequestThatWasNotSentAgainDoesNotLandAfterALaterRecord` are expected to fail.
 
-**Cost.** An idle producer with old timestamps must reconnect and retry once, if another of its host and client id has begun to write the partition meanwhile.
+**Cost.** A producer must reconnect and retry once if a newer connection began with the very record that it sends, timestamp included.

@@ -275,6 +275,10 @@ final class Client extends ChannelInboundHandlerAdapter {
                 header.apiKey() == ApiKeys.PRODUCE || body.remaining() <= MAX_OTHER_BYTES, "the request is too large");
         return lane.parser().parse(header, body).thenCompose(parsed -> {
             exchange.parsedBytes = parsed.heldBytes();
+            // kafkajs sends one when it has mixed up its brokers, and would report its records as sent.
+            MalformedException.require(
+                    !(parsed.request().data() instanceof ProduceRequestData produce && produce.topicData().isEmpty()),
+                    "a produce request has no topics");
             return answer(exchange, parsed.request());
         });
     }

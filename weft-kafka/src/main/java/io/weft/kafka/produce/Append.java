@@ -35,9 +35,6 @@ final class Append {
     /** When its connection had last been answered. */
     final long answeredNs;
 
-    /** A hash of its client's host and id. */
-    int sender;
-
     /** Whether its client waits for the answer, and so may have sent it again. */
     boolean isAwaited;
 

@@ -111,7 +111,6 @@ public final class Producer {
                             origin, topic.name(), context.topics().partitions(topic.name()), data, answer, onAnswered);
                     append.follows = origin.follows(request.acks());
                     append.isAwaited = request.acks() != 0;
-                    append.sender = Objects.hash(caller.host(), caller.clientId());
                     context.topics().checkSize(topic.name(), append.batch.sizeInBytes());
                     Consumer<Append> queue =
                             append.batch.hasProducerId() ? sequence(caller, append)::add : writer(caller, append);

@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
  * given its true number by its records. This class keeps these true:
  *
  * <ul>
- *   <li>A batch is in the name's note, {@link Unanswered}, before it is published or answered.
+ *   <li>A batch is in the name's note, {@link LastBatch}, before it is published or answered.
  *   <li>Numbers cannot show that a batch was given up, so its connection must be younger than any other's last write.
  * </ul>
  */
 final class RenumberedSequence extends Sequence {
-    private Unanswered unanswered = new Unanswered();
+    private LastBatch last = LastBatch.NONE;
     /** The batch that this open has noted last, until it has been dealt with. */
     private @Nullable Append numbered;
     /** The position after the name's last message, as the open found it. */
@@ -56,10 +56,10 @@ final class RenumberedSequence extends Sequence {
             queue.remove().fail(Errors.forException(e), e.getMessage());
             return true;
         }
-        int nowSecond = (int) (context.loop().wallMs() / 1_000);
-        append.sequence = unanswered.place(digest, append.batch.baseSequence(), (int) next, nowSecond);
+        last = last.next(digest, append.batch.baseSequence(), (int) next);
+        append.sequence = last.place();
         numbered = append;
-        await(current.keepNoteAsync(unanswered.bytes()));
+        await(current.keepNoteAsync(last.bytes()));
         return false;
     }
 
@@ -75,7 +75,7 @@ final class RenumberedSequence extends Sequence {
                 .thenAcceptBothAsync(
                         lastWriteEnd(opened),
                         (note, end) -> {
-                            unanswered = note.map(Unanswered::of).orElseGet(Unanswered::new);
+                            last = note.map(LastBatch::of).orElse(LastBatch.NONE);
                             foundEnd = end;
                         },
                         context.loop()::execute);

@@ -107,6 +107,7 @@ class KafkaRefusalsTest extends OnThreeListeners {
     }
 
     @Test
+    @ExpectedToFail("kleads-held-request-lands-after-later-record")
     void aHeldRequestThatWasNotSentAgainDoesNotLandAfterALaterRecord() throws Exception {
         cluster.create("dropped", 1);
         try (Line old = toLeader("dropped")) {
@@ -149,6 +150,20 @@ class KafkaRefusalsTest extends OnThreeListeners {
                             .isInstanceOf(Long.class);
                 }
             }
+        }
+    }
+
+    @Test
+    void anIdleProducerWithOldTimestampsIsNotRefusedForANeighbour() throws Exception {
+        cluster.create("neighbours", 1);
+        try (Line steady = toLeader("neighbours")) {
+            steady.append("neighbours", plain("event", 1_000));
+            Thread.sleep(600);
+            try (Line brief = toLeader("neighbours")) {
+                brief.append("neighbours", plain("now", 9_000));
+            }
+
+            assertThat(steady.append("neighbours", plain("event", 1_001))).isInstanceOf(Long.class);
         }
     }
 
