@@ -277,7 +277,8 @@ final class Client extends ChannelInboundHandlerAdapter {
             exchange.parsedBytes = parsed.heldBytes();
             // kafkajs sends one when it has mixed up its brokers, and would report its records as sent.
             MalformedException.require(
-                    !(parsed.request().data() instanceof ProduceRequestData produce && produce.topicData().isEmpty()),
+                    !(parsed.request().data() instanceof ProduceRequestData produce
+                            && produce.topicData().isEmpty()),
                     "a produce request has no topics");
             return answer(exchange, parsed.request());
         });

@@ -2,11 +2,9 @@ package io.weft.testing.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
-import org.apache.kafka.common.message.ProduceResponseData;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
@@ -15,12 +13,14 @@ import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.internals.Crc32C;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests as kafkajs 2.2.4 makes them. */
 class KafkaJsTest extends OnThreeListeners {
@@ -35,6 +35,19 @@ class KafkaJsTest extends OnThreeListeners {
         try (Line line = line(leaders.get(0))) {
             for (int partition = 0; partition < 6; partition++) {
                 assertThat(send(line, "spread", partition, -1, 0, "v")).isInstanceOf(Long.class);
+            }
+        }
+    }
+
+    /** Its metadata is from before an upgrade. It retries no refused part once the home has answered its own. */
+    @Test
+    @ExpectedToFail("fix7-kafkajs-loses-after-upgrade")
+    void aSendThatGoesToEarlierLeadersIsStoredWhole() throws Exception {
+        cluster.create("stale", 1);
+        assertThat(leaders(1, "stale")).hasSize(1);
+        for (int node = 1; node <= 3; node++) {
+            try (Line line = line(node)) {
+                assertThat(send(line, "stale", 0, -1, 0, "v")).isInstanceOf(Long.class);
             }
         }
     }
