@@ -103,27 +103,14 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 | Id | What happened |
 | --- | --- |
-| [audit-excuses-untold-trims](audit-excuses-untold-trims.md) | The audit excuses most untold trims, and a test lost its assertion for deleted topics |
-| [clients-kafka-key-split-between-members](clients-kafka-key-split-between-members.md) | One key from a librdkafka producer goes to two members of a key-sharing group |
-| [clients-kafka-producers-use-up-names](clients-kafka-producers-use-up-names.md) | Kafka producers that have gone use up the names that new ones and Weft's own publishers need |
-| [clients-kafkajs-send-loses-records](clients-kafkajs-send-loses-records.md) | kafkajs loses records of a successful send() when a listener dies |
-| [clients-weft-reader-hides-kafka-group](clients-weft-reader-hides-kafka-group.md) | One of Weft's readers under a Kafka group's name made its lag false, and let a reset succeed that moved nothing |
+| [clients-kafka-producers-use-up-names](clients-kafka-producers-use-up-names.md) | Kafka producers that had gone used up the names that Weft's own publishers need |
 | [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` can still pass messages that were not handled |
-| [core-slow-link-publisher-loses-message](core-slow-link-publisher-loses-message.md) | A publisher on a thin link resends until its message is lost |
-| [deletion-races](deletion-races.md) | A record can arrive while its Kafka topic is deleted, and a topic beyond topics.max can take a message |
-| [drain-counts-full-disk](drain-counts-full-disk.md) | A drain counts a broker whose disk is full |
-| [kleads-deleted-topic-skips-untold](kleads-deleted-topic-skips-untold.md) | After a topic is deleted and made again, a Kafka consumer passes its unread, trimmed records untold |
-| [kleads-held-request-lands-after-later-record](kleads-held-request-lands-after-later-record.md) | Without idempotence, a request that the network held lands after a later record |
+| [fix7-kafkajs-loses-after-upgrade](fix7-kafkajs-loses-after-upgrade.md) | kafkajs loses sent records until it has fetched metadata after an upgrade |
+| [kafkajs-overtaken-retry-stored-twice](kafkajs-overtaken-retry-stored-twice.md) | An idempotent kafkajs stores a retry twice if another send has overtaken it |
+| [kleads-held-request-lands-after-later-record](kleads-held-request-lands-after-later-record.md) | Without idempotence, a request that the network held landed after a later record |
 | [kleads-trimmed-before-kafka-skips-untold](kleads-trimmed-before-kafka-skips-untold.md) | Records that were trimmed before Kafka's clients used their topic are passed untold |
-| [kleads-wide-group-cannot-commit](kleads-wide-group-cannot-commit.md) | A Kafka consumer of 9,000 partitions cannot commit |
-| [large-cluster-does-not-form](large-cluster-does-not-form.md) | Connections between nodes have no bound, and clusters of 725 and 890 nodes did not form |
 | [last-block-rewritten](last-block-rewritten.md) | If more than f disks garble a torn block in one power cut, acknowledged messages in it are lost |
-| [leaders-churn-when-starved](leaders-churn-when-starved.md) | When all voters are short of processors, the lead keeps changing |
-| [leads-kafka-names-deletable](leads-kafka-names-deletable.md) | The names of Kafka's idempotent producers can be deleted, and a retry is then stored twice |
-| [ops-upgrade-leaves-no-retention](ops-upgrade-leaves-no-retention.md) | If a member is down when an upgrade from 0.1 ends, the cluster has no settings, and nothing is trimmed by time |
 | [readers-topic-totals-miss-holes](readers-topic-totals-miss-holes.md) | After a broker is killed, a topic's total can be too low |
-| [tests-asking-less](tests-asking-less.md) | Some tests were changed or left out after they failed |
-| [untold-trims-elsewhere](untold-trims-elsewhere.md) | Kafka consumers pass trimmed records untold after a trim of a stopped or full log, and in two more cases |
 
 ### Not reproduced
 
@@ -135,6 +122,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 | Id | What happened |
 | --- | --- |
+| [admin-commands-without-the-right](admin-commands-without-the-right.md) | Three `weft admin` commands ran without the admin right |
 | [admin-dropped-role-never-repaired](admin-dropped-role-never-repaired.md) | A node that came back without its role was never made up for |
 | [admin-old-folder-serves-another-logs-messages](admin-old-folder-serves-another-logs-messages.md) | A broker's folder from an earlier cluster with the same `cluster.id` was adopted, and its messages were served |
 | [admin-old-voter-folder-erases-the-log](admin-old-voter-folder-erases-the-log.md) | One voter's folder from an earlier cluster overwrote the root's log of the other two |
@@ -148,6 +136,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [admin-small-command-faults](admin-small-command-faults.md) | Output to a full disk exited with 0, a standby never ended, and a wrong cluster.id stopped no node |
 | [admin-stale-admin-command-deletes](admin-stale-admin-command-deletes.md) | An admin's command that had succeeded took effect again later, undid a newer one, and deleted the log |
 | [admin-too-few-seeds](admin-too-few-seeds.md) | Fewer than 2f+1 seeds were accepted, and acknowledged messages were then lost within f |
+| [audit-excuses-untold-trims](audit-excuses-untold-trims.md) | The audit excuses most untold trims, and a test lost its assertion for deleted topics |
 | [audit-repair-starves](audit-repair-starves.md) | On a starved machine repair crawled, so f was not restored |
 | [backup-kafka-producer-not-fenced-by-second-restore](backup-kafka-producer-not-fenced-by-second-restore.md) | An idempotent Kafka producer carried on after the restore of a backup of an earlier history |
 | [backup-lag-counts-given-up-messages](backup-lag-counts-given-up-messages.md) | After a recovery, a group's lag counted the messages that were given up, and was called exact |
@@ -156,40 +145,70 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [backup-restore-from-two-runs-splits-the-log](backup-restore-from-two-runs-splits-the-log.md) | Voters that were restored from two runs of one backup formed one cluster with two logs |
 | [backup-restore-never-starts-after-voters-moved](backup-restore-never-starts-after-voters-moved.md) | A restored cluster never elected a leader if two of its voters were not seeds |
 | [backup-rollback-refusal-wears-off](backup-rollback-refusal-wears-off.md) | A broker's refusal after a rollback of the voters wore off, and positions were given out again |
+| [body-check-outside-the-budget](body-check-outside-the-budget.md) | Each lane's check of a compressed batch took up to 32 MiB outside the memory budget |
 | [clients-batch-default-timestamp](clients-batch-default-timestamp.md) | In a MessageBatch, the default timestamp was the one given to the first message |
 | [clients-close-commits-unhandled](clients-close-commits-unhandled.md) | With the manual's listener, an exception in the loop committed past messages that were never handled |
 | [clients-example-dead-after-outage](clients-example-dead-after-outage.md) | The dispatch example took no event after an outage of a minute |
 | [clients-java-delete-erases-live-kafka-group](clients-java-delete-erases-live-kafka-group.md) | `weft.groups().delete` erased the offsets of a Kafka group that had running members |
+| [clients-kafka-key-split-between-members](clients-kafka-key-split-between-members.md) | One key from a librdkafka producer went to two members of a key-sharing group |
 | [clients-kafka-topic-table-full-early](clients-kafka-topic-table-full-early.md) | Kafka's table of topics was full at about 7,000 long names, and the client was told of a timeout |
+| [clients-kafkajs-send-loses-records](clients-kafkajs-send-loses-records.md) | kafkajs lost records of a successful send() when a listener died |
 | [clients-read-shared-never-commits](clients-read-shared-never-commits.md) | `weft read --group --shared` did not commit a backlog that it took over |
+| [clients-small-faults](clients-small-faults.md) | Three small faults of the client |
+| [clients-weft-reader-hides-kafka-group](clients-weft-reader-hides-kafka-group.md) | One of Weft's readers under a Kafka group's name made its lag false, and let a reset succeed that moved nothing |
+| [clients2-flipped-length-hangs-reader](clients2-flipped-length-hangs-reader.md) | One flipped bit in a frame's length hung a reader, with no error |
+| [clients2-refused-batch-drops-others-acks0](clients2-refused-batch-drops-others-acks0.md) | One producer's refused batch dropped other producers' records with acks=0 |
+| [clients2-retention-stops-under-load](clients2-retention-stops-under-load.md) | Under a steady load, retention stopped once the cluster had a Kafka topic |
+| [clients2-slow-trim-fails-then-lands](clients2-slow-trim-fails-then-lands.md) | An admin's trim failed on a healthy cluster, and deleted the messages later |
+| [clients2-trim-of-02-forgotten](clients2-trim-of-02-forgotten.md) | What release 0.2 had trimmed was still forgotten after the upgrade |
+| [clients2-trim-untold-beyond-summaries](clients2-trim-untold-beyond-summaries.md) | Beyond the root's room for summaries, Kafka's consumers passed trimmed records untold |
 | [core-failed-publish-drops-or-blanks-others](core-failed-publish-drops-or-blanks-others.md) | An error while a batch was built damaged or dropped other messages |
 | [core-idle-publishers-refused-as-too-many](core-idle-publishers-refused-as-too-many.md) | Idle publishers lost messages as "too many publishers", below the limit |
 | [core-refused-topics-take-good-messages](core-refused-topics-take-good-messages.md) | Messages that were refused for their topics took the publisher's good ones with them |
 | [core-reshard-locks-everyone-out](core-reshard-locks-everyone-out.md) | `weft admin reshard 256` shut every client out of a small cluster, and could not be undone |
+| [core-slow-link-publisher-loses-message](core-slow-link-publisher-loses-message.md) | A publisher on a thin link resent until its message was lost |
 | [core-slow-link-reader-never-passes-batch](core-slow-link-reader-never-passes-batch.md) | A reader on a thin link never got past one large batch |
 | [core-slow-link-repair-never-ends](core-slow-link-repair-never-ends.md) | Repair of a large batch over a slow link began again for ever |
+| [core2-deleted-files-bar-next-start](core2-deleted-files-bar-next-start.md) | A broker whose files were deleted while it ran refused its own folder at the next start |
+| [core2-leader-with-hung-disk-runs-out-of-memory](core2-leader-with-hung-disk-runs-out-of-memory.md) | A leader whose root disk hung kept the lead and ran out of memory |
+| [core2-one-bad-spare-blocks-replacement](core2-one-bad-spare-blocks-replacement.md) | One spare with a full disk blocked every replacement of a voter |
+| [core2-voter-with-hung-disk-counts](core2-voter-with-hung-disk-counts.md) | A voter whose disk hung counted as present for ever |
+| [deletion-races](deletion-races.md) | A record can arrive while its Kafka topic is deleted, and a topic beyond topics.max can take a message |
 | [drain-counts-dead-disk](drain-counts-dead-disk.md) | A drain counted a broker whose disk had failed, and stopped all publishing |
+| [drain-counts-full-disk](drain-counts-full-disk.md) | A drain counted a broker whose disk was full |
 | [far-client-starved](far-client-starved.md) | A client that was further away could never join a busy group, or make an admin's change |
 | [feed-heartbeats-pass-their-bound](feed-heartbeats-pass-their-bound.md) | A filtered reader on 256 relays got more frames than its test allows |
+| [fix7-kafkajs-equal-send-dropped](fix7-kafkajs-equal-send-dropped.md) | A new send of an idempotent kafkajs was dropped, if one that failed had equal records |
+| [fix7-kafkajs-sends-nothing-after-hang](fix7-kafkajs-sends-nothing-after-hang.md) | After a listener hung and died, kafkajs reported thousands of sends as done, and none was stored |
+| [fix7-neighbour-reorders-producer](fix7-neighbour-reorders-producer.md) | An innocent producer made another's records fail, come twice or come out of order |
 | [fixes-without-tests](fixes-without-tests.md) | Three fixes had no test |
+| [foreign-roster-trusted](foreign-roster-trusted.md) | A spare's roster of another cluster was trusted |
 | [kafka-acks0-lost-long-after-move](kafka-acks0-lost-long-after-move.md) | With acks=0, records for the right leader were dropped at any time after their partition had moved |
+| [kafka-answers-that-end-clients](kafka-answers-that-end-clients.md) | Some answers to a passing failure ended a Kafka client, and a batch with acks=0 was lost at a close |
 | [kafka-late-commit-undoes-rewind](kafka-late-commit-undoes-rewind.md) | A late commit undid a member's rewind and its later commit |
 | [kafka-late-delete-erases-offsets](kafka-late-delete-erases-offsets.md) | A listener that woke carried out an old DeleteGroups, and erased offsets that were committed since |
 | [kafka-latest-below-earliest](kafka-latest-below-earliest.md) | After a trim and a crash, a partition's latest offset was below its earliest |
 | [kafka-librdkafka-fatal-after-pause](kafka-librdkafka-fatal-after-pause.md) | One paused node ended librdkafka's idempotent producers |
 | [kafka-librdkafka-fatal-unknown-producer](kafka-librdkafka-fatal-unknown-producer.md) | A failed listener and a refused first batch ended librdkafka's idempotent producer |
+| [kafka-queued-record-outlives-recovery](kafka-queued-record-outlives-recovery.md) | A Kafka record that waited in a listener was ordered after a recovery |
 | [kafka-reset-to-earliest-goes-to-end](kafka-reset-to-earliest-goes-to-end.md) | kafkajs's reset to the earliest offset sent a group to the end of the topic |
 | [kafka-static-member-fenced](kafka-static-member-fenced.md) | A static member was fenced when its coordinator failed, though it had no rival |
 | [kafka-trim-forgotten-later](kafka-trim-forgotten-later.md) | A partition's earliest offset fell after a trim, and consumers passed trimmed records untold |
 | [kafka-trim-untold-many-partitions](kafka-trim-untold-many-partitions.md) | Above 32,768 partitions, a trim left some topics' consumers untold |
+| [kleads-deleted-topic-skips-untold](kleads-deleted-topic-skips-untold.md) | After a topic is deleted and made again, a Kafka consumer passes its unread, trimmed records untold |
 | [kleads-describe-configs-stops-nodes](kleads-describe-configs-stops-nodes.md) | One Kafka request of legal size stopped the node that got it |
 | [kleads-header-name-changed](kleads-header-name-changed.md) | A header's name that was not UTF-8 was acknowledged and stored changed |
 | [kleads-lowered-expiry-ends-idle-publisher](kleads-lowered-expiry-ends-idle-publisher.md) | Lowering publisher.expiry ended an idle publisher as "unknown" |
 | [kleads-lowered-retention-skips-untold](kleads-lowered-retention-skips-untold.md) | Lowering retention.time made Kafka consumers pass trimmed records untold |
 | [kleads-raised-expiry-drops-offsets-early](kleads-raised-expiry-drops-offsets-early.md) | After `kafka.group.expiry` was raised, an idle group lost its offsets early |
+| [kleads-wide-group-cannot-commit](kleads-wide-group-cannot-commit.md) | A Kafka consumer of 9,000 partitions could not commit |
+| [large-cluster-does-not-form](large-cluster-does-not-form.md) | Connections between nodes had no bound, and clusters of 725 and 890 nodes did not form |
+| [late-fetches-hold-a-loop](late-fetches-hold-a-loop.md) | Fetches that waited for late brokers kept a reader from asking the others |
 | [late-open-revives-deleted-name](late-open-revives-deleted-name.md) | A late copy of an open brought a publisher's deleted name back |
 | [late-partitions-reset-summaries](late-partitions-reset-summaries.md) | A late `SetPartitions` gave a Kafka topic that had been created again the summaries of its old partitions |
 | [late-recover-forces-cold-start](late-recover-forces-cold-start.md) | A late copy of an operator's consent could force a later cold start |
+| [latest-disks-stop-themselves](latest-disks-stop-themselves.md) | After a rollback the voters' latest disks stopped themselves, or were overwritten |
+| [leaders-churn-when-starved](leaders-churn-when-starved.md) | When all voters were short of processors, the lead kept changing |
 | [leads-commit-waits-minutes](leads-commit-waits-minutes.md) | In an outage, `commit()` blocked for 15 s more for each `commitAsync` before it |
 | [leads-deleted-journal](leads-deleted-journal.md) | A deleted journal file was never made again |
 | [leads-drain-of-stopped-node](leads-drain-of-stopped-node.md) | A drain of a stopped node skipped the check for enough brokers |
@@ -198,10 +217,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [leads-huge-filter](leads-huge-filter.md) | A filter of millions of topics was decoded before it was counted |
 | [leads-idle-client-loses-cluster](leads-idle-client-loses-cluster.md) | A client that was idle while every node was replaced never found the cluster again |
 | [leads-idle-position-commit-skips](leads-idle-position-commit-skips.md) | A late commit of an idle member's position counted for keys that it had gained since |
+| [leads-kafka-names-deletable](leads-kafka-names-deletable.md) | The names of Kafka's idempotent producers could be deleted, and a retry was then stored twice |
 | [leads-last-copy-beyond-64-brokers](leads-last-copy-beyond-64-brokers.md) | Beyond 64 brokers, a disk that came back with the last copy was not found |
 | [leads-late-join-old-topics](leads-late-join-old-topics.md) | A paused node put a group's old topics back, and the group was then refused until it was reset |
 | [leads-late-revoke](leads-late-revoke.md) | A revocation that had succeeded took effect again later, and revoked the user's new token |
 | [leads-months-are-minutes](leads-months-are-minutes.md) | `retention.time=6M` was six minutes |
+| [leads-move-waits-for-ever](leads-move-waits-for-ever.md) | `weft admin move` waited for ever if its move was called off |
 | [leads-poll-out-of-memory-skips](leads-poll-out-of-memory-skips.md) | A poll that ran out of memory moved the reader past messages that it never returned |
 | [leads-recovery-forgets-owner](leads-recovery-forgets-owner.md) | A recovery gave up groups that their running sequencer still had |
 | [leads-recovery-in-upgrade](leads-recovery-in-upgrade.md) | A recovery of voters during an upgrade from 0.1 kept the history, and a publisher was acknowledged falsely |
@@ -215,13 +236,22 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [leads-trickle-fills-catalog](leads-trickle-fills-catalog.md) | A trickle of messages took one segment each |
 | [leads-young-messages-lost-in-outage](leads-young-messages-lost-in-outage.md) | In an outage, messages were given up as little as 0.1 s into their 30 s |
 | [malformed-body-reads-empty](malformed-body-reads-empty.md) | A message with a malformed body was acknowledged, and read as an empty one |
+| [old-or-very-far-admin-starved](old-or-very-far-admin-starved.md) | An admin of an older release, or over a second away, lost every race against constant changes |
 | [old-segments-share-a-machine](old-segments-share-a-machine.md) | Copies stayed on one machine after others had joined |
+| [one-wrong-folder-stops-the-log](one-wrong-folder-stops-the-log.md) | One broker on a folder of an earlier cluster stopped the whole log |
 | [ops-init-running-forks-live-cluster](ops-init-running-forks-live-cluster.md) | `weft init --running` was accepted by a healthy cluster once its seeds no longer voted |
 | [ops-moved-cluster-never-starts](ops-moved-cluster-never-starts.md) | With a raised `failure.timeout`, a cluster whose addresses had changed never started |
 | [ops-rack-restart-moves-copies-to-one-rack](ops-rack-restart-moves-copies-to-one-rack.md) | After a rack had been off for half a minute, all copies were in the other |
 | [ops-second-recovery-reuses-era](ops-second-recovery-reuses-era.md) | Two recoveries took the same era, and the log that the second had given up came back |
 | [ops-small-tool-faults](ops-small-tool-faults.md) | Five small faults of the operator's commands |
+| [ops-upgrade-leaves-no-retention](ops-upgrade-leaves-no-retention.md) | If a member was down when an upgrade from 0.1 ended, the cluster had no settings, and nothing was trimmed by time |
 | [ops-voters-end-on-one-machine](ops-voters-end-on-one-machine.md) | One machine's maintenance left two of three voters on another machine for good |
+| [ops2-metrics-show-hidden-lag](ops2-metrics-show-hidden-lag.md) | The metrics gave the lag of topics that the user may not see |
+| [ops2-own-ca-certificates-do-not-chain](ops2-own-ca-certificates-do-not-chain.md) | `weft certificate` made unusable certificates for some CAs that Weft had not made |
+| [ops2-rollback-to-before-upgrade-not-stopped](ops2-rollback-to-before-upgrade-not-stopped.md) | A rollback to disks from before the upgrade was found, and the log went on |
+| [ops2-second-process-never-stops](ops2-second-process-never-stops.md) | A second process at a node's advertised address never stopped |
+| [ops2-second-process-shares-seat](ops2-second-process-shares-seat.md) | Two processes held one voter's seat after a cold start, and acknowledged messages were lost |
+| [ops2-short-restart-in-upgrade-trims](ops2-short-restart-in-upgrade-trims.md) | A restart of 20 s in a rolling upgrade trimmed the log |
 | [order-callback-error-hangs-close](order-callback-error-hangs-close.md) | After a callback threw an Error, flush and close waited for ever |
 | [order-cold-start-forgets-seated-spare](order-cold-start-forgets-seated-spare.md) | A cold start passed over a spare that had just been seated, and lost acknowledged messages with one lost disk |
 | [order-leader-dies-during-drain](order-leader-dies-during-drain.md) | One kill during the drain of a healthy voter stopped the cluster until that node was back |
@@ -250,6 +280,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [record-woken-listener-stores-twice](record-woken-listener-stores-twice.md) | A listener that woke stored a batch which its successor had refused, so an idempotent producer stored it twice |
 | [recovery-passes-silently](recovery-passes-silently.md) | After a recovery, a name resumed past messages that had been given up |
 | [reports-token-file-with-byte-order-mark](reports-token-file-with-byte-order-mark.md) | A good token that was saved with a byte order mark was called unknown |
+| [restarted-seeds-never-join](restarted-seeds-never-join.md) | Seeds that no longer voted never joined after they restarted together |
+| [resume-trusts-stale-note](resume-trusts-stale-note.md) | publish --resume skipped lines for messages that another program had published |
 | [revoked-still-works](revoked-still-works.md) | A node that was cut off honoured revoked tokens for as long as that lasted |
 | [rights-idle-kafka-sockets-lock-users-out](rights-idle-kafka-sockets-lock-users-out.md) | Silent sockets on the Kafka port locked every user out |
 | [rights-lag-counts-unreadable-topic](rights-lag-counts-unreadable-topic.md) | A user could count any topic by the lag of its own group |
@@ -262,6 +294,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [rights-record-with-many-headers-stops-nodes](rights-record-with-many-headers-stops-nodes.md) | One Kafka record with millions of headers stopped node after node |
 | [rights-revoked-certificate-stops-kafka-node](rights-revoked-certificate-stops-kafka-node.md) | A revoked certificate could stop a node through its Kafka port |
 | [rights-subscribe-and-cancel-exhausts-heap](rights-subscribe-and-cancel-exhausts-heap.md) | Opening and cancelling standing pulls ran a node out of memory |
+| [root-log-takes-trimmed-room](root-log-takes-trimmed-room.md) | The root's log took the room that a trim had freed |
+| [seating-waits-for-ticks](seating-waits-for-ticks.md) | With a long election timeout, a restarted voter was seated slowly |
+| [slow-leader-blames-a-peer](slow-leader-blames-a-peer.md) | A leader whose own link was capped blamed a healthy voter |
+| [spare-undoes-accepted-rollback](spare-undoes-accepted-rollback.md) | A spare that came back with its log undid an accepted rollback |
+| [static-member-fenced-after-outage](static-member-fenced-after-outage.md) | A static member was fenced after an outage, though it had no rival |
 | [storage-bad-block-keeps-node-down](storage-bad-block-keeps-node-down.md) | One unreadable block kept a node from starting |
 | [storage-dead-disk-counts-as-copy](storage-dead-disk-counts-as-copy.md) | A broker whose disk had died still counted as a holder |
 | [storage-ready-while-one-machine-is-full](storage-ready-while-one-machine-is-full.md) | Status said ready while one of f+1 machines was full |
@@ -269,6 +306,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [storage-reused-address-hangs-readers](storage-reused-address-hangs-readers.md) | When another cluster's node got a dead broker's address, readers hung from then on |
 | [storage-short-outage-leaves-cluster-full](storage-short-outage-leaves-cluster-full.md) | After a short outage, all publishes were refused as full |
 | [storage-trim-frees-nothing-after-start-on-full-disk](storage-trim-frees-nothing-after-start-on-full-disk.md) | A broker that started on a full disk could free nothing |
+| [stored-commit-called-refused](stored-commit-called-refused.md) | A member's commit, or the deletion of a name, was called refused after it had been stored |
+| [tests-asking-less](tests-asking-less.md) | Some tests were changed or left out after they failed |
+| [trim-seek-skips-dropped-work](trim-seek-skips-dropped-work.md) | A member that dropped its work in hand at a trim never got it again |
+| [two-refused-topics-lose-good-messages](two-refused-topics-lose-good-messages.md) | Two refused topics in one batch made its good messages time out |
+| [untold-trims-elsewhere](untold-trims-elsewhere.md) | Kafka consumers pass trimmed records untold after a trim of a stopped or full log, and in two more cases |
 | [upgrade-never-repairs](upgrade-never-repairs.md) | A broker that was lost during an upgrade was never repaired, so the upgrade could not end |
 | [writers-move-after-a-loss](writers-move-after-a-loss.md) | Writers left more replicas after a loss than their test allows |
 
