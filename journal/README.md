@@ -111,6 +111,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [kleads-trimmed-before-kafka-skips-untold](kleads-trimmed-before-kafka-skips-untold.md) | Records that were trimmed before Kafka's clients used their topic are passed untold |
 | [last-block-rewritten](last-block-rewritten.md) | If more than f disks garble a torn block in one power cut, acknowledged messages in it are lost |
 | [readers-topic-totals-miss-holes](readers-topic-totals-miss-holes.md) | After a broker is killed, a topic's total can be too low |
+| [retention-outrun-by-partitioned-load](retention-outrun-by-partitioned-load.md) | With a Kafka listener, a heavy load can outrun retention |
+| [timelines-forgotten-after-many-elections](timelines-forgotten-after-many-elections.md) | Long after a rollback, a latest disk that comes back alone is not recognised |
 
 ### Not reproduced
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SortedMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -169,6 +170,12 @@ class TwoTimelinesTest {
         });
         cluster.ids().forEach(cluster::start);
         assertKeptThroughRestarts(history, acknowledged);
+    }
+
+    @Test
+    @ExpectedToFail("timelines-forgotten-after-many-elections")
+    void norAreTheyAfterManyElections() {
+        latestDisksThatComeBackOneByOneAreNotOverwritten(0, 140);
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A trim waits to learn what it takes, but never for ever. */
 class TrimProgressTest {
@@ -34,6 +35,17 @@ class TrimProgressTest {
 
         assertThat(cluster.status().start()).as("less than 5 s of 20 are kept").isGreaterThan(75_000);
         assertThat(cluster.metric("weft.summary.scanned")).isGreaterThan(50_000);
+    }
+
+    @Test
+    @ExpectedToFail("retention-outrun-by-partitioned-load")
+    void retentionKeepsUpThoughTheLogGrowsFasterThanTheLeaderReads() {
+        start(8 << 10);
+        cluster.await(weft.admin().changeSettings(Map.of("retention.time", "1s")));
+        List.of(1, 2, 3).forEach(id -> cluster.world().network().cap(cluster.machine(id), 512 << 10));
+        load("orders", 200);
+
+        assertThat(cluster.status().end() - cluster.status().start()).as("messages kept").isLessThan(25_000);
     }
 
     @Test
