@@ -105,7 +105,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | --- | --- |
 | [clients-kafka-producers-use-up-names](clients-kafka-producers-use-up-names.md) | Kafka producers that had gone used up the names that Weft's own publishers need |
 | [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` can still pass messages that were not handled |
+| [fix6-one-thin-broker-holds-publisher](fix6-one-thin-broker-holds-publisher.md) | A thin link to one broker holds a publisher for 15 s, and two lost its messages |
 | [fix7-kafkajs-loses-after-upgrade](fix7-kafkajs-loses-after-upgrade.md) | kafkajs loses sent records until it has fetched metadata after an upgrade |
+| [fix9-commit-after-trim-seek-stores-nothing](fix9-commit-after-trim-seek-stores-nothing.md) | Just after the seek that follows a trim, a commit of earlier work succeeds and stores nothing |
 | [kafkajs-overtaken-retry-stored-twice](kafkajs-overtaken-retry-stored-twice.md) | An idempotent kafkajs stores a retry twice if another send has overtaken it |
 | [kleads-held-request-lands-after-later-record](kleads-held-request-lands-after-later-record.md) | Without idempotence, a request that the network held landed after a later record |
 | [kleads-trimmed-before-kafka-skips-untold](kleads-trimmed-before-kafka-skips-untold.md) | Records that were trimmed before Kafka's clients used their topic are passed untold |
@@ -281,6 +283,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [record-refused-reset-takes-effect](record-refused-reset-takes-effect.md) | A group's reset or deletion was reported as refused, and had taken effect |
 | [record-woken-listener-stores-twice](record-woken-listener-stores-twice.md) | A listener that woke stored a batch which its successor had refused, so an idempotent producer stored it twice |
 | [recovery-passes-silently](recovery-passes-silently.md) | After a recovery, a name resumed past messages that had been given up |
+| [replays-overshoot-their-budget](replays-overshoot-their-budget.md) | Ten replays together raised publishers' tail by more than half |
 | [reports-token-file-with-byte-order-mark](reports-token-file-with-byte-order-mark.md) | A good token that was saved with a byte order mark was called unknown |
 | [restarted-seeds-never-join](restarted-seeds-never-join.md) | Seeds that no longer voted never joined after they restarted together |
 | [resume-trusts-stale-note](resume-trusts-stale-note.md) | publish --resume skipped lines for messages that another program had published |

@@ -749,3 +749,10 @@ futures 100k   3.6/35.9 36.2 4.1 3.9       3.7/64.0 61.6 4.0 4.1    3.7/11.8 12.
 ```
 
 `single` at 100,000/s took 7 server cores just after its priming, and 4 about 40 s later, with futures. So twelve nodes may not have settled in 20 s. That was not checked.
+
+## What the fixes of 0.3 cost
+
+**How it showed.** At 500,000 messages a second the ack p99 was 38 to 119 ms on two hosts, where 0.2 had 13 to 23. A third host showed none of it. The medians and the cores hardly changed.
+
+**Cause.** Not traced. In runs of 30 s on one host, 2568c82a gave 14 to 18 ms, 8c08ced1 gave 16, 56 and 46, and ed7cd96d gave 26 to 62. Between the first two lies 54c7348b, which keeps
+fewer files for reuse. Lifting that limit changed nothing, but that ran on the third host, so it proves nothing.

@@ -101,12 +101,12 @@ final class Deadlines {
      * Whether a batch that its shard has not seen may be sent through another broker. If its own is only late, that is a
      * hedge and must be paid for, unless the batch is very old. A prompt broker has no queue that it could be in.
      *
-     * <p>While it is being uploaded, a copy may share the thin link and slow it further. So that must be paid for in full, until
+     * <p>While it is first being uploaded, a copy may share the thin link and slow it further. So that must be paid for in full, until
      * half of its time is gone.
      */
     boolean mayResend(Batch batch, Batch.Carrier carrier, long nowNs) {
         BrokerHealth sentTo = carrier.health();
-        if (carrier.isUploading(nowNs) && nowNs - batch.sentNs < options.deliveryTimeoutNs() / 2) {
+        if (batch.sends == 1 && carrier.isUploading(nowNs) && nowNs - batch.sentNs < options.deliveryTimeoutNs() / 2) {
             return brokers.hedges.covers(batch.bufferedBytes) && brokers.hedges.trySpend(batch.bufferedBytes, nowNs);
         } else if (sentTo.delayNs(nowNs) <= brokers.latency.lateNs()) {
             sentTo.onMissedBatch(nowNs);

@@ -43,15 +43,19 @@ public final class BackgroundBudget {
 
     /** Each kind starts from the floor, since a disk that bears the scrub says nothing of a link that repair needs. */
     public enum Work {
-        REPAIR(1.0 / 32),
-        SCRUB(1.0 / 32),
+        REPAIR(1.0 / 32, 1.0625),
+        SCRUB(1.0 / 32, 1.0625),
         /** With three copies this is half as much again as a reader at the tail takes, so one that is behind gains on it. */
-        CATCHING_UP(0.5);
+        CATCHING_UP(0.5, 1.04);
 
         private final double floorShare;
 
-        Work(double floorShare) {
+        /** The rate's factor for each interval without delay. Many readers overshoot together, so theirs is smaller. */
+        private final double growth;
+
+        Work(double floorShare, double growth) {
             this.floorShare = floorShare;
+            this.growth = growth;
         }
     }
 
@@ -176,7 +180,7 @@ public final class BackgroundBudget {
             busyNs = Math.max(0, Math.min(2 * PATIENCE_NS, busyNs + changeNs));
             double grown = lull && work == Work.CATCHING_UP
                     ? Math.min(2 * bytesPerS, MOST_BYTES_PER_S)
-                    : Math.min(bytesPerS * 1.0625 + LEAST_BYTES_PER_S / 4.0, 3 * usedBytesPerS);
+                    : Math.min(bytesPerS * work.growth + LEAST_BYTES_PER_S / 4.0, 3 * usedBytesPerS);
             double next = delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) / 2 : grown;
             bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(Math.max(floorBytesPerS(), urgentBytesPerS()), next);
         }

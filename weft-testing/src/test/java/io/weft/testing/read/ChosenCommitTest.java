@@ -15,6 +15,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a chosen position stands for after keys have moved or the reader has sought, and what the advised seeks move. */
 class ChosenCommitTest {
@@ -63,6 +64,22 @@ class ChosenCommitTest {
                 .filter(position -> !own.contains(position))
                 .toList();
         assertThat(leftAfter(worker)).isEqualTo(others);
+    }
+
+    @Test
+    @ExpectedToFail("fix9-commit-after-trim-seek-stores-nothing")
+    void aCommitJustAfterThatSeekCountsForKeysHeldAllAlong() {
+        App worker = besideALaggard();
+        List<Long> own = worker.positions();
+        scene.cluster.await(scene.cluster.client("admin").admin().trim(10));
+        scene.run(1_000);
+        scene.cluster.await(laggard.close());
+        scene.runUntil("it meets the trim", () -> worker.failure instanceof TrimmedException);
+
+        worker.reader.seek(((TrimmedException) worker.failure).start());
+        scene.cluster.await(worker.reader.commitAsync(own.get(own.size() - 1) + 1));
+
+        assertThat(leftAfter(worker)).doesNotContainAnyElementsOf(own);
     }
 
     @ParameterizedTest

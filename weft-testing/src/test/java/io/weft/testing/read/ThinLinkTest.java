@@ -16,6 +16,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client's own link is so thin that one batch takes many seconds. A frame that is arriving is no silence. */
 class ThinLinkTest {
@@ -63,19 +65,32 @@ class ThinLinkTest {
         assertThat(weft.publishStats().resends()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void butGoesThroughAnotherBrokerInTimeIfOnlySomeTrickle(int thinWays) {
+        publishBeside(thinWays);
+    }
+
     @Test
-    void butGoesThroughAnotherBrokerInTimeIfOnlyOneTrickles() {
+    @ExpectedToFail("fix6-one-thin-broker-holds-publisher")
+    void andDoesNotWaitLongForThat() {
+        assertThat(publishBeside(1)).isLessThan(ofSeconds(5));
+    }
+
+    private static Duration publishBeside(int thinWays) {
         SimCluster cluster = cluster(0);
         Publisher publisher = cluster.await(cluster.client("app").publisher().openAsync());
         int[] copies = {0};
         cluster.world()
                 .network()
-                .intercept(frame -> frame.body().readableBytes() >= VALUE_BYTES && copies[0]++ == 0
+                .intercept(frame -> frame.body().readableBytes() >= VALUE_BYTES && copies[0]++ < thinWays
                         ? Verdict.trickle(ofSeconds(100))
                         : Verdict.DELIVER);
 
+        long startNs = cluster.world().nowNs();
         assertThat(cluster.await(publisher.publish("topic", new byte[VALUE_BYTES])))
                 .isZero();
+        return Duration.ofNanos(cluster.world().nowNs() - startNs);
     }
 
     private static void makeThin(SimCluster cluster, int secondsForIt) {

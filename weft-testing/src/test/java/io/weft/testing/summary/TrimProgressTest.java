@@ -45,7 +45,9 @@ class TrimProgressTest {
         List.of(1, 2, 3).forEach(id -> cluster.world().network().cap(cluster.machine(id), 512 << 10));
         load("orders", 200);
 
-        assertThat(cluster.status().end() - cluster.status().start()).as("messages kept").isLessThan(25_000);
+        assertThat(cluster.status().end() - cluster.status().start())
+                .as("messages kept")
+                .isLessThan(25_000);
     }
 
     @Test
