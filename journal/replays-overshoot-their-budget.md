@@ -6,7 +6,7 @@
 
 **Cause.** Readers' rate grew by a sixteenth every 50 ms, and overshot before the delay was seen.
 
-**Fix.** It grows by 4%. Over 28 seeds the median is 1.15, and nine in ten are below 1.3. One still gives 1.53.
+**Fix.** On a broker that stores more than 384 KiB a second, it grows by 4%. Over 28 seeds the median is 1.15, and nine in ten are below 1.3. One still gives 1.53.
 
 **Test.** That one, unchanged.
 

@@ -43,19 +43,15 @@ public final class BackgroundBudget {
 
     /** Each kind starts from the floor, since a disk that bears the scrub says nothing of a link that repair needs. */
     public enum Work {
-        REPAIR(1.0 / 32, 1.0625),
-        SCRUB(1.0 / 32, 1.0625),
+        REPAIR(1.0 / 32),
+        SCRUB(1.0 / 32),
         /** With three copies this is half as much again as a reader at the tail takes, so one that is behind gains on it. */
-        CATCHING_UP(0.5, 1.04);
+        CATCHING_UP(0.5);
 
         private final double floorShare;
 
-        /** The rate's factor for each interval without delay. Many readers overshoot together, so theirs is smaller. */
-        private final double growth;
-
-        Work(double floorShare, double growth) {
+        Work(double floorShare) {
             this.floorShare = floorShare;
-            this.growth = growth;
         }
     }
 
@@ -178,9 +174,11 @@ public final class BackgroundBudget {
             paidBytes = 0;
             long changeNs = usedBytesPerS > LEAST_BYTES_PER_S / 16.0 ? Math.min(elapsedNs, QUIET_NS) : -elapsedNs;
             busyNs = Math.max(0, Math.min(2 * PATIENCE_NS, busyNs + changeNs));
+            // Many readers overshoot together, which a busy broker's publishers would feel.
+            double growth = work == Work.CATCHING_UP && appendedBytesPerS > LEAST_BYTES_PER_S ? 1.04 : 1.0625;
             double grown = lull && work == Work.CATCHING_UP
                     ? Math.min(2 * bytesPerS, MOST_BYTES_PER_S)
-                    : Math.min(bytesPerS * work.growth + LEAST_BYTES_PER_S / 4.0, 3 * usedBytesPerS);
+                    : Math.min(bytesPerS * growth + LEAST_BYTES_PER_S / 4.0, 3 * usedBytesPerS);
             double next = delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) / 2 : grown;
             bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(Math.max(floorBytesPerS(), urgentBytesPerS()), next);
         }
