@@ -9,6 +9,7 @@ import io.weft.core.cluster.MemberMessages.DrainBeside;
 import io.weft.core.cluster.MemberMessages.Join;
 import io.weft.core.cluster.MemberMessages.Joined;
 import io.weft.core.cluster.ReplicaPlacement;
+import io.weft.core.cluster.Rollback;
 import io.weft.core.cluster.Tree;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
@@ -203,9 +204,15 @@ final class Members implements RootPart {
         LeaderTerms before = LeaderTerms.in(machine.view());
         long version = machine.change(new ViewChange.TermBegan(leaderTerm, command.node));
         if (machine.view().hasFormat(3)) {
-            machine.change(ViewChange.FactSet.of(before.plus(leaderTerm, version)));
+            machine.change(ViewChange.FactSet.of(before.plus(leaderTerm, version, mayBeRolledBack())));
         }
         return new Led(leaderTerm, version);
+    }
+
+    /** It takes a broker to show a rollback. */
+    private boolean mayBeRolledBack() {
+        return Rollback.in(machine.view()) != null
+                || machine.view().members().values().stream().noneMatch(node -> node.up() && node.has(Role.BROKER));
     }
 
     private Joined join(Join join) {

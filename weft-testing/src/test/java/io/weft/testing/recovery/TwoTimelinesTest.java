@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a rollback, state of the voters' latest disks meets state of the old ones. Nodes 1 to 3 vote, and 4 is a spare. */
 class TwoTimelinesTest {
@@ -172,10 +171,24 @@ class TwoTimelinesTest {
         assertKeptThroughRestarts(history, acknowledged);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {140, 600})
+    void norAreTheyAfterManyElections(int elections) {
+        latestDisksThatComeBackOneByOneAreNotOverwritten(0, elections);
+    }
+
     @Test
-    @ExpectedToFail("timelines-forgotten-after-many-elections")
-    void norAreTheyAfterManyElections() {
-        latestDisksThatComeBackOneByOneAreNotOverwritten(0, 140);
+    void norIfNoBrokerHasRunSinceTheRollback() {
+        site.killAll();
+        List<SimDisk.Backup> latest = copyVoters();
+        startVotersOn(old);
+        cluster.world().run(ofSeconds(10));
+        elect(140);
+
+        cluster.machine(1).kill();
+        site.disk(1).restore(latest.get(0));
+
+        site.assertRefused(1, "Stop all voters");
     }
 
     @Test
