@@ -24,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +85,8 @@ public final class Reader implements AutoCloseable {
             Weft weft, ReadLoop home, ReadOptions options, GroupListener listener, long from, long until) {
         Reader reader = new Reader(weft, home, options, listener, until);
         if (reader.membership == null) {
-            reader.restart(options.slots(), slot -> from, false);
+            reader.share.seek(options.slots(), from, 0);
+            reader.subscribe(from, false);
             return CompletableFuture.completedFuture(reader);
         }
         return Weft.start(home.loop(), reader.membership.join(from)).thenApply(joined -> {
@@ -222,15 +222,15 @@ public final class Reader implements AutoCloseable {
      * that the reader has now, and the next commit stores that.
      *
      * <p>After a poll, {@code seek(position())} only carries on, and leaves slots that are further ahead where they are. A
-     * seek to what is kept after a {@link TrimmedException} moves no slot back behind its commit.
+     * seek to what is kept after a {@link TrimmedException} moves no slot back behind its commit, and earlier positions
+     * can still be committed.
      */
     public void seek(long position) {
         if (toldPosition != NOWHERE && position == toldPosition) {
             checkIdle();
             subscribe(position, true);
         } else {
-            boolean onward = keptPosition != NOWHERE && position >= keptPosition;
-            seek(share.slots(), position, slot -> onward ? Math.max(position, share.done(slot)) : position);
+            seek(share.slots(), position, keptPosition != NOWHERE && position >= keptPosition);
             share.tell(position);
         }
     }
@@ -241,13 +241,12 @@ public final class Reader implements AutoCloseable {
         if (moved.size() != slots.size()) {
             throw new IllegalArgumentException("this reader does not have all of those slots: see slots()");
         }
-        seek(moved, position, slot -> position);
+        seek(moved, position, false);
     }
 
     /** Goes on from the first message that was ordered at or after a time. */
     public void seek(Instant time) {
-        long position = weft.log().positionAt(time);
-        seek(share.slots(), position, slot -> position);
+        seek(share.slots(), weft.log().positionAt(time), false);
     }
 
     /**
@@ -276,7 +275,7 @@ public final class Reader implements AutoCloseable {
      * rising: a member goes back for the keys that it gains. A position from before that does not count for those keys.
      * No key's position moves back, which takes a seek.
      *
-     * @throws IllegalArgumentException if the reader has not got that far
+     * @throws IllegalArgumentException if the reader has not got that far, or not since a seek back
      * @throws WeftException as {@link #commit()} does, and as {@code FENCED} if none of the keys that it had then is left
      */
     public void commit(long position) {
@@ -290,7 +289,7 @@ public final class Reader implements AutoCloseable {
                 ? CompletableFuture.failedFuture(new WeftException(
                         Failure.Code.FENCED,
                         "the keys that this reader had at position " + position
-                                + " have gone to another member: drop the work on them"))
+                                + " have gone to another member, or have begun again: drop the work on them"))
                 : store(progress);
     }
 
@@ -327,7 +326,7 @@ public final class Reader implements AutoCloseable {
         return left.handle((done, failure) -> true);
     }
 
-    private void seek(Slots moved, long position, IntToLongFunction positions) {
+    private void seek(Slots moved, long position, boolean pastTrim) {
         checkOpen();
         if (!announcer.isCalling()) {
             checkNotPolling();
@@ -337,7 +336,12 @@ public final class Reader implements AutoCloseable {
         keptPosition = NOWHERE;
         if (!moved.isEmpty()) {
             soughtPosition = moved.equals(share.slots()) ? position : Math.max(soughtPosition, position);
-            restart(moved, positions, true);
+            if (pastTrim) {
+                share.resume(position, cursor.position());
+            } else {
+                share.seek(moved, position, cursor.position());
+            }
+            subscribe(share.lowest(), true);
         }
     }
 
@@ -386,11 +390,6 @@ public final class Reader implements AutoCloseable {
         if (!next.revoked().isEmpty()) {
             Weft.start(home.loop(), membership.release(next));
         }
-    }
-
-    private void restart(Slots moved, IntToLongFunction positions, boolean check) {
-        share.seek(moved, positions, cursor.position());
-        subscribe(share.lowest(), check);
     }
 
     private void subscribe(long position, boolean check) {

@@ -22,6 +22,9 @@ final class Passes {
 
     private Pass current = new Pass(0, Slots.NONE, new long[0], 0);
 
+    /** The pass that began with the last seek of all slots. */
+    private long allSoughtIn;
+
     Passes() {
         passes.add(current);
     }
@@ -43,6 +46,16 @@ final class Passes {
             oldest.absorb(passes.remove());
             passes.addFirst(oldest);
         }
+    }
+
+    /** The current pass began with a seek of all slots, so no position counts until reading has got there again. */
+    void onAllSought() {
+        allSoughtIn = current.number;
+    }
+
+    /** Whether a pass with this number, or a later one, has got to a position. */
+    boolean haveReached(long position, long number) {
+        return first(pass -> pass.number >= number && position <= pass.end()) != null;
     }
 
     void abandon(Slots gone) {
@@ -67,7 +80,9 @@ final class Passes {
         current.reach(reached);
         Pass giver = first(pass -> pass.gave(position));
         Pass meant = giver == null ? first(pass -> pass.crossed(position)) : giver;
-        if (meant == null && position > current.end()) {
+        if (meant == null
+                ? position > current.end()
+                : meant.number < allSoughtIn && !haveReached(position, allSoughtIn)) {
             throw new IllegalArgumentException("cannot commit position " + position
                     + ", since the reader has only got to " + reached + ": to pass over messages, seek first");
         }

@@ -4,7 +4,6 @@ import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.Progress;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,7 @@ public final class Share {
     private final long[] floors = new long[Slots.COUNT];
     /** Below these, the application has said that all is dealt with, or the slot was another's. */
     private final long[] done = new long[Slots.COUNT];
-    /** For each slot, the pass since which it has been read without a break or a seek. */
+    /** For each slot, the pass since which it has been held without a break, and not been sought. */
     private final long[] readSince = new long[Slots.COUNT];
 
     /** The floors when the last poll handed over its first message. A later seek raises them past that poll. */
@@ -74,15 +73,25 @@ public final class Share {
     }
 
     /** Moves some of its slots, when reading has got to {@code reached}. Reading must start afresh, at {@link #lowest}. */
-    public void seek(Slots moved, IntToLongFunction positions, long reached) {
+    public void seek(Slots moved, long position, long reached) {
         slots.stream().forEach(slot -> floors[slot] = Math.max(floors[slot], reached));
-        moved.stream().forEach(slot -> begin(slot, positions.applyAsLong(slot)));
+        moved.stream().forEach(slot -> begin(slot, position));
         passes.begin(reached, slots, floors, lowest());
+        if (moved.equals(slots)) {
+            passes.onAllSought();
+        }
     }
 
-    /** Where the slot began, or the application has last committed it. */
-    public long done(int slot) {
-        return done[slot];
+    /**
+     * Gives up what is below a position, and reads the rest of what is uncommitted again. That takes back nothing that
+     * the application was handed, so its earlier positions still count. Reading must start afresh, at {@link #lowest}.
+     */
+    public void resume(long position, long reached) {
+        slots.stream().forEach(slot -> {
+            done[slot] = Math.max(done[slot], position);
+            floors[slot] = done[slot];
+        });
+        passes.begin(reached, slots, floors, lowest());
     }
 
     /** Its slots that it is asked to release, but still owns. */
@@ -152,8 +161,8 @@ public final class Share {
     }
 
     /**
-     * What to commit when all that was returned before a position was passed has been dealt with. It is empty if it has
-     * none of the slots that it had then.
+     * What to commit when all that was returned before a position was passed has been dealt with. It is empty if each slot
+     * that it had then has gone, or has begun again and not got that far.
      */
     public List<Progress> finishUpTo(long position, long reached) {
         Slots held = slots.without(lost);
@@ -162,16 +171,17 @@ public final class Share {
             return progress(held);
         }
         passes.finishUpTo(pass, position);
-        Slots meant = Slots.where(slot -> held.has(slot) && (readSince[slot] <= pass.number || pass.had(slot)));
+        Slots meant = Slots.where(slot ->
+                held.has(slot) && (readSince[slot] <= pass.number || (pass.had(slot) && hasReached(slot, position))));
+        // For a slot that has begun again, the position must hold whichever pass it is from.
         meant.stream()
-                .filter(slot -> readSince[slot] <= pass.number || isRereading(slot, pass, position))
+                .filter(slot -> readSince[slot] <= pass.number || pass.covers(slot, done[slot]))
                 .forEach(slot -> done[slot] = Math.max(done[slot], position));
         return progress(meant);
     }
 
-    /** Whether a slot has come back or been sought, and the position holds for it whichever pass it is from. */
-    private boolean isRereading(int slot, Pass pass, long position) {
-        return pass.covers(slot, done[slot]) && position <= passes.current().end();
+    private boolean hasReached(int slot, long position) {
+        return position <= done[slot] || passes.haveReached(position, readSince[slot]);
     }
 
     private boolean hasOwnedAllAlong(int slot, Assignment next) {

@@ -8,6 +8,7 @@ import io.weft.client.Message;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.TrimmedException;
+import io.weft.client.WeftException;
 import io.weft.protocol.wire.Failure;
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +16,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a chosen position stands for after keys have moved or the reader has sought, and what the advised seeks move. */
 class ChosenCommitTest {
@@ -67,7 +67,6 @@ class ChosenCommitTest {
     }
 
     @Test
-    @ExpectedToFail("fix9-commit-after-trim-seek-stores-nothing")
     void aCommitJustAfterThatSeekCountsForKeysHeldAllAlong() {
         App worker = besideALaggard();
         List<Long> own = worker.positions();
@@ -80,6 +79,81 @@ class ChosenCommitTest {
         scene.cluster.await(worker.reader.commitAsync(own.get(own.size() - 1) + 1));
 
         assertThat(leftAfter(worker)).doesNotContainAnyElementsOf(own);
+    }
+
+    @Test
+    void andSoDoesOneOfWorkFromBothSidesOfARebalance() {
+        App worker = besideALaggard();
+        App visitor = member("visitor");
+        scene.runUntil("it has keys", () -> visitor.reader.isActive());
+        Set<Integer> kept = worker.reader.slots();
+        scene.publish(300);
+        scene.run(1_000);
+        List<Long> own = worker.messages.stream()
+                .filter(message -> kept.contains(message.slot()))
+                .map(Message::position)
+                .toList();
+        scene.cluster.await(scene.cluster.client("admin").admin().trim(10));
+        scene.run(1_000);
+        scene.cluster.await(visitor.close());
+        scene.cluster.await(laggard.close());
+        scene.run(1_000);
+
+        worker.reader.seek(((TrimmedException) worker.failure).start());
+        scene.run(1_000);
+        scene.cluster.await(worker.reader.commitAsync(own.get(own.size() - 1) + 1));
+
+        assertThat(leftAfter(worker)).doesNotContainAnyElementsOf(own).isNotEmpty();
+    }
+
+    @Test
+    void aPositionThatTheReaderHasNotReachedSinceARewindIsRefused() {
+        scene.publish(300);
+        App app = member("app");
+        scene.awaitEnd(app);
+        app.reader.seek(100);
+
+        assertThatThrownBy(() -> app.reader.commitAsync(200)).isInstanceOf(IllegalArgumentException.class);
+
+        scene.cluster.await(app.reader.commitAsync(50));
+        assertThat(leftAfter(app)).first().isEqualTo(100L);
+    }
+
+    @Test
+    void oneThatItHasReachedCountsAfterItHasGoneBackForNewKeys() {
+        App worker = besideALaggard();
+        List<Long> own = worker.positions();
+        worker.reader.seek(0);
+        scene.runUntil("it has them again", () -> worker.messages.size() == 2 * own.size());
+        worker.polling(false);
+        scene.cluster.await(laggard.close());
+        scene.run(1_000);
+        worker.reader.poll(Duration.ZERO, 1);
+
+        scene.cluster.await(worker.reader.commitAsync(own.get(own.size() - 1) + 1));
+
+        assertThat(leftAfter(worker)).doesNotContainAnyElementsOf(own).isNotEmpty();
+    }
+
+    @Test
+    void aLateCommitIsFencedIfAllItsKeysWereLostAndHaveOnlyJustComeBack() {
+        scene.publish(300);
+        App worker = member("worker");
+        scene.awaitEnd(worker);
+        worker.polling(false).machine.pause();
+        scene.run(3_000);
+        worker.machine.resume();
+        scene.run(1_000);
+        worker.reader.poll(Duration.ZERO, 1);
+        assertThat(worker.reader.position()).isLessThan(200);
+        assertThat(worker.reader.isActive()).isTrue();
+
+        assertThat(worker.reader.commitAsync(200))
+                .failsWithin(Duration.ZERO)
+                .withThrowableThat()
+                .havingCause()
+                .isInstanceOfSatisfying(
+                        WeftException.class, e -> assertThat(e.code()).isEqualTo(Failure.Code.FENCED));
     }
 
     @ParameterizedTest
