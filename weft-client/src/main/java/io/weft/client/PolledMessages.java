@@ -7,21 +7,21 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.RandomAccess;
 import java.util.Spliterator;
-import java.util.Spliterators;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The copies that one poll returns. It notes whether the application has gone through them, so that a close can tell a
- * loop that has ended from one that an exception or a {@code break} has left. Loops, streams and copies of the list all
- * use its iterator.
+ * loop that has ended from one that an exception or a {@code break} has left. Loops and copies of the list use its
+ * iterator, and streams its spliterator.
  */
 final class PolledMessages extends AbstractList<Message> implements RandomAccess {
     /** About what the copy of a message, or of a header, takes besides its bytes. */
     private static final int OBJECT_BYTES = 96;
 
     private final List<Message> messages = new ArrayList<>();
-    private final AtomicInteger openIterations = new AtomicInteger();
+    private final AtomicInteger openWalks = new AtomicInteger();
     private long firstPosition;
     private long heapBytes;
     private volatile boolean begun;
@@ -43,27 +43,19 @@ final class PolledMessages extends AbstractList<Message> implements RandomAccess
         return heapBytes;
     }
 
-    /** Whether it has been iterated over, and never without coming to the end. */
+    /** Whether it has been walked through, and never without coming to the end. */
     boolean isGoneThrough() {
-        return begun && openIterations.get() == 0;
+        return begun && openWalks.get() == 0;
     }
 
     @Override
     public Iterator<Message> iterator() {
-        openIterations.incrementAndGet();
-        begun = true;
+        Walk walk = new Walk().begin();
         Iterator<Message> each = messages.iterator();
         return new Iterator<>() {
-            private boolean ended;
-
             @Override
             public boolean hasNext() {
-                boolean more = each.hasNext();
-                if (!more && !ended) {
-                    ended = true;
-                    openIterations.decrementAndGet();
-                }
-                return more;
+                return walk.goesOn(each.hasNext());
             }
 
             @Override
@@ -80,7 +72,7 @@ final class PolledMessages extends AbstractList<Message> implements RandomAccess
 
     @Override
     public Spliterator<Message> spliterator() {
-        return Spliterators.spliterator(this, Spliterator.ORDERED);
+        return new Part(messages.spliterator(), new Walk());
     }
 
     @Override
@@ -115,5 +107,61 @@ final class PolledMessages extends AbstractList<Message> implements RandomAccess
 
     private static int length(byte @Nullable [] bytes) {
         return bytes == null ? 0 : bytes.length;
+    }
+
+    /** One loop over the list, or over a part of it. */
+    private final class Walk {
+        private boolean started;
+        private boolean ended;
+
+        Walk begin() {
+            if (!started) {
+                started = true;
+                openWalks.incrementAndGet();
+                begun = true;
+            }
+            return this;
+        }
+
+        boolean goesOn(boolean more) {
+            if (!more && !ended) {
+                ended = true;
+                openWalks.decrementAndGet();
+            }
+            return more;
+        }
+    }
+
+    /** What one task of a stream works on. It has ended only once the action has returned for its last message. */
+    private final class Part implements Spliterator<Message> {
+        private final Spliterator<Message> each;
+        private final Walk walk;
+
+        Part(Spliterator<Message> each, Walk walk) {
+            this.each = each;
+            this.walk = walk;
+        }
+
+        @Override
+        public boolean tryAdvance(Consumer<? super Message> action) {
+            return walk.begin().goesOn(each.tryAdvance(action));
+        }
+
+        @Override
+        public @Nullable Spliterator<Message> trySplit() {
+            walk.begin();
+            Spliterator<Message> first = each.trySplit();
+            return first == null ? null : new Part(first, new Walk().begin());
+        }
+
+        @Override
+        public long estimateSize() {
+            return each.estimateSize();
+        }
+
+        @Override
+        public int characteristics() {
+            return each.characteristics();
+        }
     }
 }

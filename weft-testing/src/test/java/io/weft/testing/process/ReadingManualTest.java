@@ -3,6 +3,7 @@ package io.weft.testing.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The loops of docs/reading.md, with their blocking calls, on a real node. Each test has a topic and a group of its own. */
@@ -49,6 +52,13 @@ class ReadingManualTest {
             reader.commit();
         }
     };
+
+    private static final Turn IN_PARALLEL =
+            (reader, charge) -> reader.poll(SECOND).parallelStream().forEach(message -> {
+                synchronized (charge) {
+                    charge.accept(message);
+                }
+            });
 
     private static LocalCluster cluster;
     private static Weft weft;
@@ -143,6 +153,43 @@ class ReadingManualTest {
     }
 
     @Test
+    void norDoesOneThatWorksInAParallelStream() {
+        aServiceWhoseWorkFailsSkipsNothing(IN_PARALLEL);
+    }
+
+    @Test
+    void whichLeavesNothingForTheNextIfItStopsInGoodOrder() {
+        String name = newName();
+        List<Long> published = publish(name);
+        List<Long> charged = new ArrayList<>();
+
+        serve(name, IN_PARALLEL, message -> charged.add(message.position()));
+        serve(name, IN_PARALLEL, message -> charged.add(message.position()));
+
+        assertThat(charged).containsExactlyInAnyOrderElementsOf(published);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theManualsListenerCommitsExactlyWhatWasSavedHoweverTheListIsUsed(boolean fails) {
+        String name = newName();
+        List<Long> published = publish(name);
+        List<Long> saved = new ArrayList<>();
+
+        Throwable thrown = catchThrowable(() -> serveLists(name, messages -> {
+            List<Long> rows = messages.stream().map(Message::position).sorted().toList();
+            if (fails && !rows.isEmpty()) {
+                throw new ArithmeticException();
+            }
+            saved.addAll(rows);
+        }));
+        serveLists(name, messages -> messages.forEach(message -> saved.add(message.position())));
+
+        assertThat(thrown != null).isEqualTo(fails);
+        assertThat(saved).isEqualTo(published);
+    }
+
+    @Test
     @ExpectedToFail("close-still-commits-unhandled")
     void norDoesOneWhoseStreamTakesAllMessagesBeforeItsWorkBegins() {
         aServiceWhoseWorkFailsSkipsNothing((reader, charge) -> reader.poll(SECOND).stream()
@@ -196,6 +243,26 @@ class ReadingManualTest {
         try (Reader reader = member(name).listener(COMMITS).untilEnd().open()) {
             while (!reader.isFinished()) {
                 turn.run(reader, charge);
+            }
+        }
+    }
+
+    private static void serveLists(String name, Consumer<List<Message>> save) {
+        AtomicBoolean working = new AtomicBoolean();
+        GroupListener listener = new GroupListener() {
+            @Override
+            public void onRevoked(Reader reader, Set<Integer> slots) {
+                if (!working.get()) {
+                    reader.commit();
+                }
+            }
+        };
+        try (Reader reader = member(name).listener(listener).untilEnd().open()) {
+            while (!reader.isFinished()) {
+                List<Message> messages = reader.poll(SECOND);
+                working.set(true);
+                save.accept(messages);
+                working.set(false);
             }
         }
     }
