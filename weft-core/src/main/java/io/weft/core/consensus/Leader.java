@@ -40,7 +40,6 @@ final class Leader {
     private final Runnable onChange;
     private final Seats seats;
     private final EagerFollowers eagerFollowers;
-    private final long firstIndex;
     private final OncePerTurn broadcast;
     private final OncePerTurn confirm;
     private final ArrayDeque<Waiter> entries = new ArrayDeque<>();
@@ -49,6 +48,9 @@ final class Leader {
     private final Map<Identity, Heard> heard = new HashMap<>();
     /** The rounds of the ticks' beats that no majority has echoed yet, and the fewest that there were just after an echo. */
     private final ArrayDeque<Long> unconfirmed = new ArrayDeque<>();
+
+    /** The log's end when this leader began, or began again after a hand-over that failed. Nothing is added until it has committed. */
+    private long readyIndex;
 
     private int leastLagTicks = LOST_TICKS;
     private IntPredicate heirs = node -> true;
@@ -73,14 +75,14 @@ final class Leader {
         this.onChange = onChange;
         this.seats = new Seats(instance, this, context.applier());
         this.eagerFollowers = new EagerFollowers(context, instance);
-        this.firstIndex = instance.lastIndex();
+        this.readyIndex = instance.lastIndex();
         this.broadcast = new OncePerTurn(context.loop(), instance::broadcast);
         this.confirm = new OncePerTurn(context.loop(), this::beat);
     }
 
-    /** Whether an entry of this term has committed, and the lead is not being handed over. */
+    /** Whether all that it began with has committed, and the lead is not being handed over. */
     boolean isReady() {
-        return instance.leads() && instance.commitIndex() >= firstIndex && handOverTicksLeft == 0;
+        return instance.leads() && instance.commitIndex() >= readyIndex && handOverTicksLeft == 0;
     }
 
     Seats seats() {
@@ -236,6 +238,7 @@ final class Leader {
         } else if (--handOverTicksLeft > 0) {
             nudgeSuccessor();
         } else {
+            readyIndex = instance.lastIndex();
             onChange.run();
         }
     }

@@ -4,6 +4,7 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Publisher;
 import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
 import java.util.List;
@@ -56,6 +57,42 @@ class FailingVoterDiskTest {
 
         cluster.awaitStatus("another leads", report -> report.ready() && report.rootLeader() != leader);
         cluster.awaitStatus("it is absent", report -> report.absentVoters().equals(List.of(leader)));
+    }
+
+    /** The leader hears only the follower that stores nothing, so it can neither commit nor hand over. */
+    @Test
+    void handOversThatFailLeaveNoSignOfARollback() {
+        cluster.set("voter.replace.after", "1h").set("root.snapshot.entries", "100000");
+        start();
+        Publisher publisher =
+                cluster.await(cluster.client("publisher").publisher().openAsync());
+        int leader = cluster.status().rootLeader();
+        int hung = aFollower();
+        cluster.machine(hung).disk().stall(ofSeconds(30));
+        for (int i = 0; i < 600; i++) {
+            cluster.await(publisher.publish("t", new byte[1]));
+        }
+        cluster.world()
+                .network()
+                .partition(
+                        List.of(cluster.machine(leader)),
+                        cluster.ids().stream()
+                                .filter(node -> node != leader && node != hung)
+                                .map(cluster::machine)
+                                .toList());
+        cluster.world().run(ofSeconds(12));
+        cluster.machine(leader).kill();
+        cluster.world().run(ofSeconds(30));
+        cluster.awaitStatus("the others go on", Status.Report::ready);
+
+        cluster.world().network().heal();
+        cluster.start(leader);
+
+        cluster.awaitHealthy();
+        assertThat(cluster.await(
+                        cluster.await(cluster.client("later").publisher().openAsync())
+                                .publish("t", new byte[1])))
+                .isEqualTo(600);
     }
 
     @ParameterizedTest
