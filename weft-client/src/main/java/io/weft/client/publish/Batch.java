@@ -113,6 +113,8 @@ final class Batch {
     Batch next;
 
     int units;
+    /** What its link had to carry when it was sent: itself, and the unanswered batches before it. */
+    int uploadBytes;
 
     Batch(BatchBuilder builder, Compression compression, long createdNs, Receipt receipt) {
         this.bytes = builder.finish(compression);

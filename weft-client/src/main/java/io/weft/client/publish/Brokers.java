@@ -9,10 +9,13 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +30,7 @@ final class Brokers {
     final Timers timers;
     final Latency latency = new Latency();
     final HedgeBudget hedges;
+    final BandwidthProbe bandwidth;
     final Counts counts = new Counts();
     /** How many links owe answers. */
     int busyLinks;
@@ -60,6 +64,7 @@ final class Brokers {
         this.loop = context.loop();
         this.timers = new Timers(loop);
         this.hedges = new HedgeBudget(loop.nowNs());
+        this.bandwidth = new BandwidthProbe(loop, timers);
         this.lane = lane;
     }
 
@@ -96,6 +101,18 @@ final class Brokers {
         }
         int index = loop.random().nextInt(addresses.size());
         return newcomers.contains(addresses.get(index)) ? index : -1;
+    }
+
+    /** Draws the brokers for a {@link BandwidthProbe}, the healthiest first. */
+    List<Endpoint> drawOthers(BrokerHealth than, long nowNs) {
+        List<String> others = new ArrayList<>(addresses);
+        others.removeIf(address -> at(address).health.equals(than));
+        Collections.shuffle(others, new Random(loop.random().nextLong()));
+        others.sort(Comparator.comparing(address -> at(address).health.state(nowNs)));
+        return others.stream()
+                .limit(BandwidthProbe.BROKERS)
+                .map(address -> new Endpoint(address, Service.BROKER, lane))
+                .toList();
     }
 
     void onTopology() {
@@ -142,6 +159,7 @@ final class Brokers {
     }
 
     void close() {
+        bandwidth.close();
         known.values().forEach(Broker::close);
     }
 }

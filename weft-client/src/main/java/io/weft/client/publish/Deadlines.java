@@ -70,7 +70,14 @@ final class Deadlines {
      * time. So the timeout begins again whenever a part gets through.
      */
     long timeoutNs(Batch batch) {
-        return Math.max(batch.createdNs, partDoneNs) + options.deliveryTimeoutNs();
+        return Math.max(batch.createdNs, partDoneNs) + options.deliveryTimeoutNs() + probingNs(batch);
+    }
+
+    /** A probe takes a part of a thin link's time, which must not be held against the batches that wait for that link. */
+    private long probingNs(Batch batch) {
+        return brokers.bandwidth.startNs() > batch.createdNs - options.deliveryTimeoutNs()
+                ? options.deliveryTimeoutNs() / BandwidthProbe.PART * BandwidthProbe.BROKERS
+                : 0;
     }
 
     /** When there may next be something to do. */
@@ -102,13 +109,21 @@ final class Deadlines {
      * hedge and must be paid for, unless the batch is very old. A prompt broker has no queue that it could be in.
      *
      * <p>While it is first being uploaded, a copy may share the thin link and slow it further. So that must be paid for in full, until
-     * half of its time is gone.
+     * another way has proved quicker or half of its time is gone.
      */
     boolean mayResend(Batch batch, Batch.Carrier carrier, long nowNs) {
         BrokerHealth sentTo = carrier.health();
-        if (batch.sends == 1 && carrier.isUploading(nowNs) && nowNs - batch.sentNs < options.deliveryTimeoutNs() / 2) {
-            return brokers.hedges.covers(batch.bufferedBytes) && brokers.hedges.trySpend(batch.bufferedBytes, nowNs);
-        } else if (sentTo.delayNs(nowNs) <= brokers.latency.lateNs()) {
+        if (batch.sends == 1
+                && carrier.isUploading(nowNs)
+                && nowNs - batch.sentNs < options.deliveryTimeoutNs() / 2 + probingNs(batch)) {
+            if (brokers.hedges.covers(batch.bufferedBytes)) {
+                return brokers.hedges.trySpend(batch.bufferedBytes, nowNs);
+            } else if (!brokers.bandwidth.isQuickerElsewhere(
+                    batch.sentNs, batch.uploadBytes, () -> brokers.drawOthers(sentTo, nowNs), nowNs)) {
+                return false;
+            }
+        }
+        if (sentTo.delayNs(nowNs) <= brokers.latency.lateNs()) {
             sentTo.onMissedBatch(nowNs);
         } else if (nowNs - batch.sentNs < 2 * LONGEST_NS && !brokers.hedges.trySpend(batch.bufferedBytes, nowNs)) {
             brokers.counts.onHedgeRefused();

@@ -29,8 +29,6 @@ final class Link implements Receiver, Batch.Carrier {
     private static final long MS = 1_000_000L;
     private static final long CONNECT_NS = 2_000 * MS;
     private static final long WEIGHT_KEPT_NS = 500 * MS;
-    /** Long enough for a batch that has just arrived to reach its shard. */
-    private static final long UPLOAD_KEPT_NS = 200 * MS;
     /** How long it stays connected unwanted. One that is down is tried for a sixth of that. */
     private static final long IDLE_NS = 60_000 * MS;
     /** Smaller batches share a frame. Larger ones go to the socket from their own buffer. */
@@ -63,6 +61,7 @@ final class Link implements Receiver, Batch.Carrier {
     private final DeadlineTimer alarm;
     private final OncePerTurn flush;
     private final Waiters waiters = new Waiters();
+    private final Upload upload = new Upload();
     private final Backoff reconnect = new Backoff(50 * MS, 2 * CONNECT_NS);
     private State state = State.IDLE;
     private @Nullable Connection connection;
@@ -73,13 +72,13 @@ final class Link implements Receiver, Batch.Carrier {
     private int unitBytes = 1;
     private int usedUnits;
     private int usedBatches;
+    private int usedBytes;
     /** What quiet publishers have sent out of turn since a waiter was last served. */
     private int unitsOutOfTurn;
 
     private int weight;
     private long wantedNs;
     private long quietSinceNs;
-    private long uploadsUntilNs = Long.MIN_VALUE;
     private long pingedNs = DeadlineTimer.NEVER;
     /** While a frame is handled: how long its first report's batch was in the broker, or negative once that is used. */
     private long residenceNs;
@@ -124,7 +123,7 @@ final class Link implements Receiver, Batch.Carrier {
 
     @Override
     public boolean isUploading(long nowNs) {
-        return nowNs < uploadsUntilNs;
+        return upload.isUnderWay(nowNs);
     }
 
     /** What part of the batches its lane wants as a preferred broker. */
@@ -204,6 +203,8 @@ final class Link implements Receiver, Batch.Carrier {
         unitsOutOfTurn = usedUnits < windowUnits ? 0 : unitsOutOfTurn + batch.units;
         usedUnits += batch.units;
         usedBatches++;
+        usedBytes += batch.bytes.readableBytes();
+        batch.uploadBytes = usedBytes;
     }
 
     void question(byte kind, Batch.Owner owner, Batch batch) {
@@ -216,6 +217,7 @@ final class Link implements Receiver, Batch.Carrier {
             health.onSettled();
             usedUnits -= batch.units;
             usedBatches--;
+            usedBytes -= batch.bytes.readableBytes();
             batch.units = 0;
         }
     }
@@ -311,9 +313,7 @@ final class Link implements Receiver, Batch.Carrier {
         if (residenceUs == BrokerOutcomes.PONG && pingedNs != DeadlineTimer.NEVER) {
             health.onPath(nowNs - pingedNs, nowNs);
         }
-        if (residenceUs == BrokerOutcomes.ARRIVING) {
-            uploadsUntilNs = nowNs + UPLOAD_KEPT_NS;
-        }
+        upload.onHeard(residenceUs == BrokerOutcomes.ARRIVING, nowNs);
         pingedNs = DeadlineTimer.NEVER;
         residenceNs = residenceUs * 1000L;
         weight = newWeight;
@@ -386,7 +386,7 @@ final class Link implements Receiver, Batch.Carrier {
 
     private void watch(long nowNs) {
         long pingNs = brokers.latency.pingNs();
-        long patienceNs = brokers.latency.silenceNs(nowNs);
+        long patienceNs = Math.max(brokers.latency.silenceNs(nowNs), upload.patienceNs());
         // A broker with thousands of connections is slow to come round to each. Pings and resends would slow it more.
         long sinceNs = Math.max(quietSinceNs, Math.min(broker.heardNs, quietSinceNs + CONNECT_NS));
         long quietNs = nowNs - sinceNs;

@@ -24,6 +24,7 @@ import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.ListTopics;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
+import io.weft.protocol.publish.Submissions;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -54,7 +55,9 @@ public final class Broker {
             lanes.add(new Host.Lane(loop, routes));
             agent.onJoined(loop, cluster -> {
                 BrokerLane lane = new BrokerLane(host, cluster, number, pusher, notes, bodies);
-                routes.onFrame(FrameType.BATCHES, lane::onBatches)
+                routes.onFrame(
+                                FrameType.BATCHES,
+                                (session, frame) -> lane.onBatches(session, Submissions.withoutPadding(frame)))
                         .onArriving(lane::onArriving)
                         .onWritable(session -> session.connection().setReading(true));
             });

@@ -3,10 +3,12 @@ package io.weft.protocol.publish;
 import static io.weft.protocol.wire.MalformedException.require;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.random.RandomGenerator;
 
 /**
  * The layout of a {@code BATCHES} frame: any number of submissions, of any publishers. An empty frame asks for a sign of
- * life.
+ * life. So does one that is all padding, which shows how fast bytes get through.
  *
  * <p>A submission is its kind (1) and the publisher's confirmed mark (8). A {@link #BATCH} goes on with the batch's length
  * (4), its CRC-32C (4) and the batch. The other kinds go on with the publisher (8), the sequence (8) and the number of
@@ -23,7 +25,26 @@ public final class Submissions {
     /** Skip this batch, unless it was ordered already. */
     public static final byte GIVE_UP = 2;
 
+    /** As a frame's first byte: the rest of it means nothing. */
+    private static final byte PADDING = 3;
+
     private Submissions() {}
+
+    public static boolean takesPadding(int peerRelease) {
+        return peerRelease > 2;
+    }
+
+    /** The bytes are random, since a tunnel may compress them. */
+    public static void writePadding(ByteBuf out, int bytes, RandomGenerator random) {
+        byte[] padding = new byte[bytes];
+        random.nextBytes(padding);
+        out.writeByte(PADDING).writeBytes(padding);
+    }
+
+    /** The frame itself, or an empty one if it is padding. */
+    public static ByteBuf withoutPadding(ByteBuf frame) {
+        return frame.isReadable() && kind(frame, frame.readerIndex()) == PADDING ? Unpooled.EMPTY_BUFFER : frame;
+    }
 
     public static void writeBatchPrefix(ByteBuf out, long confirmed, int batchBytes, int crc) {
         out.writeByte(BATCH).writeLong(confirmed).writeInt(batchBytes).writeInt(crc);

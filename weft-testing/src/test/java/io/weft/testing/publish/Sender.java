@@ -55,7 +55,7 @@ final class Sender implements BatchCallback {
     /** The sequences of the batches whose payloads a frame carries. */
     static List<Long> payloadsIn(Frame frame) {
         List<Long> sequences = new ArrayList<>();
-        ByteBuf body = frame.body();
+        ByteBuf body = Submissions.withoutPadding(frame.body());
         for (int at = 0;
                 frame.type() == FrameType.BATCHES && at < body.writerIndex();
                 at += Submissions.length(body, at)) {

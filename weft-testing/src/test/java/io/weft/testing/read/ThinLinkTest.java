@@ -12,12 +12,16 @@ import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client's own link is so thin that one batch takes many seconds. A frame that is arriving is no silence. */
 class ThinLinkTest {
@@ -58,11 +62,62 @@ class ThinLinkTest {
         Weft weft = cluster.client("app");
         Publisher publisher = cluster.await(weft.publisher().openAsync());
         cluster.await(publisher.publish("topic", new byte[10]));
-        makeThin(cluster, 10);
+        LongAdder carried = limitUploads(cluster, VALUE_BYTES / 10, broker -> true);
 
         assertThat(cluster.await(publisher.publish("topic", new byte[VALUE_BYTES])))
                 .isEqualTo(1);
         assertThat(weft.publishStats().resends()).isZero();
+        assertThat(carried.sum()).isBetween((long) VALUE_BYTES, VALUE_BYTES * 107L / 100);
+    }
+
+    @Test
+    void alsoIfNothingComesBackForAMoment() {
+        SimCluster cluster = cluster(0);
+        Weft weft = cluster.client("app");
+        Publisher publisher = cluster.await(weft.publisher().openAsync());
+        limitUploads(cluster, VALUE_BYTES / 10, broker -> true);
+        CompletableFuture<Long> position = publisher.publish("topic", new byte[VALUE_BYTES]);
+
+        cluster.world().run(ofSeconds(3));
+        cluster.machines().forEach(node -> cluster.world().network().cut(node, cluster.clientMachine("app")));
+        cluster.world().run(Duration.ofMillis(500));
+        cluster.world().network().heal();
+
+        assertThat(cluster.await(position)).isZero();
+        assertThat(weft.publishStats().resends()).isZero();
+    }
+
+    @Test
+    void andProbesItsOwnLinkOnlyOnceForMany() {
+        SimCluster cluster = cluster(0);
+        Weft weft = cluster.client("app");
+        Publisher publisher = cluster.await(weft.publisher().openAsync());
+        LongAdder carried = limitUploads(cluster, VALUE_BYTES / 10, broker -> true);
+
+        for (int i = 0; i < 4; i++) {
+            cluster.await(publisher.publish("topic", new byte[VALUE_BYTES / 2]));
+        }
+
+        assertThat(weft.publishStats().resends()).isZero();
+        assertThat(carried.sum()).isLessThan(2 * VALUE_BYTES * 104L / 100);
+    }
+
+    /** Each message is sent once the last has its outcome, so no other batch shows that there is a quicker way. */
+    @ParameterizedTest
+    @CsvSource({"1, 20000", "1, 60000", "2, 10000"})
+    void thinWaysToAsManyBrokersAsMayFailHoldNoMessageForLong(int faults, int bytesPerS) {
+        SimCluster cluster =
+                new SimCluster(1, faults).set("segment.bytes", "8MiB").start();
+        Publisher publisher = cluster.await(cluster.client("app").publisher().openAsync());
+        Set<SimMachine> thin = new HashSet<>();
+        limitUploads(cluster, bytesPerS, broker -> thin.contains(broker) || (thin.size() < faults && thin.add(broker)));
+
+        for (int i = 0; i < 20; i++) {
+            long startNs = cluster.world().nowNs();
+            cluster.await(publisher.publish("topic", new byte[VALUE_BYTES / 2]));
+            assertThat(Duration.ofNanos(cluster.world().nowNs() - startNs)).isLessThan(ofSeconds(5));
+            cluster.world().run(ofSeconds(1));
+        }
     }
 
     @ParameterizedTest
@@ -72,7 +127,6 @@ class ThinLinkTest {
     }
 
     @Test
-    @ExpectedToFail("fix6-one-thin-broker-holds-publisher")
     void andDoesNotWaitLongForThat() {
         assertThat(publishBeside(1)).isLessThan(ofSeconds(5));
     }
@@ -91,6 +145,21 @@ class ThinLinkTest {
         assertThat(cluster.await(publisher.publish("topic", new byte[VALUE_BYTES])))
                 .isZero();
         return Duration.ofNanos(cluster.world().nowNs() - startNs);
+    }
+
+    /** Has each frame of a packet or more take its time on the way to some nodes, and counts those frames' bytes. */
+    private static LongAdder limitUploads(SimCluster cluster, int bytesPerS, Predicate<SimMachine> isThin) {
+        SimMachine app = cluster.clientMachine("app");
+        LongAdder carried = new LongAdder();
+        cluster.world().network().intercept(frame -> {
+            int bytes = frame.body().readableBytes();
+            if (frame.from() != app || bytes < 1_500 || !isThin.test(frame.to())) {
+                return Verdict.DELIVER;
+            }
+            carried.add(bytes);
+            return Verdict.trickle(ofSeconds(bytes).dividedBy(bytesPerS));
+        });
+        return carried;
     }
 
     private static void makeThin(SimCluster cluster, int secondsForIt) {

@@ -1,0 +1,33 @@
+package io.weft.client.publish;
+
+/** What a link knows of a frame that its broker says is arriving slowly. */
+final class Upload {
+    /** Long enough for a batch that has just arrived to reach its shard. */
+    private static final long KEPT_NS = 200_000_000L;
+
+    private static final long MOST_PATIENCE_NS = 1_000_000_000L;
+
+    private boolean arriving;
+    private long sinceNs;
+    private long patienceNs;
+    private long untilNs = Long.MIN_VALUE;
+
+    /** Any frame has come from the broker. */
+    void onHeard(boolean saysArriving, long nowNs) {
+        sinceNs = arriving && saysArriving && isUnderWay(nowNs) ? sinceNs : nowNs;
+        arriving = saysArriving;
+        patienceNs = Math.min(nowNs - sinceNs, MOST_PATIENCE_NS);
+        if (arriving) {
+            untilNs = nowNs + Math.max(KEPT_NS, patienceNs);
+        }
+    }
+
+    boolean isUnderWay(long nowNs) {
+        return nowNs < untilNs;
+    }
+
+    /** How long the broker may be silent. Leaving it would waste as much time as the frame has taken so far. */
+    long patienceNs() {
+        return patienceNs;
+    }
+}
