@@ -67,7 +67,7 @@ final class DirectAppender implements Disk.Appender {
         partialBytes = stage.position() % BLOCK_BYTES;
         int whole = stage.position() - partialBytes;
         stage.limit(stage.capacity()).get(whole, partial, 0, partialBytes);
-        stage.put(ZEROS, 0, -partialBytes & (BLOCK_BYTES - 1)).flip();
+        stage.put(ZEROS, 0, Disk.restOfBlock(partialBytes)).flip();
         while (stage.hasRemaining()) {
             channel.write(stage, wholeBytes + stage.position());
         }

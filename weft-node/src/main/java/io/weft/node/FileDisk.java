@@ -149,7 +149,7 @@ public final class FileDisk implements Disk {
                 gathered[i] = pieces.get(i).nioBuffer();
                 end += gathered[i].remaining();
             }
-            int padding = (int) -end & (Appender.BLOCK_BYTES - 1);
+            int padding = Disk.restOfBlock(end);
             gathered[pieces.size()] = ZEROS.slice(0, padding);
             channel.position(offset);
             for (long left = end - offset + padding; left > 0; ) {

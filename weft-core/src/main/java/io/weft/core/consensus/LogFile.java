@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A file is written as {@code spare} and gets its name, {@code log-N}, only once it is synced. The highest N counts,
  * and the file that it replaces becomes the next spare, since overwriting syncs faster than growing. Records carry the
- * file's random salt, so leftovers never pass. Only the last record can be torn: any other bad one is damage.
+ * file's random salt, so leftovers never pass. Only the last record can be torn: any other bad one is damage. Each
+ * record of changes is filled with zeros to the end of a block, so no append touches a block that has been synced.
  *
  * <p>The log is kept {@link #HEADROOM_BYTES} longer than its records, and the spare as long as the log. So a voter owns
  * the space to go on and to start again, whoever fills the disk. On a nearly full disk it makes do with three quarters of
@@ -33,6 +34,9 @@ final class LogFile {
     private static final String SPARE = "spare";
     private static final int GROWTH_BYTES = 256 << 10;
     private static final int LEAST_HEADROOM_BYTES = HEADROOM_BYTES / 4 * 3;
+
+    /** A start reads the whole file, so it may not grow far beyond what its entries take. */
+    private static final int MAX_FILL_BYTES = 32 << 20;
 
     private static final byte[] ZEROS = new byte[64 << 10];
 
@@ -63,6 +67,7 @@ final class LogFile {
     private final long imageEnd;
     private volatile long end;
     private volatile long size;
+    private volatile long fillBytes;
 
     /** Writes an image to the spare, with no room after it. {@link #publish} follows. */
     LogFile(Disk folder, String cluster, Image image) throws IOException {
@@ -115,7 +120,7 @@ final class LogFile {
     }
 
     void append(List<Change> changes) throws IOException {
-        end += write(salt, end, new Page(salt, changes));
+        writePage(changes);
         if (size - end < HEADROOM_BYTES) {
             size = grow(file, stepAfter(end + HEADROOM_BYTES));
         }
@@ -131,9 +136,9 @@ final class LogFile {
         return size;
     }
 
-    /** Whether the file cannot grow, and appends have used half of the room that the image left. */
-    boolean isCramped() {
-        return size - end < Math.min(HEADROOM_BYTES, end - imageEnd);
+    /** Whether it has too much fill, or it cannot grow and appends have used half of the room that the image left. */
+    boolean isSpent() {
+        return fillBytes >= MAX_FILL_BYTES || size - end < Math.min(HEADROOM_BYTES, end - imageEnd);
     }
 
     /** Lengthens the spare towards this log's size, and returns its own. No image may be on its way. */
@@ -175,17 +180,30 @@ final class LogFile {
     private void writePages(List<Change> changes) throws IOException {
         for (int from = 0; from < changes.size(); ) {
             List<Change> page = Change.page(changes, from);
-            end += write(salt, end, new Page(salt, page));
+            writePage(page);
             from += page.size();
         }
     }
 
-    private int writeHeader() throws IOException {
-        return write(0, 0, new Header(VERSION, salt, end, cluster));
+    /** Every release ignores what follows the changes in a record. */
+    private void writePage(List<Change> changes) throws IOException {
+        encode(new Page(salt, changes));
+        int fill = Disk.restOfBlock(end + buffer.readableBytes());
+        buffer.writeZero(fill);
+        end += write(salt, end);
+        fillBytes = fillBytes + fill;
     }
 
-    private int write(long key, long offset, Record record) throws IOException {
+    private int writeHeader() throws IOException {
+        encode(new Header(VERSION, salt, end, cluster));
+        return write(0, 0);
+    }
+
+    private void encode(Record record) {
         Wire.write(buffer.clear().writeZero(Records.HEADER_BYTES), record.getClass(), record);
+    }
+
+    private int write(long key, long offset) throws IOException {
         int length = buffer.readableBytes() - Records.HEADER_BYTES;
         Records.setHeader(buffer, 0, key, (int) offset, length, records.crc(buffer, Records.HEADER_BYTES, length));
         long reached = offset + buffer.readableBytes();

@@ -86,7 +86,7 @@ final class LogStore {
 
     /** Whether a snapshot should be taken now, to get a new file. */
     boolean needsImage() {
-        return !rewriting && current != null && (current == unfit || current.isCramped());
+        return !rewriting && current != null && (current == unfit || current.isSpent());
     }
 
     void read(Consumer<LogFile.Found> onFound) {

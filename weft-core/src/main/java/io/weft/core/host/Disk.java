@@ -13,6 +13,11 @@ import java.util.List;
  * whole, so Weft relies on that for the synced bytes that share a block with new ones.
  */
 public interface Disk {
+    /** How many bytes there are from an offset in a file to the start of a block, which may be none. */
+    static int restOfBlock(long offset) {
+        return (int) -offset & (Appender.BLOCK_BYTES - 1);
+    }
+
     /** A folder inside this one, created durably if it is missing. */
     Disk folder(String name) throws IOException;
 

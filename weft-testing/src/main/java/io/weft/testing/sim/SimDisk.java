@@ -24,7 +24,7 @@ public final class SimDisk {
     private boolean failed;
     private boolean cutsRewrite;
     private boolean greedy;
-    private boolean garbles;
+    private double garbledShare;
     private boolean forgets;
     private BiPredicate<Operation, String> fails = (operation, path) -> false;
 
@@ -75,9 +75,14 @@ public final class SimDisk {
         cutsRewrite = true;
     }
 
-    /** Makes it a disk that Weft's guarantees exclude: a power cut destroys the synced bytes of blocks being rewritten. */
+    /** From now on a power cut fills every block that was being written with noise, its synced bytes too. */
     public void garbleTornBlocks() {
-        garbles = true;
+        garbledShare = 1;
+    }
+
+    /** The same for half of those blocks. The others are torn as usual. */
+    public void garbleSomeTornBlocks() {
+        garbledShare = 0.5;
     }
 
     /** From now on a failed sync marks its file's pages as clean, as Linux does, so that a retry succeeds in vain. */
@@ -184,7 +189,7 @@ public final class SimDisk {
     void losePower() {
         changesUntilPowerCut = -1;
         cutsRewrite = false;
-        folders.values().forEach(folder -> folder.losePower(world.random(), garbles));
+        folders.values().forEach(folder -> folder.losePower(world.random(), garbledShare));
     }
 
     void before(Operation operation, String path) throws IOException {

@@ -84,15 +84,15 @@ final class SimFile {
      * The cache is gone. Unsynced sectors are all lost, or each survives with a chance, and then the length may be old,
      * new or between. Of the others, one in four is torn: each of its bytes is old or new.
      *
-     * @param garbles whether the disk is worse than Weft requires, and fills what it was rewriting with noise
+     * @param garbledShare the chance that a block with unsynced bytes is instead filled with noise, synced bytes and all
      */
-    void losePower(RandomGenerator random, boolean garbles) {
+    void losePower(RandomGenerator random, double garbledShare) {
         double survival = random.nextBoolean() ? 0 : random.nextDouble();
         for (int index = 0; index < pages.length; index++) {
             byte[] old = page(synced, index);
             if (!dirty.get(index)) {
                 pages[index] = old;
-            } else if (garbles) {
+            } else if (garbledShare == 1 || (garbledShare > 0 && random.nextDouble() < garbledShare)) {
                 pages[index] = new byte[PAGE_BYTES];
                 random.nextBytes(pages[index]);
             } else if (pages[index] != old) {

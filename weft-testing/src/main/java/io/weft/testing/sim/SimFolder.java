@@ -41,11 +41,11 @@ final class SimFolder implements Disk {
         syncedFiles.put(name, file);
     }
 
-    void losePower(RandomGenerator random, boolean garbles) {
+    void losePower(RandomGenerator random, double garbledShare) {
         keep(random.nextInt(unsynced.size() + 1));
         files.clear();
         files.putAll(syncedFiles);
-        files.values().forEach(file -> file.losePower(random, garbles));
+        files.values().forEach(file -> file.losePower(random, garbledShare));
     }
 
     @Override
@@ -168,7 +168,7 @@ final class SimFolder implements Disk {
                 write(appendedBytes, piece);
                 appendedBytes += piece.readableBytes();
             }
-            file().write(appendedBytes, Unpooled.wrappedBuffer(PADDING, 0, (int) -appendedBytes & (BLOCK_BYTES - 1)));
+            file().write(appendedBytes, Unpooled.wrappedBuffer(PADDING, 0, Disk.restOfBlock(appendedBytes)));
             if (offset % BLOCK_BYTES != 0) {
                 disk.afterRewrite();
             }

@@ -1,0 +1,82 @@
+package io.weft.core.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.core.consensus.Change.Entry;
+import io.weft.core.host.Disk;
+import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimWorld;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A voter's file on a disk that garbles the blocks that it was writing when it lost power. */
+class LogFileTest {
+    private static final String CLUSTER = "cluster";
+
+    private final SimWorld world = new SimWorld(1);
+    private final SimMachine machine = world.machine("n1:1");
+    private final Disk folder = machine.disk().folder("root/raft");
+    private int synced;
+
+    @ParameterizedTest
+    @CsvSource({"0, 10", "1, 10", "7, 10", "7, 1000", "7, 5000"})
+    void aGarbledAppendTakesNoEarlierEntryWithIt(int entries, int entryBytes) throws IOException {
+        machine.disk().garbleTornBlocks();
+        machine.newLoop().execute(() -> appendUntilTheCut(entries, entryBytes));
+        world.runUntil("the cut", Duration.ofSeconds(1), () -> !machine.isRunning());
+
+        LogFile.Found found = LogFile.read(folder, CLUSTER);
+        assertThat(synced).isEqualTo(entries);
+        assertThat(found.damaged()).isFalse();
+        assertThat(Objects.requireNonNull(found.image()).entries()).hasSize(entries);
+    }
+
+    @Test
+    void aLogOfSmallSyncsAsksForASnapshotBeforeItIsLarge() {
+        long[] size = {0};
+        machine.newLoop().execute(() -> {
+            try {
+                LogFile file = create();
+                for (; !file.isSpent() && synced < 20_000; synced++) {
+                    file.append(entry(10));
+                }
+                size[0] = file.size();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        world.runUntil("the appends have ended", Duration.ofSeconds(60), () -> size[0] > 0);
+
+        assertThat(size[0]).isBetween(32L << 20, 40L << 20);
+    }
+
+    private LogFile create() throws IOException {
+        Image first = Image.first(List.of("n1:1"));
+        LogFile file = new LogFile(folder, new LogGrowth(() -> 0), CLUSTER, 1, first, 2L * LogFile.HEADROOM_BYTES);
+        file.publish(List.of());
+        return file;
+    }
+
+    private List<Change> entry(int bytes) {
+        return List.of(new Entry(Image.FIRST_INDEX + 1 + synced, 1, new byte[bytes], null));
+    }
+
+    private void appendUntilTheCut(int entries, int entryBytes) {
+        try {
+            LogFile file = create();
+            for (; synced <= entries; synced++) {
+                // The write goes through, and the sync does not.
+                machine.disk().cutPowerAfter(synced == entries ? 1 : -1);
+                file.append(entry(entryBytes));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
