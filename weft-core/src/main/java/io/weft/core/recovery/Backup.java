@@ -128,7 +128,10 @@ public final class Backup {
 
     private CompletableFuture<Void> copy(SegmentCopy segment) {
         int[] offset = {copied.getOrDefault(segment.id(), 0)};
-        Disk.File file = onDisk(() -> folder.open(segment.id()));
+        if (offset[0] > 0 && offset[0] >= segment.length()) {
+            return completedFuture(null);
+        }
+        Disk.File file = onDisk(() -> folder.draft(segment.id(), offset[0]));
         return Steps.repeat(
                         loop,
                         () -> offset[0] >= segment.length()
@@ -141,6 +144,7 @@ public final class Backup {
                                         })))
                 .thenAccept(done -> copied.put(segment.id(), onDisk(() -> {
                     file.sync();
+                    folder.keepDraft(segment.id());
                     return offset[0];
                 })))
                 .whenComplete((done, thrown) -> onDisk(() -> {

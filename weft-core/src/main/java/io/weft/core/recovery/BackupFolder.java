@@ -26,6 +26,7 @@ public final class BackupFolder {
     private static final String MANIFEST = "manifest";
     private static final String NEXT_MANIFEST = "manifest.new";
     private static final String SUFFIX = ".records";
+    private static final String DRAFT = ".new";
     private static final int STEP_BYTES = 4 << 20;
 
     private final Disk folder;
@@ -55,8 +56,27 @@ public final class BackupFolder {
         }
     }
 
-    Disk.File open(long segment) throws IOException {
-        return folder.open(name(segment));
+    /**
+     * A new file for a segment, with the first bytes of its present one. The last backup counts on that one, and a power cut could
+     * garble the block that an append to it began in.
+     */
+    Disk.File draft(long segment, int keptBytes) throws IOException {
+        Disk.File file = folder.open(name(segment) + DRAFT);
+        try {
+            file.truncate(0);
+            if (keptBytes > 0) {
+                read(segment, keptBytes, file::write);
+            }
+            return file;
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    /** Makes a draft that has been synced the segment's file. */
+    void keepDraft(long segment) throws IOException {
+        folder.rename(name(segment) + DRAFT, name(segment));
     }
 
     /** Makes a snapshot the backup, once all its segments are synced, and deletes the files that it does not need. */
@@ -76,7 +96,7 @@ public final class BackupFolder {
         Set<String> needed =
                 snapshot.segments().stream().map(segment -> name(segment.id())).collect(Collectors.toSet());
         for (String name : folder.list()) {
-            if (name.matches("[0-9a-f]{16}\\" + SUFFIX) && !needed.contains(name)) {
+            if (name.matches("[0-9a-f]{16}\\" + SUFFIX + "(\\" + DRAFT + ")?") && !needed.contains(name)) {
                 folder.delete(name);
             }
         }
@@ -84,21 +104,24 @@ public final class BackupFolder {
 
     /** Reads a segment in order, and fails at the first damage. */
     void read(SegmentCopy segment, SegmentImport.Sink sink) throws IOException {
+        read(segment.id(), segment.length(), sink);
+    }
+
+    private void read(long segment, int length, SegmentImport.Sink sink) throws IOException {
         Records records = new Records();
         ByteBuf bytes = Unpooled.buffer();
-        try (Disk.Reader file = folder.openUncached(name(segment.id()))) {
-            for (int offset = 0; offset < segment.length(); ) {
-                int left = segment.length() - offset;
+        try (Disk.Reader file = folder.openUncached(name(segment))) {
+            for (int offset = 0; offset < length; ) {
+                int left = length - offset;
                 int read = file.read(
                         offset, bytes.clear().ensureWritable(Math.min(left, STEP_BYTES)), Math.min(left, STEP_BYTES));
                 int first = read < Records.HEADER_BYTES ? 0 : Records.claimedLength(bytes, 0);
                 if (first > read && first <= Math.min(left, Records.MAX_BYTES)) {
                     file.read((long) offset + read, bytes.ensureWritable(first - read), first - read);
                 }
-                int intact = records.intactPrefix(bytes, segment.id(), offset);
+                int intact = records.intactPrefix(bytes, segment, offset);
                 if (intact == 0) {
-                    throw new IOException(
-                            "the backup's file " + name(segment.id()) + " is damaged at offset " + offset);
+                    throw new IOException("the backup's file " + name(segment) + " is damaged at offset " + offset);
                 }
                 sink.accept(offset, bytes.slice(0, intact));
                 offset += intact;

@@ -133,6 +133,26 @@ class BackupTest {
         assertThat(site.read()).isEqualTo(acknowledged);
     }
 
+    /** The second run has more of the same segments, whose files end within a block. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void aPowerCutThatGarblesARepeatedBackupLeavesTheLastOneWhole(int changes) {
+        Site site = new Site(new SimCluster(8, 0).start());
+        SortedMap<Long, String> acknowledged = site.publish("kept", 3);
+        site.backUp("backup");
+        site.publish("later", 3);
+        SimMachine vault = site.cluster.clientMachine("vault");
+        vault.disk().garbleTornBlocks();
+        vault.disk().cutPowerAfter(changes);
+        assertThat(backUp(site.cluster)).isNotDone();
+        site.cluster.world().runUntil("the cut", ofSeconds(10), () -> !vault.isRunning());
+
+        site.wipeAll();
+        site.restore("backup", 1);
+        site.restartAll();
+        assertThat(site.read()).containsAllEntriesOf(acknowledged);
+    }
+
     /** Of a folder's calls, only these two work on a read-only mount. */
     @Test
     void aRestoreOnlyReadsTheBackup() throws IOException {
