@@ -24,7 +24,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /**
@@ -160,33 +159,44 @@ public final class Weft implements AutoCloseable {
         return describe(REQUEST_TIMEOUT_NS);
     }
 
-    /** Forgets a publisher's name and its count of messages, and ends the publisher that has it open. */
+    /**
+     * Forgets a publisher's name and its count of messages, and ends the publisher that has it open.
+     *
+     * @throws WeftException as {@code UNREACHABLE} if it is not known whether it did, as when the name is opened meanwhile
+     */
     public void deletePublisherName(String name) {
         await(deletePublisherNameAsync(name));
     }
 
     public CompletableFuture<Void> deletePublisherNameAsync(String name) {
-        DeleteName first = new DeleteName(Names.requireWhole("a publisher's name", name), 0);
+        DeleteName asking = new DeleteName(Names.requireWhole("a publisher's name", name), 0);
         ClientContext context = contexts().get(0);
-        return start(
-                context.loop(),
-                (onDone, onFailure) -> deleteName(context, first, () -> onDone.accept(null), onFailure));
+        Call<DeleteName.Remaining> ask =
+                (onAnswer, onFailure) -> context.ask(asking, REQUEST_TIMEOUT_NS, onAnswer, onFailure);
+        return start(context.loop(), ask)
+                .thenCompose(found -> found.identity() == 0
+                        ? CompletableFuture.completedFuture(null)
+                        : start(context.loop(), deleting(context, new DeleteName(name, found.identity()))));
     }
 
-    /** The first request only learns the identity. If a later one is refused, the name may be another's by now since it was deleted. */
-    private static void deleteName(
-            ClientContext context, DeleteName request, Runnable onDone, Consumer<Failure> onFailure) {
-        context.ask(
+    /** A name with another identity may have been deleted by a copy of this request, and a second deletion would lose its new count. */
+    private static Call<Void> deleting(ClientContext context, DeleteName request) {
+        Failure reopened = new Failure(
+                Failure.Code.UNREACHABLE,
+                "the name '" + request.name()
+                        + "' has been opened again, and was left as it is. The deletion may have taken"
+                        + " effect before that: stop its publisher, and check before you repeat it");
+        return (onDone, onFailure) -> context.ask(
                 request,
                 REQUEST_TIMEOUT_NS,
                 left -> {
                     if (left.identity() == 0) {
-                        onDone.run();
+                        onDone.accept(null);
                     } else {
-                        deleteName(context, new DeleteName(request.name(), left.identity()), onDone, onFailure);
+                        onFailure.accept(reopened);
                     }
                 },
-                failure -> onFailure.accept(request.identity() == 0 ? failure : Change.leftOpen(failure)));
+                failure -> onFailure.accept(Change.leftOpen(failure)));
     }
 
     public PublishStats publishStats() {

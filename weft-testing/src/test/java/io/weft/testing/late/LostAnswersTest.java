@@ -4,6 +4,7 @@ import static io.weft.testing.late.Operator.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.GroupInfo.Offset;
+import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
@@ -126,6 +127,20 @@ class LostAnswersTest {
                 operator.cluster.client("stranger").publisher().name("gateway").openAsync());
 
         assertLeftOpen(deletion, "another principal");
+    }
+
+    @Test
+    void whichLeavesANameThatWasOpenedAgainMeanwhile() {
+        operator.await(other.publisher().name("gateway").openAsync());
+        CompletableFuture<Void> deletion =
+                losingItsAnswer(Service.FRONT, () -> operator.weft.deletePublisherNameAsync("gateway"), () -> true);
+        Publisher again = operator.await(other.publisher().name("gateway").openAsync());
+        operator.await(again.publish("t", new byte[1]));
+        operator.run(10);
+
+        assertThat(operator.await(other.publisher().name("gateway").openAsync()).orderedBefore())
+                .isOne();
+        assertLeftOpen(deletion, "opened again");
     }
 
     @Test

@@ -119,6 +119,17 @@ class ResumeTest {
         assertThat(weft.feed(text + "more\n", resume).expect(0).err()).isEmpty();
     }
 
+    @Test
+    void linesThatRepeatAreNotTakenForWhatTheNamePublishedOnAnotherTopic() throws Exception {
+        String resume = "publish --name e --resume --topic e";
+        weft.feed("tick\n", resume).expect(0);
+        try (Publisher other = client.publisher().name("e").open()) {
+            other.publish("elsewhere", "tick".getBytes(UTF_8));
+        }
+
+        assertThat(weft.feed("tick\ntick\n", resume).expect(1).err()).contains("other topics");
+    }
+
     private static long publishWithoutNote(String name, int from, int to) {
         try (Publisher publisher = client.publisher().name(name).open()) {
             return IntStream.range(from, to)

@@ -314,6 +314,25 @@ class SecurityTest {
     }
 
     @Test
+    void aResumeLooksUpLinesOnlyInATopicThatItsUserMayRead() throws IOException {
+        String token = token("till --publish orders.* --read orders.open");
+        try (Weft till = builder().token(ca, token).connect()) {
+            for (String name : List.of("orders.open", "orders.closed")) {
+                try (Publisher named = till.publisher().name(name).open()) {
+                    named.publish(name, VALUE);
+                }
+            }
+        }
+        Cli weft = Cli.at(cluster.servers()).with("WEFT_CA_FILE", ca).with("WEFT_TOKEN", token);
+        String closed = "publish --resume --name orders.closed --topic orders.closed";
+
+        weft.feed("value\n", "publish --resume --name orders.open --topic orders.open")
+                .expect(0);
+        assertThat(weft.feed("value\n", closed).expect(1).err()).contains("--trust-input");
+        weft.feed("value\n", closed + " --trust-input").expect(0);
+    }
+
+    @Test
     void revokingATokenEndsItsOpenConnections() throws IOException {
         String token = token("visitor --publish visits --read visits");
         try (Weft weft = builder().token(ca, token).connect();
