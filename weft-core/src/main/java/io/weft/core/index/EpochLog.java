@@ -1,6 +1,7 @@
 package io.weft.core.index;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.cluster.Agent;
@@ -12,9 +13,11 @@ import io.weft.core.host.Host;
 import io.weft.core.index.EpochMessages.AddSpan;
 import io.weft.core.index.EpochMessages.AskDirectory;
 import io.weft.core.index.EpochMessages.AskProgress;
+import io.weft.core.index.EpochMessages.AskUnarchived;
 import io.weft.core.index.EpochMessages.Directory;
 import io.weft.core.index.EpochMessages.Progress;
 import io.weft.core.index.EpochMessages.TrimEpochs;
+import io.weft.core.index.EpochMessages.Unarchived;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
@@ -33,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +98,7 @@ public final class EpochLog implements RootPart {
         requests.routes().onRequest(EpochMessages.StoreBlock.class, followerArchiver::onRequest);
         requests.query(AskProgress.class, ask -> new Progress(state.view().start(), state.end(), state.nextEpoch()));
         requests.query(AskDirectory.class, ask -> directory());
+        requests.query(AskUnarchived.class, this::findUnarchived);
         requests.command(AddSpan.class, add -> add(add.span()));
         requests.command(TrimEpochs.class, trim -> trim(trim.firstEpoch()));
     }
@@ -199,6 +204,22 @@ public final class EpochLog implements RootPart {
 
     List<Epoch> unarchived(long enoughBytes) {
         return unarchived.from(archivedEnd, enoughBytes);
+    }
+
+    private Unarchived findUnarchived(AskUnarchived query) {
+        List<Epoch> all = unarchived.epochs();
+        int found = query.key().searchEpochs(all, query.value());
+        Stream<Epoch> run = found == all.size()
+                ? Stream.empty()
+                : Stream.concat(
+                        all.subList(Math.max(0, found - 1), found).stream(),
+                        unarchived.from(all.get(found).number(), Archiver.BLOCK_BYTES).stream());
+        return new Unarchived(run.map(epoch -> {
+                    ByteBuf bytes = Unpooled.buffer(epoch.encodedBytes());
+                    epoch.write(bytes);
+                    return ByteBufUtil.getBytes(bytes);
+                })
+                .toList());
     }
 
     long start() {

@@ -34,6 +34,12 @@ final class EpochMessages {
     /** The top of the epoch log: spans without gaps, up to {@code endEpoch}. Epochs below {@code firstEpoch} are gone. */
     record Directory(long firstEpoch, long endEpoch, List<Span> spans) {}
 
+    /** From format 3 on: asks for some of the epochs that wait for the archive, from the last that does not reach a value. */
+    @Tag(0x7A42C1E8)
+    record AskUnarchived(Key key, long value) implements Request<Unarchived> {}
+
+    record Unarchived(List<byte[]> epochs) {}
+
     /** Commits the place of a block, or of a page that stands for spans of the directory. */
     @Tag(0x1EC2436B)
     record AddSpan(Span span) implements Request<Done> {}

@@ -32,6 +32,7 @@ final class Epochs {
     private final Archive archive;
     private final RecordCache<ByteBuf> slices;
     private final LostEntries lost;
+    private final UnarchivedEpochs unarchived;
     private final Granted cursor = new Granted();
     private Directory directory = new Directory(0, 0, List.of());
     private boolean askingDirectory;
@@ -41,7 +42,9 @@ final class Epochs {
         this.window = window;
         this.cacheBytes = cacheBytes;
         this.onProgress = onProgress;
+        this.unarchived = new UnarchivedEpochs(cluster, onProgress);
         this.lost = new LostEntries(cluster, () -> {
+            unarchived.clear();
             directory = new Directory(0, 0, List.of());
             onProgress.run();
         });
@@ -84,7 +87,9 @@ final class Epochs {
             }
             if (directory.endEpoch() < recent.get(0).number()) {
                 refreshDirectory();
-                return Lookup.Missing.NOT_YET;
+                return Shortage.isIn(cluster.view()) && cluster.view().hasFormat(3)
+                        ? exact(unarchived.find(key, value, directory.endEpoch()), key, value)
+                        : Lookup.Missing.NOT_YET;
             }
         }
         int first = key.searchEpochs(recent, value);
