@@ -7,6 +7,7 @@ import io.weft.cli.common.ServerOptions;
 import io.weft.core.settings.SharedSetting;
 import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.protocol.admin.SettingsMessages.ListSettings;
+import io.weft.protocol.front.AskRetention;
 import io.weft.protocol.front.ListUnfitBrokers;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.History;
@@ -40,7 +41,8 @@ final class StatusCommand implements Callable<Integer> {
             int survives,
             String history,
             Map<String, String> settings,
-            List<Integer> unfitBrokers) {}
+            List<Integer> unfitBrokers,
+            boolean retentionBehind) {}
 
     @Override
     public Integer call() throws IOException {
@@ -48,6 +50,7 @@ final class StatusCommand implements Callable<Integer> {
         String history;
         List<ClusterSetting> settings;
         List<Integer> unfit;
+        boolean behind;
         try (Caller caller = server.caller()) {
             report = caller.askAny(server.servers(), new Status(), TIMEOUT);
             history =
@@ -55,13 +58,15 @@ final class StatusCommand implements Callable<Integer> {
             settings =
                     report.rootLeader() == 0 || caller.history().equals(History.UNNAMED) ? List.of() : settings(caller);
             unfit = report.rootLeader() == 0 ? List.of() : unfitBrokers(caller);
+            behind = report.rootLeader() != 0 && isRetentionBehind(caller);
         }
         if (json) {
             Map<String, String> values = new TreeMap<>();
             settings.forEach(setting -> values.put(setting.key(), setting.value()));
-            Output.json(new Shown(report, report.rootLeader() == 0 ? -1 : report.survives(), history, values, unfit));
+            Output.json(new Shown(
+                    report, report.rootLeader() == 0 ? -1 : report.survives(), history, values, unfit, behind));
         } else {
-            print(report, history, settings, unfit);
+            print(report, history, settings, unfit, behind);
         }
         if (report.rootLeader() == 0) {
             throw new IOException("the root has no leader, so this is only what node " + report.answeredBy()
@@ -96,6 +101,17 @@ final class StatusCommand implements Callable<Integer> {
         }
     }
 
+    private boolean isRetentionBehind(Caller caller) {
+        AskRetention request = new AskRetention();
+        try {
+            return caller.isKnown(request)
+                    && caller.askAny(server.servers(), request, TIMEOUT).behind();
+        } catch (IOException e) {
+            System.err.println("weft: whether retention keeps up is not known: " + e.getMessage());
+            return false;
+        }
+    }
+
     private static void printSettings(List<ClusterSetting> settings) {
         List<ClusterSetting> shown = settings.stream()
                 .filter(setting -> setting.key().startsWith("retention.")
@@ -115,7 +131,7 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static void print(
-            Status.Report report, String history, List<ClusterSetting> settings, List<Integer> unfit) {
+            Status.Report report, String history, List<ClusterSetting> settings, List<Integer> unfit, boolean behind) {
         System.out.println("Cluster " + report.clusterId() + ", f = " + report.faults() + ": "
                 + (report.ready() ? "ready" : "not ready: " + report.waitingFor()));
         if (report.rootLeader() != 0 && report.survives() < report.faults()) {
@@ -135,6 +151,10 @@ final class StatusCommand implements Callable<Integer> {
             System.out.printf(
                     "Log from %d to %d (%,d messages). Segments short of copies: %d%n",
                     report.start(), report.end(), report.end() - report.start(), report.underReplicatedSegments());
+        }
+        if (behind) {
+            System.out.println(
+                    "RETENTION IS BEHIND: the root's leader must read what it trims, and publishers go at that pace");
         }
         if (!history.isEmpty()) {
             System.out.println("History " + history);

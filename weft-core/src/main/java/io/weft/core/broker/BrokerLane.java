@@ -59,6 +59,7 @@ final class BrokerLane {
     private final ShardLinks shards;
     private final KnownTopics topics;
     private final RecentBatches recent;
+    private final GrowthLimit growth = new GrowthLimit();
     private final BodyCheck bodies;
     private final LaneMetrics metrics;
     private final BatchReader batch = new BatchReader();
@@ -146,7 +147,7 @@ final class BrokerLane {
             return;
         }
         boolean awaitsRoot = topics.awaitsRoot(batch);
-        if (awaitsRoot || !ring.admitsBatch(principal, publisher, sequence == confirmed, shard)) {
+        if (awaitsRoot || growth.isReached() || !ring.admitsBatch(principal, publisher, sequence == confirmed, shard)) {
             metrics.pushedBack++;
             client.report(BrokerOutcomes.BUSY, publisher, sequence, awaitsRoot ? BrokerOutcomes.AWAITS_ROOT : 0);
             return;
@@ -164,6 +165,7 @@ final class BrokerLane {
         slot.tag = tagging ? Tags.of(batch) : Tags.ANY;
         slot.note = recent.note(batch);
         slot.admittedNs = nowNs;
+        growth.onAdmitted(slot.messages);
         consolidation.onBatch(batchBytes);
         if (nowNs >= nextSampleNs) {
             nextSampleNs = nowNs + SAMPLE_NS;
@@ -254,6 +256,9 @@ final class BrokerLane {
         metrics.lost += code == Outcomes.LOST ? 1 : 0;
         slot.client().answer(slot, code == Outcomes.HELD ? Outcomes.RETRY : code, value);
         recent.onAnswered(slot.note, slot.released ? value : -1);
+        if (slot.kind == Descriptors.ORDER) {
+            growth.onAnswered(slot.messages, slot.released ? value : -1);
+        }
         ring.free(slot);
     }
 
@@ -269,6 +274,7 @@ final class BrokerLane {
     private void onView() {
         tagging = cluster.view().upgraded();
         shards.onView(cluster.view());
+        growth.onView(cluster.view());
         // Most changes of the view are about segments, and leave the same map of members.
         if (members != cluster.view().members()) {
             members = cluster.view().members();

@@ -68,6 +68,8 @@ public final class Catalog implements RootPart {
     /** Each guess at a segment's holders names other brokers. It is no part of the replicated state. */
     private int guesses;
 
+    private @Nullable RetentionPacer pacer;
+
     /** Only the leader's work reads the settings and the memory. */
     public Catalog(RootState root, Settings settings, MemoryShare memory) {
         this.memory = memory;
@@ -240,15 +242,20 @@ public final class Catalog implements RootPart {
             return loss()
                     + ": bring back a disk that had them, or run `weft admin recover`, which first says what it would give up";
         }
-        return memory.count(closed.memoryBytes())
+        if (!memory.count(closed.memoryBytes())) {
+            return "memory for more segments on the root's leader: " + MEMORY_ADVICE;
+        }
+        return pacer == null || Shortage.isIn(root.view())
                 ? Shortage.in(root.view()).waitingFor()
-                : "memory for more segments on the root's leader: " + MEMORY_ADVICE;
+                : pacer.waitingFor();
     }
 
     @Override
     public void lead(Leadership leadership) {
         leadership.onEnd(() -> memory.count(0));
         retention.lead(leadership);
+        pacer = new RetentionPacer(leadership, root, retention, this::batchBytes);
+        leadership.onEnd(() -> pacer = null);
         new Trimmer(leadership, root, retention).start();
         new Repairs(leadership, settings, root, closed, copies, retention).start(this::lossMessage);
     }
@@ -277,6 +284,19 @@ public final class Catalog implements RootPart {
     @Override
     public void loadBlocks(ByteBuf in) {
         closed.load(in);
+    }
+
+    /** What all copies of the log's batches take. */
+    private long batchBytes() {
+        long open = root.view().unclosedSegments().values().stream()
+                .filter(segment -> segment.kind() == Kind.BATCHES)
+                .mapToLong(segment -> (long) unclosed.soFar(segment).length()
+                        * segment.replicas().size())
+                .sum();
+        return open
+                + root.view().members().keySet().stream()
+                        .mapToLong(closed::batchBytesOn)
+                        .sum();
     }
 
     private void onClosed(SegmentInfo info, Closed segment) {

@@ -1,6 +1,7 @@
 package io.weft.core.catalog;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.RetentionLag;
 import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.host.Setting;
@@ -21,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * no leader or no {@code retention.time}, so a message may be trimmed late but never early. Both limits are the cluster's settings, and no node's.
  *
  * <p>The leader carries out trims once they are {@link #due} and it knows what they take. Those that may not {@link Wait} any
- * longer happen in the step that closes a segment or advances the clock.
+ * longer happen in the step that closes a segment or advances the clock. Where they wait without a limit, a {@link RetentionPacer}
+ * keeps the log from growing meanwhile.
  */
 public final class Retention {
     static final String BY_ADMIN = "an admin's request";
@@ -47,7 +50,11 @@ public final class Retention {
     /** How late a trim by time may be if it waits briefly. */
     public static final long GRACE_MS = 30_000;
 
-    private static final int GRACE_SHARE_OF_BYTES = 8;
+    /** What a trim may take when all is well. An eighth of a small limit is less. */
+    static final long TRIM_MS = 2_000;
+
+    /** A limit is far exceeded once it is by this fraction. */
+    private static final int GRACE_SHARE = 8;
 
     private static final long NS_PER_MS = 1_000_000;
 
@@ -92,6 +99,10 @@ public final class Retention {
     void register(Requests requests) {
         requests.command(AdminMessages.Trim.class, this::trim);
         requests.command(AgeLog.class, this::age);
+        requests.command(RetentionLag.Declare.class, request -> {
+            root.change(ViewChange.FactSet.of(request.lag()));
+            return new Done();
+        });
     }
 
     /** The policy must follow from the root's state alone. */
@@ -101,7 +112,25 @@ public final class Retention {
 
     /** Where the log should begin next. It is above the trim point only if a limit has been passed. */
     public long due() {
-        return Math.max(dueByTime(), dueBySize());
+        return Math.max(dueByTime(), dueBySize(this::limitOf));
+    }
+
+    boolean waitsUntilKnown() {
+        return wait.get() == Wait.UNTIL_KNOWN;
+    }
+
+    /** Where it would begin if {@code retention.bytes} were an eighth higher. */
+    long overdueBySize() {
+        return dueBySize(node -> withGrace(limitOf(node)));
+    }
+
+    /** Where it would begin if {@code retention.time} were an eighth longer, and as much again as a trim may take. */
+    long overdueByTime() {
+        return olderThan(withGrace(retentionMs()) + TRIM_MS);
+    }
+
+    static long withGrace(long limit) {
+        return limit + Math.min(limit / GRACE_SHARE, Long.MAX_VALUE - limit);
     }
 
     /** Gives the {@code retention.time} for {@link InterimRetention}, which is unlimited once the cluster has one. */
@@ -140,9 +169,12 @@ public final class Retention {
                 .orElse(0);
     }
 
-    private long dueBySize() {
+    private long dueBySize(IntToLongFunction limits) {
         Map<Integer, Long> excess = new TreeMap<>();
-        root.view().members().keySet().forEach(node -> excess.put(node, closed.batchBytesOn(node) - limitOf(node)));
+        root.view()
+                .members()
+                .keySet()
+                .forEach(node -> excess.put(node, closed.batchBytesOn(node) - limits.applyAsLong(node)));
         excess.values().removeIf(bytes -> bytes <= 0);
         return endOf(closed.oldestWhile(Kind.BATCHES, root.view().hasFormat(3) ? MAX_TRIMMED_AT_ONCE : 1, segment -> {
             boolean needed = !excess.isEmpty();
@@ -155,10 +187,6 @@ public final class Retention {
         }));
     }
 
-    private boolean isLeftToLeader() {
-        return wait.get() == Wait.UNTIL_KNOWN;
-    }
-
     /** From a command: trims to a position that was due, unless a setting has changed since. */
     public AdminMessages.Trimmed trimDue(long position) {
         if (position <= due()) {
@@ -169,9 +197,16 @@ public final class Retention {
     }
 
     private long dueByTime() {
-        long retentionMs = inForce().get(StoreSettings.RETENTION_TIME) / NS_PER_MS;
+        return olderThan(retentionMs());
+    }
+
+    private long retentionMs() {
+        return inForce().get(StoreSettings.RETENTION_TIME) / NS_PER_MS;
+    }
+
+    private long olderThan(long ageMs) {
         return marks.stream()
-                .takeWhile(mark -> clockMs - mark.clockMs > retentionMs)
+                .takeWhile(mark -> clockMs - mark.clockMs > ageMs)
                 .mapToLong(TimeMark::end)
                 .max()
                 .orElse(0);
@@ -233,12 +268,10 @@ public final class Retention {
     }
 
     private boolean isOverLimit(int node) {
-        long limit = limitOf(node);
-        long excess = closed.batchBytesOn(node) - limit;
-        return excess > 0
+        return closed.batchBytesOn(node) > limitOf(node)
                 && switch (wait.get()) {
                     case NEVER -> true;
-                    case BRIEFLY -> excess > limit / GRACE_SHARE_OF_BYTES;
+                    case BRIEFLY -> closed.batchBytesOn(node) > withGrace(limitOf(node));
                     case UNTIL_KNOWN -> false;
                 };
     }
@@ -323,16 +356,16 @@ public final class Retention {
     /** A command that was on its way while the setting changed must not trim by the old one. */
     private Done age(AgeLog command) {
         boolean upgraded = root.view().upgraded();
-        long retentionMs = upgraded ? inForce().get(StoreSettings.RETENTION_TIME) / NS_PER_MS : command.retentionMs;
+        long retentionMs = upgraded ? retentionMs() : command.retentionMs;
         clockMs = Math.max(clockMs, command.clockMs);
         TimeMark last = marks.peekLast();
         if (last == null || (command.end > last.end && clockMs - last.clockMs >= retentionMs / MARKS)) {
             marks.add(new TimeMark(clockMs, command.end));
         }
-        if (isLeftToLeader()) {
-            // Of those that are due only the last matters, however long the trim waits.
-            long due = dueByTime();
-            marks.removeIf(mark -> mark.end < due);
+        if (waitsUntilKnown()) {
+            // Of those that are overdue only the last matters, however long the trim waits.
+            long overdue = overdueByTime();
+            marks.removeIf(mark -> mark.end < overdue);
             return new Done();
         }
         while (!marks.isEmpty()

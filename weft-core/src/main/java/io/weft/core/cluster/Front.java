@@ -16,6 +16,8 @@ import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
 import io.weft.protocol.admin.RecoveryMessages.RootRemains;
 import io.weft.protocol.front.AskPin;
+import io.weft.protocol.front.AskRetention;
+import io.weft.protocol.front.AskRetention.RetentionState;
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.front.ListUnfitBrokers;
 import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
@@ -73,6 +75,10 @@ public final class Front implements FrontRoutes {
 
         changes.addRoute();
         onRequest(ListUnfitBrokers.class, new RequestLimiter<>(4, Front::listUnfit));
+        onRequest(
+                AskRetention.class,
+                (Cluster joined, AskRetention request, Reply<RetentionState> reply) -> reply.send(
+                        new RetentionState(RetentionLag.in(joined.view()).isBehind())));
         onRequest(AskPin.class, new RequestLimiter<>(4, Front::askPin));
         onChange(Drain.class, this::drain);
         forwardAdmin(Remove.class, request -> request);

@@ -27,27 +27,24 @@ final class Collector {
     static final int MAX_TRACKS = 1 << 15;
 
     private static final long LEAST_STEP = 64;
-    private static final long MOST_STEP = 1 << 22;
-    /** Steps grow until one takes this long. It must be far more than it takes to begin one, or they would never grow. */
-    private static final long STEP_NS = 1_000_000_000;
 
     private final Leadership leadership;
     private final RootState root;
     private final SummaryTable summaries;
-    private final SummaryService service;
+    private final SummaryReader.Runner runner;
+    private final StepSize step = new StepSize(LEAST_STEP);
 
     /** The log's end a period ago. Brokers have heard of these positions. */
     private long settledEnd;
 
-    private long step = LEAST_STEP;
     private boolean collecting;
     private boolean filling;
 
-    Collector(Leadership leadership, RootState root, SummaryTable summaries, SummaryService service) {
+    Collector(Leadership leadership, RootState root, SummaryTable summaries, SummaryReader.Runner runner) {
         this.leadership = leadership;
         this.root = root;
         this.summaries = summaries;
-        this.service = service;
+        this.runner = runner;
     }
 
     void start() {
@@ -74,7 +71,7 @@ final class Collector {
         }
         collecting = true;
         AskTally request = new AskTally(from, to, summaries.partitioned(), true);
-        service.execute(reader -> reader.poll(
+        runner.execute(reader -> reader.poll(
                 request,
                 tally -> onRootLoop(
                         tally,
@@ -85,8 +82,9 @@ final class Collector {
     }
 
     private void fill() {
-        ReadingOrder.Range lacking =
-                filling || !leadership.isActive() ? null : summaries.reading().next(step, summaries.hasKafkaTopics());
+        ReadingOrder.Range lacking = filling || !leadership.isActive()
+                ? null
+                : summaries.reading().next(step.positions(), summaries.hasKafkaTopics());
         if (lacking == null) {
             return;
         }
@@ -97,8 +95,7 @@ final class Collector {
         long beganNs = leadership.loop().nowNs();
         Consumer<Optional<List<NamedTrack>>> onRead = tracks -> {
             long tookNs = leadership.loop().nowNs() - beganNs;
-            boolean quick = tracks.isPresent() && tookNs < STEP_NS;
-            step = Math.max(LEAST_STEP, Math.min(MOST_STEP, quick ? Math.max(step, 2 * (to - from)) : step / 2));
+            step.onStep(to - from, tracks.isPresent(), tookNs);
             if (tracks.isPresent()) {
                 leadership.submit(
                         new FillSummary(from, to, partitioning, tracks.get()),
@@ -109,7 +106,7 @@ final class Collector {
             }
         };
         Tally tally = new Tally(to - from, summaries.partitioned(), true);
-        service.execute(reader -> reader.scan(
+        runner.execute(reader -> reader.scan(
                 from,
                 to,
                 RangeScan.PATIENT,

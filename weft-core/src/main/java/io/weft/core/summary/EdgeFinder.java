@@ -22,7 +22,7 @@ final class EdgeFinder {
             Failure.Code.UNAVAILABLE,
             "the log has yet to be read to learn what each topic would lose. Start any brokers that are down, and trim again later or at a lower position");
 
-    private final SummaryService service;
+    private final SummaryReader.Runner runner;
     private @Nullable Scan last;
 
     private record Scan(long position, Doubts doubts, CompletableFuture<Optional<List<NamedEdge>>> edges) {
@@ -34,13 +34,13 @@ final class EdgeFinder {
         }
     }
 
-    EdgeFinder(SummaryService service) {
-        this.service = service;
+    EdgeFinder(SummaryReader.Runner runner) {
+        this.runner = runner;
     }
 
     /** From any loop. It answers on the given one. */
     void find(long position, boolean patient, Loop on, Consumer<List<NamedEdge>> onFound, Consumer<Failure> onFailure) {
-        service.execute(reader -> {
+        runner.execute(reader -> {
             Cluster cluster = reader.cluster();
             cluster.askRoot(
                     new AskDoubts(position),

@@ -18,7 +18,6 @@ final class RangeScan implements ChunkSource.Listener {
     static final long PATIENT = -1;
 
     private static final long STALLED_NS = 30_000_000_000L;
-    private static final int BUFFER_BYTES = 2 << 20;
 
     private final long to;
     private final Visitor visitor;
@@ -27,7 +26,10 @@ final class RangeScan implements ChunkSource.Listener {
     private final ChunkSource source;
     private final Loop loop;
     private final boolean patient;
+    private final ReadAhead ahead;
+    private final long beganNs;
     private Loop.Timer timeout;
+    private long gotBytes;
 
     /** Takes each message, with the latest timestamp of its batch. */
     interface Visitor {
@@ -37,6 +39,7 @@ final class RangeScan implements ChunkSource.Listener {
     /** {@code onDone} gets false if the range could not be read in time. */
     RangeScan(
             ReadContext context,
+            ReadAhead ahead,
             long from,
             long to,
             @Nullable Filter filter,
@@ -46,8 +49,10 @@ final class RangeScan implements ChunkSource.Listener {
         this.to = to;
         this.visitor = visitor;
         this.onDone = onDone;
-        this.source = new Assembler(context, from, to, filter, BUFFER_BYTES, this);
+        this.source = new Assembler(context, from, to, filter, ahead.bytes(), this);
         this.loop = context.loop();
+        this.ahead = ahead;
+        this.beganNs = loop.nowNs();
         this.patient = timeoutNs == PATIENT;
         this.timeout = loop.schedule(patient ? STALLED_NS : timeoutNs, () -> end(false));
     }
@@ -56,6 +61,7 @@ final class RangeScan implements ChunkSource.Listener {
     public void onChunk(Chunk chunk) {
         for (int i = 0; i < chunk.batches(); i++) {
             batch.wrapChecked(chunk.buffer(i), chunk.index(i), chunk.length(i));
+            gotBytes += chunk.length(i);
             long position = chunk.position(i);
             long latestMs = batch.latestTimestampMs();
             for (int message = 0; message < batch.messages(); message++) {
@@ -84,7 +90,12 @@ final class RangeScan implements ChunkSource.Listener {
         end(false);
     }
 
+    void cancel() {
+        end(false);
+    }
+
     private void end(boolean whole) {
+        ahead.onScanned(gotBytes, loop.nowNs() - beganNs);
         source.close();
         timeout.cancel();
         onDone.accept(whole);

@@ -38,13 +38,42 @@ final class SummaryReader {
     private final Sessions brokers;
     private final ReadContext reading;
     private final Counter scanned;
+    private final ReadAhead ahead;
+    private final Map<Long, RangeScan> scans = new TreeMap<>();
+    private long nextScan;
+    private boolean closed;
+
+    /** From any loop: runs a task on the summary's loop, once the node has joined. */
+    interface Runner {
+        void execute(Consumer<SummaryReader> task);
+    }
 
     SummaryReader(Host host, Cluster cluster) {
         this.cluster = cluster;
         this.brokers = new Sessions(cluster.loop(), new Routes());
         this.reading =
                 ReadContext.ranked(cluster.loop(), () -> List.of(cluster.self().address()));
+        this.ahead = new ReadAhead();
         this.scanned = host.metrics().counter("weft.summary.scanned");
+    }
+
+    private SummaryReader(SummaryReader other) {
+        this.cluster = other.cluster;
+        this.brokers = other.brokers;
+        this.reading = other.reading;
+        this.ahead = other.ahead;
+        this.scanned = other.scanned;
+    }
+
+    /** One with the same connections, whose scans can be ended apart from this one's. */
+    SummaryReader fork() {
+        return new SummaryReader(this);
+    }
+
+    /** Its scans fail, and so do later ones. */
+    void endScans() {
+        closed = true;
+        List.copyOf(scans.values()).forEach(RangeScan::cancel);
     }
 
     void poll(AskTally request, Consumer<Optional<Tally>> onDone) {
@@ -67,9 +96,17 @@ final class SummaryReader {
             long timeoutNs,
             RangeScan.Visitor visitor,
             Consumer<Boolean> onDone) {
+        if (closed) {
+            onDone.accept(false);
+            return;
+        }
         scanned.increment((double) (to - from));
         Filter filter = topics.isEmpty() || topics.size() > Filter.MAX_TOPICS ? null : new Filter(topics, Slots.ALL);
-        new RangeScan(reading, from, to, filter, timeoutNs, visitor, onDone);
+        long number = nextScan++;
+        scans.put(number, new RangeScan(reading, ahead, from, to, filter, timeoutNs, visitor, whole -> {
+            scans.remove(number);
+            onDone.accept(whole);
+        }));
     }
 
     /** The topics must differ. */

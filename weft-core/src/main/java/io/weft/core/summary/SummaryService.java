@@ -12,6 +12,7 @@ import io.weft.core.cluster.PendingChange;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
+import io.weft.core.root.Leadership;
 import io.weft.core.summary.TallyMessages.AskTally;
 import io.weft.core.summary.TallyMessages.Tallied;
 import io.weft.protocol.admin.AdminMessages.Trim;
@@ -124,7 +125,8 @@ public final class SummaryService {
 
     /** Has the node take Kafka's partitions and an admin's trims, and first note which records Kafka's partitions lose by them. */
     public void addFrontRoutes(FrontRoutes front) {
-        EdgeFinder edges = new EdgeFinder(this);
+        EdgeFinder edges =
+                new EdgeFinder(task -> joined.thenAccept(parts -> loop.execute(() -> task.accept(parts.reader))));
         front.onChange(SetPartitions.class, new PartitionSetter());
         front.onChange(
                 Trim.class,
@@ -137,9 +139,12 @@ public final class SummaryService {
         return memory.share(MemoryUse.SUMMARIES);
     }
 
-    /** From any loop. The task runs on this one, once the node has joined. */
-    void execute(Consumer<SummaryReader> task) {
-        joined.thenAccept(parts -> loop.execute(() -> task.accept(parts.reader)));
+    /** For a leader's work. Its scans end with its term, since on a thin link they would pile up and end every later term too. */
+    SummaryReader.Runner during(Leadership leadership) {
+        CompletableFuture<SummaryReader> own = joined.thenApply(parts -> parts.reader.fork());
+        SummaryReader.Runner runner = task -> own.thenAccept(reader -> loop.execute(() -> task.accept(reader)));
+        leadership.onEnd(() -> runner.execute(SummaryReader::endScans));
+        return runner;
     }
 
     private <R, Q extends Request<R>> void onQuestion(Class<Q> type, BiConsumer<Q, Reply<R>> handler) {

@@ -123,8 +123,9 @@ public final class SummaryTable implements RootPart {
 
     @Override
     public void lead(Leadership leadership) {
-        new Collector(leadership, root, this, service).start();
-        new TrimPreparer(leadership, trims, new EdgeFinder(service)).start();
+        SummaryReader.Runner runner = service.during(leadership);
+        new Collector(leadership, root, this, runner).start();
+        new TrimPreparer(leadership, trims, new EdgeFinder(runner)).start();
     }
 
     @Override

@@ -28,6 +28,9 @@ final class TrimPreparer {
     private final EdgeFinder finder;
     private final Retention retention;
 
+    /** Publishers may be waiting for the room that each trim makes, so a long one is taken in steps. */
+    private final StepSize stepSize = new StepSize(EdgeScan.FIRST_STEP);
+
     /** When it last had no reason to wait for the summaries. */
     private long wholeNs;
 
@@ -91,6 +94,9 @@ final class TrimPreparer {
             return;
         }
         aim = Math.min(next.position(), aim > start ? aim : summaries.summarizedEnd());
+        if (trims.patience() == Retention.Wait.UNTIL_KNOWN) {
+            aim = Math.min(aim, start + stepSize.positions());
+        }
         if (aim > start) {
             trim(aim, true);
         }
@@ -98,15 +104,20 @@ final class TrimPreparer {
 
     private void trim(long position, boolean patient) {
         trimming = true;
+        long taken = position - root.view().start();
+        long beganNs = leadership.loop().nowNs();
         finder.find(
                 position,
                 patient,
                 leadership.loop(),
-                edges -> submit(
-                        position,
-                        patient
-                                ? new TrimIfKnown(position, isInterim, edges)
-                                : new TrimAtEdges(position, isInterim, edges)),
+                edges -> {
+                    stepSize.onStep(taken, true, leadership.loop().nowNs() - beganNs);
+                    submit(
+                            position,
+                            patient
+                                    ? new TrimIfKnown(position, isInterim, edges)
+                                    : new TrimAtEdges(position, isInterim, edges));
+                },
                 failure -> trimming = false);
     }
 

@@ -67,6 +67,7 @@ class LateCopiesTest {
             "AskLags",
             "AskPin",
             "AskReach",
+            "AskRetention",
             "AskRootRemains",
             "AskSummaries",
             "AskTopicLosses",

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A trim waits to learn what it takes, but never for ever. */
 class TrimProgressTest {
@@ -38,7 +37,6 @@ class TrimProgressTest {
     }
 
     @Test
-    @ExpectedToFail("retention-outrun-by-partitioned-load")
     void retentionKeepsUpThoughTheLogGrowsFasterThanTheLeaderReads() {
         start(8 << 10);
         cluster.await(weft.admin().changeSettings(Map.of("retention.time", "1s")));

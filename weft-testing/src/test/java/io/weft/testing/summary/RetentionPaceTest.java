@@ -1,0 +1,191 @@
+package io.weft.testing.summary;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.Publisher;
+import io.weft.client.Weft;
+import io.weft.core.cluster.OneCall;
+import io.weft.protocol.front.AskRetention;
+import io.weft.protocol.front.AskRetention.RetentionState;
+import io.weft.protocol.front.Status;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.segment.FetchMessages;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimNetwork.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One partition never gets a message, so the root's leader must read all that retention takes. */
+class RetentionPaceTest {
+    private static final List<Integer> VOTERS = List.of(1, 2, 3);
+    private static final List<Integer> BROKERS = List.of(4, 5, 6);
+
+    private final SimCluster cluster = new SimCluster(1, 1);
+    private Weft weft;
+    private Publisher publisher;
+
+    @BeforeEach
+    void start() {
+        VOTERS.forEach(id -> cluster.set(id, "roles", "root,sequencer"));
+        BROKERS.forEach(id -> cluster.addNode("broker"));
+        weft = cluster.start().client("client");
+        set("kafka.partitions", "5");
+        publisher =
+                cluster.await(weft.publisher().deliveryTimeout(ofSeconds(120)).openAsync());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"retention.bytes, 256KiB, false", "retention.time, 1s, false", "retention.bytes, 256KiB, true"})
+    void aLoadThatOutrunsTheLeaderIsSlowedAndLosesNothing(String key, String limit, boolean leadersChange) {
+        set(key, limit);
+        slowReading();
+        List<CompletableFuture<Long>> all = new ArrayList<>();
+        for (int second = 0; second < 15; second++) {
+            all.addAll(load(1, 200));
+            Status.Report report = cluster.status();
+            assertThat(report.end() - report.start()).as("of 30,000").isLessThan(12_000);
+            if (leadersChange) {
+                cluster.stop(report.rootLeader());
+                cluster.start(report.rootLeader());
+            }
+        }
+        assertThat(isBehind()).isTrue();
+
+        cluster.world().network().intercept(frame -> Verdict.DELIVER);
+        assertThat(all.stream().map(cluster::await).toList()).isSorted().doesNotHaveDuplicates();
+        cluster.world().run(ofSeconds(3));
+        assertThat(isBehind()).isFalse();
+    }
+
+    @Test
+    void largerMessagesDoNotFillTheRoomThatSmallOnesLeave() {
+        load(10, 200);
+        slowReading();
+        set("retention.bytes", "256KiB");
+        cluster.world().run(ofSeconds(3));
+        long before = usedBytes();
+
+        for (int round = 0; round < 100; round++) {
+            publish(5, 20_000);
+            cluster.world().run(ofMillis(100));
+            assertThat(usedBytes()).isLessThan(2 * before);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"retention.bytes, 1TiB, 256KiB", "retention.time, 30s, 1s"})
+    void aLoweredLimitDoesNotStopPublishersUntilItIsMet(String key, String before, String after) {
+        set(key, before);
+        load(10, 200);
+        slowReading();
+        set(key, after);
+        cluster.world().run(ofSeconds(3));
+
+        for (int round = 0; round < 8; round++) {
+            publish(500, 200).forEach(cluster::await);
+        }
+        assertThat(isBehind()).isTrue();
+        assertThat(cluster.status().start()).as("of 20,000").isLessThan(10_000);
+    }
+
+    @Test
+    void statusSaysWhenPublishersWaitForATrimThatGetsNowhere() {
+        set("retention.time", "20s");
+        publish(1000, 200).forEach(cluster::await);
+        cluster.world().run(ofSeconds(2));
+        BROKERS.forEach(id -> cluster.machine(id).kill());
+        cluster.start(cluster.addNode("broker"));
+        cluster.start(cluster.addNode("broker"));
+
+        cluster.awaitStatus("it waits", report -> report.waitingFor().startsWith("retention, which is behind"));
+        BROKERS.forEach(cluster::start);
+        cluster.awaitStatus("all is trimmed", report -> report.ready() && report.start() == 1000);
+        publish(1, 1).forEach(cluster::await);
+    }
+
+    @Test
+    void aLeadersReadingEndsWithItsTerm() {
+        publish(1000, 200).forEach(cluster::await);
+        SimMachine leader = cluster.machine(cluster.status().rootLeader());
+        AtomicInteger fetches = new AtomicInteger();
+        cluster.world().network().intercept(frame -> {
+            // Only the reading of topics has a filter, which makes the frame longer.
+            boolean isFetch = frame.type() == FrameType.FETCH
+                    && frame.from() == leader
+                    && frame.body().readableBytes() > FetchMessages.FETCH_BYTES;
+            fetches.addAndGet(isFetch ? 1 : 0);
+            return isFetch ? Verdict.DROP : Verdict.DELIVER;
+        });
+        set("retention.time", "1s");
+        cluster.world().run(ofSeconds(3));
+        assertThat(fetches).hasPositiveValue();
+
+        leader.pause();
+        cluster.world().run(ofSeconds(2));
+        leader.resume();
+        cluster.world().run(ofSeconds(2));
+        assertThat(cluster.machine(cluster.status().rootLeader())).isNotSameAs(leader);
+        fetches.set(0);
+        cluster.world().run(ofSeconds(10));
+        assertThat(fetches).hasValue(0);
+    }
+
+    private void slowReading() {
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.type() == FrameType.FETCH ? Verdict.delay(ofMillis(1000)) : Verdict.DELIVER);
+    }
+
+    private void set(String key, String value) {
+        cluster.await(weft.admin().changeSettings(Map.of(key, value)));
+    }
+
+    private long usedBytes() {
+        return BROKERS.stream()
+                .mapToLong(id -> cluster.machine(id).disk().usedBytes())
+                .sum();
+    }
+
+    private boolean isBehind() {
+        Loop loop = cluster.clientMachine("operator").newLoop();
+        CompletableFuture<RetentionState> answer = new CompletableFuture<>();
+        loop.execute(() -> OneCall.send(
+                loop,
+                new Endpoint("n5:7400", Service.FRONT),
+                new AskRetention(),
+                1_000_000_000L,
+                answer::complete,
+                failure -> answer.completeExceptionally(new AssertionError(failure))));
+        return cluster.await(answer).behind();
+    }
+
+    /** 2,000 messages a second. */
+    private List<CompletableFuture<Long>> load(int seconds, int bytes) {
+        List<CompletableFuture<Long>> all = new ArrayList<>();
+        for (int round = 0; round < 10 * seconds; round++) {
+            all.addAll(publish(200, bytes));
+            cluster.world().run(ofMillis(100));
+        }
+        return all;
+    }
+
+    private List<CompletableFuture<Long>> publish(int messages, int bytes) {
+        return IntStream.range(0, messages)
+                .mapToObj(i -> publisher.publish("plain", i % 4, 0, null, List.of(), new byte[bytes]))
+                .toList();
+    }
+}
