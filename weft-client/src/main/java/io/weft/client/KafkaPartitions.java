@@ -5,11 +5,11 @@ import io.weft.protocol.batch.Header;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** How a Kafka listener keeps a key in its own slot, in whichever partition its producer put it. It is not for applications. */
+/** How a Kafka listener keeps a key in its own slot, in whichever partition its producer put it. */
 public final class KafkaPartitions {
     private KafkaPartitions() {}
 
-    /** Adds a {@link Batches pinned} message. The cluster must have format 3, and the publisher must not compress. */
+    /** Not for applications: adds a {@link Batches pinned} message. The cluster must have format 3, and the publisher must not compress. */
     public static void addPinned(
             MessageBatch batch,
             String topic,
@@ -35,7 +35,7 @@ public final class KafkaPartitions {
                 length);
     }
 
-    /** The number whose remainder is a message's partition. */
+    /** The number whose remainder is a message's partition. A copy with it as routing number keeps the partition. */
     public static int partitioning(MessageView message) {
         return message instanceof Cursor cursor ? cursor.partitioning() : message.routing();
     }

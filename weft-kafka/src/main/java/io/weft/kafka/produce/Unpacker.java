@@ -6,6 +6,7 @@ import io.weft.client.MessageBatch;
 import io.weft.client.Publisher;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Routing;
+import io.weft.protocol.feed.Slots;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -29,6 +30,7 @@ import org.xerial.snappy.SnappyError;
 
 /** Turns Kafka's record batches into Weft's, for one loop. However well a batch is compressed, it expands only so far. */
 public final class Unpacker {
+    private static final int NO_NUMBER = -1;
     /** Starts the framing that Java's clients put around Snappy's blocks. Others send one bare block. */
     private static final long SNAPPY_MAGIC = 0x82534E4150505900L;
 
@@ -108,6 +110,19 @@ public final class Unpacker {
         return (int) (routing > Integer.MAX_VALUE ? routing - partitions : routing);
     }
 
+    /** A number that lies in both the partition and the hash's slot, or {@link #NO_NUMBER} if none does. */
+    private static int routingInSlot(int hash, int partition, int partitions) {
+        int slot = Slots.ofRouting(hash);
+        if ((slot - partition) % Math.min(Integer.lowestOneBit(partitions), Slots.COUNT) != 0) {
+            return NO_NUMBER;
+        }
+        int routing = partition;
+        while (Slots.ofRouting(routing) != slot) {
+            routing += partitions;
+        }
+        return routing;
+    }
+
     private void add(MessageBatch batch, Append append, KafkaRecord record) {
         byte[] key = Utils.toNullableArray(record.key());
         int hash = key == null ? keylessHash >>> 1 : Routing.ofKey(key);
@@ -117,11 +132,11 @@ public final class Unpacker {
         byte[] array = value == null ? null : value.array();
         int offset = value == null ? 0 : value.arrayOffset() + value.position();
         int length = value == null ? 0 : value.remaining();
+        if (key != null && routing != hash && key.length <= Batches.MAX_PINNED_KEY_BYTES && format.getAsInt() >= 3) {
+            routing = routingInSlot(hash, append.partition, append.partitions);
+        }
         try {
-            if (key != null
-                    && routing != hash
-                    && key.length <= Batches.MAX_PINNED_KEY_BYTES
-                    && format.getAsInt() >= 3) {
+            if (key != null && routing == NO_NUMBER) {
                 KafkaPartitions.addPinned(
                         batch,
                         append.topic,

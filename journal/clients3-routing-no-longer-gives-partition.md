@@ -1,0 +1,20 @@
+# A copy with a Kafka record's routing number can land in another partition
+
+**Found by** an independent test of the clients.
+
+**How it showed.** kcat wrote 100 keys to six partitions, and a Weft program published each again with its `routing()`. 77 copies were in another partition than their originals. In release 0.2 none were.
+
+**Cause.** [To give a key one slot](clients-kafka-key-split-between-members.md), such a record was pinned, and a pinned record's number gives its partition only together with a mark that a copy lacks.
+
+**Fix, in part.** A record is pinned only if no number lies in both its partition and its key's slot. Otherwise it gets that number, and copies keep both. With an odd number of partitions there always is one.
+
+**Open.** The rest has no fix. The slot is the number's remainder by 256, and the partition its remainder by their count. If that count is even, a key in an odd slot and an even partition needs a number that is both odd and even.
+So a copy, which has only the number, keeps one of the two. Release 0.2 gave up the key's slot, in the original too. `routing()` now keeps the slot, and `KafkaPartitions.partitioning` the partition.
+
+**Test.** `KafkaRoutingTest`. `andKeepsThePartitionIfTheirNumberIsEven` is expected to fail.
+
+**Cost.** Up to 255 additions for such a record.
+
+**Tried and failed.** On paper, `routing()` returned the number of the partition. A copy then goes to another member of a key-sharing group than its original, which release 0.2 did not do either, and `Message` needs another component.
+
+The same review suspected `Splitter` of dropping the mark. It cannot: only Kafka's listener pins, and its batches are never divisible.
