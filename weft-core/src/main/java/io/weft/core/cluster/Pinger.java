@@ -4,6 +4,7 @@ import io.weft.core.cluster.PeerMessages.Ping;
 import io.weft.core.cluster.PeerMessages.Pong;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.NodeConnectionLimit;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
@@ -174,7 +175,8 @@ public final class Pinger {
 
         private void ping() {
             if (session == null) {
-                session = Session.connect(loop, new Endpoint(member.address(), Service.PEER), routes);
+                Endpoint watched = new Endpoint(member.address(), Service.PEER, NodeConnectionLimit.PING_LANE);
+                session = Session.connect(loop, watched, routes);
             }
             session.tell(new Ping(member.incarnation()));
         }

@@ -9,19 +9,23 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps other nodes from using up this one's file descriptors. Every node of a cluster may turn to one node for {@link Service#ROOT} and
- * {@link Service#PEER}, so those connections are refused while few descriptors are left, and their senders try again. Any thread may use it.
+ * {@link Service#PEER}, so those connections are refused while few descriptors are left, and their senders try again. Those of
+ * the {@link #PING_LANE} always get in, since a node that refused them would be declared dead. Any thread may use it.
  *
  * <p>A refusal for the root also ends its oldest connection, if that has had a second. So the nodes take turns, and none is shut out.
  */
 public final class NodeConnectionLimit {
+    /** The lane of {@link Service#PEER} that only a node's few watchers and the root's leader use, to ping it. */
+    public static final int PING_LANE = 1;
+
     private static final Logger LOG = LoggerFactory.getLogger(NodeConnectionLimit.class);
     private static final Failure REFUSAL = new Failure(
             Failure.Code.UNAVAILABLE, "this node is short of file descriptors: try again, or raise its `ulimit -n`");
 
-    /** For files, voters and sockets that have yet to say who they are. Clients are refused well before it is reached. */
+    /** For files, voters, pings and sockets that have yet to say who they are. Clients are refused well before it is reached. */
     private static final int RESERVE = 128;
 
-    /** Pings and the view go on while requests to the root wait. */
+    /** The view goes on while requests to the root wait. */
     private static final int RESERVE_FOR_PEERS = 64;
 
     /** Each service has these places whatever is left, since a small cluster needs no more and cannot do without. */
@@ -49,9 +53,9 @@ public final class NodeConnectionLimit {
     }
 
     /** Counts a connection until {@link #onClosed}, or returns why there is no room for it. {@code end} must not block. */
-    public synchronized @Nullable Failure admit(Service service, Runnable end, long nowNs) {
+    public synchronized @Nullable Failure admit(Service service, int lane, Runnable end, long nowNs) {
         if (service == Service.PEER) {
-            if (peerSockets >= LEAST_PLACES && sockets() >= descriptors - RESERVE) {
+            if (lane != PING_LANE && peerSockets >= LEAST_PLACES && sockets() >= descriptors - RESERVE) {
                 return refusal(nowNs);
             }
             peerSockets++;

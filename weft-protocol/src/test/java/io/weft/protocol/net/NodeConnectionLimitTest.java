@@ -38,7 +38,7 @@ class NodeConnectionLimitTest {
         for (int i = 0; i < attempts; i++) {
             int number = admitted.size();
             Runnable end = () -> ended.add(number);
-            if (limit.admit(service, end, nowNs) == null) {
+            if (limit.admit(service, 0, end, nowNs) == null) {
                 admitted.add(end);
             }
         }

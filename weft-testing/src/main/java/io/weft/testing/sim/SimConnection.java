@@ -93,7 +93,7 @@ final class SimConnection implements Connection {
         }
         if (peer().machine != machine) {
             Runnable end = () -> lane.loop().execute(() -> fail(RESET));
-            Failure noRoom = host.nodeLimit().admit(service, end, world.nowNs());
+            Failure noRoom = host.nodeLimit().admit(service, endpoint.lane(), end, world.nowNs());
             if (noRoom != null) {
                 shut(noRoom);
                 return;

@@ -4,7 +4,12 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
+import io.weft.protocol.front.Status;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Session;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import java.util.Arrays;
@@ -29,6 +34,35 @@ class NodeConnectionsTest {
     @Test
     void aClusterFormsWithMoreNodesThanItsLeaderHasDescriptors() {
         assertThat(mostConnections(400, 384)).isLessThan(384);
+    }
+
+    /** The voters are crowded as when a large cluster looks for its leader, and the new leader begins to ping them. */
+    @Test
+    void aNodeThatTurnsOthersAwayIsNotTakenForDead() {
+        SimCluster cluster = new SimCluster(1, 2).start();
+        Status.Report before = cluster.awaitHealthy();
+        Loop crowd = cluster.clientMachine("crowd").newLoop();
+        for (SimMachine voter : cluster.machines()) {
+            voter.limitFileDescriptors(200);
+            for (int i = 0; i < 100; i++) {
+                crowd.execute(() -> keepConnected(crowd, voter));
+            }
+        }
+        cluster.world().run(ofMillis(100));
+
+        cluster.machine(before.rootLeader()).kill();
+        cluster.world().run(ofMillis(10_000));
+
+        assertThat(cluster.status().nodes())
+                .filteredOn(Status.Node::up)
+                .containsExactlyElementsOf(before.nodes().stream()
+                        .filter(node -> node.id() != before.rootLeader())
+                        .toList());
+    }
+
+    private static void keepConnected(Loop loop, SimMachine to) {
+        Routes routes = new Routes().onClose((closed, cause) -> loop.schedule(20_000_000, () -> keepConnected(loop, to)));
+        Session.connect(loop, new Endpoint(to.address(), Service.PEER), routes);
     }
 
     private static int mostConnections(int nodes) {

@@ -201,7 +201,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
         }
         boolean client = principal != Principal.TRUSTED
                 || greeting.service().isOpenToClients() && greeting.clusterId().isEmpty();
-        Failure refusal = client ? listener.options().clients().admit(channel) : admitNode(greeting.service());
+        Failure refusal = client ? listener.options().clients().admit(channel) : admitNode(greeting);
         if (refusal != null) {
             turnAway(refusal.code(), refusal.message());
             return;
@@ -214,11 +214,12 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
                         loop.execute(() -> target.loop().execute(() -> arrive(target, principal, client))));
     }
 
-    private @Nullable Failure admitNode(Service service) {
+    private @Nullable Failure admitNode(Hello greeting) {
+        Service service = greeting.service();
         NodeConnectionLimit nodes = listener.options().clients().nodes();
         Runnable end =
                 () -> refuse(new Failure(Failure.Code.UNAVAILABLE, "other nodes wait for their turn: try again"));
-        Failure refusal = nodes.admit(service, end, loop.nowNs());
+        Failure refusal = nodes.admit(service, greeting.lane(), end, loop.nowNs());
         if (refusal == null) {
             whenGone(() -> nodes.onClosed(service, end));
         }
