@@ -45,6 +45,9 @@ public interface Consensus {
     /** On the leader: has a spare node with the root role take a voter's place. Asking again does no harm. */
     void replaceVoter(int oldNode, Voter spare);
 
+    /** On the leader: takes back {@link #replaceVoter}, unless the seat is changing hands already. Asking again does no harm. */
+    void keepVoter(int node);
+
     /** On the leader: hands the lead to another voter. */
     default void handOver(Consumer<Boolean> onDone) {
         handOver(node -> true, onDone);

@@ -349,6 +349,14 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
+    public void keepVoter(int node) {
+        Leader leader = leading();
+        if (leader != null) {
+            leader.seats().keep(node);
+        }
+    }
+
+    @Override
     public void handOver(IntPredicate eligible, Consumer<Boolean> onDone) {
         Leader leader = leading();
         awaitSuccessor(leader != null && leader.handOver(eligible) ? HAND_OVER_TICKS : 0, onDone);

@@ -4,7 +4,9 @@ import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
 import io.weft.core.consensus.Messages.JoinVoters;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,9 @@ final class Seats {
     /** By the node whose seat they are to take: spares that are called until they ask to join. */
     private final SortedMap<Integer, Identity> invited = new TreeMap<>();
 
+    /** The nodes for whose seats no spare is wanted any more. */
+    private final Set<Integer> kept = new HashSet<>();
+
     Seats(RaftInstance instance, Leader leader, Applier applier) {
         this.applier = applier;
         this.instance = instance;
@@ -49,11 +54,17 @@ final class Seats {
     }
 
     void invite(int oldNode, Consensus.Voter spare) {
+        kept.remove(oldNode);
         Members members = instance.members();
         if (members.seatOf(oldNode) != null && !members.names(spare.node())) {
             invited.values().removeIf(other -> other.node() == spare.node());
             invited.put(oldNode, new Identity(spare.node(), 0, spare.address(), oldNode));
         }
+    }
+
+    void keep(int node) {
+        invited.remove(node);
+        kept.add(node);
     }
 
     /** Returns the identity that the node is to run as, or null if there is no seat for it. */
@@ -125,9 +136,14 @@ final class Seats {
                         .anyMatch(later -> later.seat() == learner.seat() && later.node() != later.seat());
     }
 
+    /** Whether a spare would unseat a voter that runs and is to stay. */
+    private boolean isUnwanted(Identity learner, Identity seat) {
+        return seat.node() != learner.node() && kept.contains(seat.node()) && !seat.isVacant() && leader.isLive(seat);
+    }
+
     private @Nullable Members stepFor(Identity learner, Members members) {
         Identity seat = members.seatFor(learner);
-        if (seat == null || leader.silentTicks(learner) > ABANDONED_TICKS || isPassedOver(learner, members)) {
+        if (seat == null || leader.silentTicks(learner) > ABANDONED_TICKS || isPassedOver(learner, members) || isUnwanted(learner, seat)) {
             return members.withoutLearner(learner.node());
         }
         long needed = Math.max(instance.membersIndex(), instance.commitIndex() - CAUGHT_UP_ENTRIES);

@@ -76,13 +76,16 @@ final class VoterReplacer {
         downSinceNs.keySet().removeIf(node -> !voters.contains(node) || isUp(node));
         voters.stream().filter(node -> !isUp(node)).forEach(node -> downSinceNs.putIfAbsent(node, nowNs));
         boolean isWhole = downSinceNs.isEmpty() && state.view().hasFormat(3);
-        voters.stream()
+        Optional<Move> next = voters.stream()
                 .flatMap(node -> bestMove(node, voters).stream())
                 .filter(move -> isDue(move, nowNs) || (isWhole && move.after.compareTo(move.before) < 0))
                 .min(Comparator.comparing((Move move) -> isUp(move.node))
                         .thenComparing(move -> !members.isDrained(move.node))
-                        .thenComparing(move -> move.node == consensus.leader()))
-                .ifPresentOrElse(move -> make(move, voters.size(), nowNs), () -> calledSpare = 0);
+                        .thenComparing(move -> move.node == consensus.leader()));
+        voters.stream()
+                .filter(node -> next.isEmpty() || next.get().node != node)
+                .forEach(consensus::keepVoter);
+        next.ifPresentOrElse(move -> make(move, voters.size(), nowNs), () -> calledSpare = 0);
     }
 
     private boolean isDue(Move move, long nowNs) {
