@@ -11,7 +11,9 @@ class LogLevelsTest {
     /** Netty wants one only for the ids of its channels, where the random bytes that it then takes do as well. */
     @Test
     void aHostWithoutAHardwareAddressGetsNoWarning() {
-        assertThat(LoggerFactory.getLogger(MacAddressUtil.class).isWarnEnabled()).isFalse();
-        assertThat(LoggerFactory.getLogger(DefaultChannelId.class).isWarnEnabled()).isTrue();
+        assertThat(LoggerFactory.getLogger(MacAddressUtil.class).isWarnEnabled())
+                .isFalse();
+        assertThat(LoggerFactory.getLogger(DefaultChannelId.class).isWarnEnabled())
+                .isTrue();
     }
 }

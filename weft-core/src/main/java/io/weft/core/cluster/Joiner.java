@@ -1,5 +1,6 @@
 package io.weft.core.cluster;
 
+import io.netty.util.NetUtil;
 import io.weft.core.cluster.MemberMessages.Join;
 import io.weft.core.cluster.MemberMessages.Joined;
 import io.weft.core.host.Host;
@@ -29,6 +30,8 @@ final class Joiner {
     private static final int PATIENCE = 16;
 
     private static final long LONGEST_SELF_CALL_NS = 2_000_000_000L;
+    private static final long LOOKUP_PAUSE_NS = 1_000_000_000L;
+    private static final int LOOKUPS_FOR_A_WARNING = 30;
 
     private final Host host;
     private final Loop loop;
@@ -42,6 +45,7 @@ final class Joiner {
     private long joinedAtNs;
     private long pauseNs;
     private int refusals;
+    private int lookups;
 
     Joiner(Host host, Loop loop, long timeoutNs, Consumer<Joined> onJoined) {
         this.host = host;
@@ -112,6 +116,8 @@ final class Joiner {
     /**
      * The root takes a join from a member's address for that member's restart, so two processes that advertise one address would
      * end each other's incarnations for ever. A node need not be able to reach itself, so no answer is no objection.
+     *
+     * <p>A name may still lead to where this node ran before, and another node may run there now. That passes by itself.
      */
     private void whenAddressIsOwn(Runnable task) {
         if (self.address().equals(host.settings().get(NodeSettings.LISTEN))) {
@@ -127,11 +133,23 @@ final class Joiner {
                     if (there.equals(process())) {
                         task.run();
                     } else {
-                        host.halt("another process, which runs as node " + there.node() + ", answers at "
-                                + self.address() + ". Check advertise and node.id");
+                        onAddressTaken(there.node(), task);
                     }
                 },
                 failure -> task.run());
+    }
+
+    private void onAddressTaken(int byNode, Runnable task) {
+        String cause = "another process, which runs as node " + byNode + ", answers at " + self.address();
+        if (byNode == self.id()
+                || NetUtil.createByteArrayFromIpAddressString(Endpoint.hostOf(self.address())) != null) {
+            host.halt(cause + ". Check advertise and node.id");
+            return;
+        }
+        if (lookups++ % LOOKUPS_FOR_A_WARNING == 0) {
+            LOG.warn("Node {} cannot join while {}. Check advertise, and where that name leads", self.id(), cause);
+        }
+        loop.schedule(LOOKUP_PAUSE_NS, () -> whenAddressIsOwn(task));
     }
 
     private void joinAfter(long delayNs, Cluster cluster) {
@@ -152,6 +170,7 @@ final class Joiner {
         LOG.info("Node {} joined the cluster as incarnation {}", self.id(), joined.incarnation());
         joining = false;
         refusals = 0;
+        lookups = 0;
         granted = joined.incarnation();
         joinedAtNs = loop.nowNs();
         onJoined.accept(joined);

@@ -355,6 +355,7 @@ final class Restart {
             return;
         }
         searching = true;
+        sessions.close(); // A missing voter's name may have led to another node when its session was opened.
         VoterSearch.find(loop, seeds, ANSWER_TICKS * context.tickNs(), found -> {
             found.keySet().retainAll(missing);
             contacts.putAll(found);
@@ -387,17 +388,14 @@ final class Restart {
                         if (standing.boot() == boot) {
                             askOthers();
                         } else {
-                            waitForOneOfTwo(self.node());
+                            own.close();
+                            waitFor(self.address() + " to lead to this process. Check node.id and advertise");
                         }
                     },
                     failure -> {
                         own.close();
                         askOthers();
                     });
-        }
-
-        private void waitForOneOfTwo(int node) {
-            waitFor("one of the two processes that run as node " + node + " to stop. Check node.id");
         }
 
         private void askOthers() {
@@ -492,7 +490,7 @@ final class Restart {
                 if (doubled.isEmpty()) {
                     considerColdStart(before, heard);
                 } else {
-                    waitForOneOfTwo(doubled.first());
+                    waitFor("one of the two processes that run as node " + doubled.first() + " to stop. Check node.id");
                 }
             }
         }

@@ -143,7 +143,10 @@ final class Seats {
 
     private @Nullable Members stepFor(Identity learner, Members members) {
         Identity seat = members.seatFor(learner);
-        if (seat == null || leader.silentTicks(learner) > ABANDONED_TICKS || isPassedOver(learner, members) || isUnwanted(learner, seat)) {
+        if (seat == null
+                || leader.silentTicks(learner) > ABANDONED_TICKS
+                || isPassedOver(learner, members)
+                || isUnwanted(learner, seat)) {
             return members.withoutLearner(learner.node());
         }
         long needed = Math.max(instance.membersIndex(), instance.commitIndex() - CAUGHT_UP_ENTRIES);

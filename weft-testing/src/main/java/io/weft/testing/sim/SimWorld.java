@@ -1,6 +1,7 @@
 package io.weft.testing.sim;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -16,6 +17,7 @@ public final class SimWorld {
     private final SplittableRandom random;
     private final EventQueue events = new EventQueue();
     private final Map<String, SimMachine> machines = new LinkedHashMap<>();
+    private final Map<String, String> names = new HashMap<>();
     private final SimNetwork network = new SimNetwork(this);
     private long nowNs;
     private long eventCount;
@@ -49,7 +51,12 @@ public final class SimWorld {
 
     /** The machine with a {@code host:port} address, which is created on first use. */
     public SimMachine machine(String address) {
-        return machines.computeIfAbsent(address, key -> new SimMachine(this, key));
+        return machines.computeIfAbsent(names.getOrDefault(address, address), key -> new SimMachine(this, key));
+    }
+
+    /** Has new connections to an address lead to a machine, as a record in the DNS does. */
+    public void name(String address, SimMachine machine) {
+        names.put(address, machine.address());
     }
 
     /** Runs a step of a test later, outside any loop. */

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,5 +31,49 @@ class AdvertisedAddressTest {
         assertThat(cluster.status().nodes())
                 .map(Status.Node::incarnation)
                 .isEqualTo(before.stream().map(Status.Node::incarnation).toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void aNodeWhoseNameStillLeadsToAnotherNodeJoinsOnceItNoLongerDoes(int id) {
+        SimCluster cluster = new SimCluster(1, 1);
+        cluster.addNode("broker");
+        cluster.set(id, "advertise", "moved:7400").world().name("moved:7400", cluster.machine(id));
+        cluster.start().stop(id);
+
+        cluster.world().name("moved:7400", cluster.machine(1));
+        cluster.start(id);
+        cluster.world().run(Duration.ofSeconds(30));
+        assertThat(cluster.status().nodes().get(id - 1).up()).isFalse();
+        cluster.world().name("moved:7400", cluster.machine(id));
+
+        assertThat(cluster.awaitHealthy().nodes()).allMatch(Status.Node::up);
+    }
+
+    @Test
+    void aNodeThatAdvertisesTheIpAddressOfAnotherNodeStops() {
+        SimCluster cluster = new SimCluster(1, 1).start();
+        cluster.world().name("192.0.2.1:7400", cluster.machine(1));
+        int copied = cluster.addNode("broker");
+        cluster.set(copied, "advertise", "192.0.2.1:7400").machine(copied).expectHalt();
+        cluster.start(copied);
+        var host = Objects.requireNonNull(cluster.machine(copied).host());
+        cluster.world().run(Duration.ofSeconds(1));
+
+        assertThat(host.haltReason()).contains("another process, which runs as node 1");
+    }
+
+    @Test
+    void aColdStartGoesOnOnceAVotersNameNoLongerLeadsToAnotherVoter() {
+        SimCluster cluster = new SimCluster(1, 1).set("seeds", "n1:7400,n2:7400,moved:7400");
+        cluster.set(3, "advertise", "moved:7400").world().name("moved:7400", cluster.machine(3));
+        cluster.start().machines().forEach(SimMachine::kill);
+
+        cluster.world().name("moved:7400", cluster.machine(1));
+        cluster.ids().forEach(cluster::start);
+        cluster.world().run(Duration.ofSeconds(10));
+        cluster.world().name("moved:7400", cluster.machine(3));
+
+        assertThat(cluster.awaitHealthy().nodes()).allMatch(Status.Node::up);
     }
 }

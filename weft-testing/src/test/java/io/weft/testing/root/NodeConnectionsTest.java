@@ -61,7 +61,8 @@ class NodeConnectionsTest {
     }
 
     private static void keepConnected(Loop loop, SimMachine to) {
-        Routes routes = new Routes().onClose((closed, cause) -> loop.schedule(20_000_000, () -> keepConnected(loop, to)));
+        Routes routes =
+                new Routes().onClose((closed, cause) -> loop.schedule(20_000_000, () -> keepConnected(loop, to)));
         Session.connect(loop, new Endpoint(to.address(), Service.PEER), routes);
     }
 
