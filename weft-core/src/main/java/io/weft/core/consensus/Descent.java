@@ -65,7 +65,17 @@ record Descent(
             return (latestLog != other.latestLog && (isRivalOf(other) || other.isRivalOf(this)))
                     || (settledInOneEra && !lineage.includes(other.lineage) && !other.lineage.includes(lineage));
         }
-        return log.era() < other.log.era() ? !other.lineage.includes(lineage) : !lineage.includes(other.lineage);
+        return log.era() < other.log.era() ? other.forksFromEarlier(this) : forksFromEarlier(other);
+    }
+
+    /** The log of an earlier era is left behind, unless it has had a leader since this one's last. */
+    private boolean forksFromEarlier(Descent earlier) {
+        return !goesOnFrom(earlier) || (hasEnded(earlier) && earlier.terms.latest() > terms.latest());
+    }
+
+    /** Whether a history of a later era than the other's has committed here. */
+    boolean hasEnded(Descent other) {
+        return lineage != null && other.log.era() < lineage.era();
     }
 
     /** Whether its history began before the other's, as far as the time of day tells. */
@@ -77,9 +87,9 @@ record Descent(
         return lineage == null ? origin.describe() : "history " + lineage.history();
     }
 
-    /** Whether both may be of one history. If they fork, one is of voters that were rolled back. */
-    boolean hasHistoryOf(Descent other) {
-        return lineage == null || other.lineage == null || lineage.history().equals(other.lineage.history());
+    /** Whether its history may be the other's, or come after it. If they fork, one is of voters that were rolled back. */
+    boolean goesOnFrom(Descent other) {
+        return lineage == null || other.lineage == null || lineage.includes(other.lineage);
     }
 
     private boolean hasLost(Descent other) {

@@ -125,7 +125,8 @@ final class OriginCheck {
         }
         boolean sameOrigin = mine.origin().isSameAs(theirs.origin());
         if (sameOrigin && !mine.forksFrom(theirs)) {
-            return Verdict.COMPARABLE;
+            // Under such a leader this node's term would take the others into an era that their logs know nothing of.
+            return peer.leads() && mine.hasEnded(theirs) ? Verdict.MISSING : Verdict.COMPARABLE;
         }
         strangers.add(peer.node());
         Members members = mine.log().members();
@@ -141,7 +142,7 @@ final class OriginCheck {
             return Verdict.SUPERSEDED;
         }
         halting = true;
-        if (sameOrigin && mine.hasHistoryOf(theirs)) {
+        if (sameOrigin && mine.goesOnFrom(theirs)) {
             haltForRollback(peer.leads() ? address : null, mine.ifLost());
             return Verdict.MISSING;
         }

@@ -3,6 +3,7 @@ package io.weft.core.recovery;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.Losses;
 import io.weft.core.cluster.Lineage;
+import io.weft.core.cluster.Rollback;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Root;
@@ -66,6 +67,10 @@ public final class BackupSource {
         Lineage lineage = state.view().fact(Lineage.class);
         if (lineage == null) {
             throw new Refusal(Failure.Code.INVALID, Upgrade.UNFINISHED.message());
+        }
+        Rollback rollback = Rollback.in(state.view());
+        if (rollback != null) {
+            throw new Refusal(Failure.Code.INVALID, "the cluster waits for " + rollback.waitingFor());
         }
         List<Losses.Listed> listed = catalog.losses().list();
         if (listed.stream().anyMatch(Losses.Listed::lost)) {

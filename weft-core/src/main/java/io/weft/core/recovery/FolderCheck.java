@@ -9,6 +9,7 @@ import io.weft.core.cluster.Rollback;
 import io.weft.core.cluster.SkippedSegments;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
+import io.weft.core.replica.DiskLoops;
 import io.weft.core.replica.LocalCopies;
 import io.weft.core.segment.StoreSettings;
 import java.io.IOException;
@@ -22,13 +23,15 @@ import org.slf4j.LoggerFactory;
  * under a root of another {@link Origin}, or under one that has forgotten it.
  *
  * <p>A segment is written only after its registration has committed, and the view is from after this node joined. So a copy
- * that the root never registered proves that it has lost state, and would give positions out again. That holds only for a folder
+ * that the root never registered proves that it has lost state, and would give positions out again, as does a {@link SeenView}
+ * that it never had. That holds only for a folder
  * that is known to be this cluster's. Any other stops its own node and nothing else.
  */
 public final class FolderCheck {
     private static final Logger LOG = LoggerFactory.getLogger(FolderCheck.class);
     private static final String UNMARKED = "another cluster, which an earlier release ran";
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long WAIT_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long MARK_AGAIN_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final Host host;
@@ -99,7 +102,9 @@ public final class FolderCheck {
         long[] forgotten = SkippedSegments.unregistered(view, localCopies.segments());
         boolean accepted = host.settings().get(StoreSettings.ACCEPT_LOSS);
         Lineage lineage = view.fact(Lineage.class);
-        if (accepted && lineage != null && (forgotten.length > 0 || Rollback.in(view) != null)) {
+        SeenView seen = new SeenView(folder);
+        boolean rolledBack = forgotten.length > 0 || seen.isForgottenBy(view);
+        if (accepted && lineage != null && (rolledBack || Rollback.in(view) != null)) {
             // The new history has every forgotten id below its first, so the keeper finds those segments gone.
             Runnable again = () -> cluster.loop().schedule(RETRY_NS, this::start);
             cluster.askRoot(
@@ -107,14 +112,17 @@ public final class FolderCheck {
                             lineage.history(), cluster.loop().random().nextLong(1, Long.MAX_VALUE)),
                     done -> again.run(),
                     failure -> again.run());
-        } else if (forgotten.length == 0) {
-            mark(origin);
+        } else if (!rolledBack && Rollback.in(view) != null) {
+            // Whatever it stored for this root would stop the log again under the voters' latest disks.
+            cluster.loop().schedule(WAIT_NS, this::start);
+        } else if (!rolledBack) {
+            mark(origin, seen);
         } else if (accepted) {
             for (long segment : forgotten) {
                 localCopies.discard(segment);
             }
             localCopies.tend(0);
-            mark(origin);
+            mark(origin, seen);
         } else if (!isOwn) {
             host.halt("the root does not know " + forgotten.length + " segments that this broker has, in a folder that"
                     + " an earlier release left. None has been deleted. If it is of another cluster, give the node its"
@@ -125,14 +133,18 @@ public final class FolderCheck {
                     cluster.loop(),
                     Rollback.reportOf(view, cluster.self().id()),
                     cluster::rootLeader,
-                    () -> host.halt("the root has forgotten " + forgotten.length + " segments that this broker has, so"
+                    () -> host.halt("the root has forgotten "
+                            + (forgotten.length > 0
+                                    ? forgotten.length + " segments that this broker has"
+                                    : "messages that this broker saw it order")
+                            + ", so"
                             + " all its voters were restored from old copies. Stop them and bring back their latest"
                             + " disks, or start once with accept.root.loss=true to give those messages up"));
         }
     }
 
     /** A full disk may have no room even for a name. Copies that it has are served meanwhile, but it gets no first one. */
-    private void mark(Origin origin) {
+    private void mark(Origin origin, SeenView seen) {
         try {
             FolderMark.write(folder, origin);
         } catch (IOException e) {
@@ -143,6 +155,7 @@ public final class FolderCheck {
             }
         }
         localCopies.probe().setMark(FolderMark.name(origin));
+        seen.follow(cluster, new DiskLoops(host, cluster.loop(), "store-seen", 1));
         onPassed.run();
     }
 }

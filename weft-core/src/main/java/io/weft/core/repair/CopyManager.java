@@ -11,6 +11,7 @@ import io.weft.core.catalog.CatalogMessages.ShedCopies;
 import io.weft.core.catalog.CatalogMessages.Turn;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.Rollback;
 import io.weft.core.replica.DiskLoops;
 import io.weft.core.replica.LocalCopies;
 import io.weft.core.segment.SegmentInfo.Kind;
@@ -159,7 +160,11 @@ public final class CopyManager {
         }
     }
 
+    /** A root that was rolled back knows neither how long copies are nor which are needed, and its latest disks may come back. */
     private void tick() {
+        if (Rollback.in(cluster.view()) != null) {
+            return;
+        }
         if (!tending) {
             tending = true;
             long[] trimmed = listed.takeBelow(Kind.BATCHES, cluster.view().start());

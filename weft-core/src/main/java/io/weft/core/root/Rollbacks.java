@@ -3,6 +3,7 @@ package io.weft.core.root;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Lineage;
+import io.weft.core.cluster.NotedEnd;
 import io.weft.core.cluster.Origin;
 import io.weft.core.cluster.Rollback;
 import io.weft.core.cluster.ShardInfo;
@@ -21,14 +22,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a rollback of all voters be found, and stops the log once it has been. It keeps true that no leader term registers a
- * segment before it has skipped some ids, and that a history with a {@link Rollback} orders no more messages.
+ * segment before it has skipped some ids, that the view has a {@link NotedEnd}, and that a history with a {@link Rollback} orders no more messages.
  */
 final class Rollbacks implements RootPart {
     /** A leader term skips this many ids or up to twice as many, which is more than an earlier one is likely to have used. */
     private static final long LEAST_SKIPPED = 1L << 26;
 
+    private static final long NOTE_END_NS = 1_000_000_000L;
+
     @Tag(0x5A3E08F1)
     record SkipSegments(long count) implements Request<Done>, Upgrade.Format3 {}
+
+    @Tag(0x68D1B52F)
+    record NoteEnd() implements Request<Done>, Upgrade.Format3 {}
 
     private final RootState state;
     private final Histories histories;
@@ -56,6 +62,7 @@ final class Rollbacks implements RootPart {
     @Override
     public void register(Requests requests) {
         requests.command(SkipSegments.class, this::skip);
+        requests.command(NoteEnd.class, this::noteEnd);
         requests.command(Rollback.Report.class, this::onReport);
     }
 
@@ -72,6 +79,16 @@ final class Rollbacks implements RootPart {
         };
         skipOnce.run();
         leadership.onViewChange(skipOnce);
+        leadership.every(NOTE_END_NS, () -> {
+            if (state.view().hasFormat(3) && state.end() != NotedEnd.in(state.view())) {
+                leadership.submit(new NoteEnd());
+            }
+        });
+    }
+
+    private Done noteEnd(NoteEnd command) {
+        state.change(ViewChange.FactSet.of(new NotedEnd(state.end())));
+        return new Done();
     }
 
     private Done skip(SkipSegments command) {

@@ -191,6 +191,20 @@ class TwoTimelinesTest {
         site.assertRefused(1, "Stop all voters");
     }
 
+    /** The latest disks have an era and a history that the old ones never reached. */
+    @Test
+    void norIfTheRollbackHasUndoneAnAcceptedOne() {
+        rollBackUntilABrokerTells();
+        acceptTheLoss();
+        cluster.start(RELAY);
+        site.publish("kept", 20);
+        cluster.machine(SPARE).kill();
+        site.disk(SPARE).wipe();
+        cluster.start(SPARE);
+
+        latestDisksThatComeBackOneByOneAreNotOverwritten(0, 0);
+    }
+
     @Test
     void oneOldDiskThatWentOnDoesNotOverwriteTheLatestOnes() {
         String history = site.history();

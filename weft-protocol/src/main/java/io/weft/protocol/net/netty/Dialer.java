@@ -56,11 +56,10 @@ final class Dialer {
         if (NetUtil.createByteArrayFromIpAddressString(address.getHostString()) != null) {
             connect(channel, connection, Addresses.resolve(address));
         } else {
-            Resolver resolver = loop.transport().resolver();
-            resolver.execute(() -> {
-                List<InetSocketAddress> found = channel.isOpen() ? resolver.lookUp(address) : List.of();
-                loop.execute(() -> connectToAny(loop, channel, connection, found));
-            });
+            loop.transport()
+                    .resolver()
+                    .lookUp(address)
+                    .thenAcceptAsync(found -> connectToAny(loop, channel, connection, found), loop);
         }
         return connection;
     }
@@ -68,7 +67,7 @@ final class Dialer {
     /** A socket gets one try, and this one has frames waiting. So others find the address for it. */
     private static void connectToAny(
             NettyLoop loop, Channel channel, SocketConnection connection, List<InetSocketAddress> addresses) {
-        if (addresses.isEmpty()) {
+        if (addresses.isEmpty() || !channel.isOpen()) {
             connection.fail(new UnknownHostException());
         } else if (addresses.size() == 1) {
             connect(channel, connection, addresses.get(0));

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.util.internal.PlatformDependent;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.wire.Failure;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -36,7 +37,7 @@ public final class Transport implements AutoCloseable {
     private final Consumer<Throwable> onEscape;
     private final HistoryGate historyGate = new HistoryGate();
     private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
-    private final Resolver resolver = new Resolver();
+    private final Resolver resolver = new Resolver(InetAddress::getAllByName);
     private volatile @Nullable Listener listener;
     private volatile Consumer<Channel> onSecured = channel -> {};
     private volatile boolean hasMetCluster;
