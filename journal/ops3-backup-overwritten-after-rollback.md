@@ -6,8 +6,8 @@
 
 **Cause.** A backup compared only the history, which a rollback keeps.
 
-**Fix.** The root refuses a backup while the log is stopped for a rollback.
+**Fix.** The root refuses a backup while the log is stopped for a rollback. If nobody has found the rollback, the folder is the witness: a log that ends before its backup is refused.
 
-**Test.** `RecentRollbackTest.noBackupIsTakenOfAStoppedLog`.
+**Test.** `RecentRollbackTest.noBackupIsTakenOfAStoppedLog` and `aBackupIsNotReplacedByOneOfAShorterLog`.
 
-**Cost.** None.
+**Cost.** None. A log that has grown past the backup's end again, with no node having found its rollback, is backed up as it is.

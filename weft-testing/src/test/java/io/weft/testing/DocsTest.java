@@ -35,11 +35,13 @@ class DocsTest {
             import java.time.*;
             import java.util.*;
             import java.util.concurrent.*;
+            import java.util.concurrent.atomic.*;
             abstract class Given {
               record Order(byte[] key, byte[] bytes) {}
               Weft weft; Publisher publisher; Reader reader; byte[] key, value; String servers, token; boolean running;
               List<Order> orders; java.util.stream.Stream<String> lines; java.security.MessageDigest digest;
               abstract void charge(byte[] key, byte[] value);
+              abstract void save(List<Message> messages);
               void fragment() throws Exception {
             %s
               }

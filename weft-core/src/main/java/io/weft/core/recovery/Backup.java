@@ -93,6 +93,9 @@ public final class Backup {
                     if (snapshot != null && !snapshot.history().equals(taken.history())) {
                         throw stopped("the folder has a backup of another history, " + snapshot.history()
                                 + ": use an empty one");
+                    } else if (snapshot != null && taken.end() < snapshot.end()) {
+                        throw stopped("the folder's backup ends at " + snapshot.end() + " and the log at " + taken.end()
+                                + ", so the cluster was rolled back. Keep that backup, and use an empty folder");
                     }
                     snapshot = taken;
                     Iterator<SegmentCopy> left = taken.segments().iterator();

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SeenView {
     private static final Logger LOG = LoggerFactory.getLogger(SeenView.class);
-    private static final Pattern NAME = Pattern.compile("seen\\.([0-9a-f]{16}-[0-9]{1,9})\\.([0-9a-f]{16})\\.([0-9a-f]{16})");
+    private static final Pattern NAME =
+            Pattern.compile("seen\\.([0-9a-f]{16}-[0-9]{1,9})\\.([0-9a-f]{16})\\.([0-9a-f]{16})");
 
     private final Disk folder;
     private @Nullable String name;

@@ -20,8 +20,7 @@ class RecentRollbackTest {
     private static final List<Integer> VOTERS = List.of(1, 2, 3);
     private static final List<Integer> BROKERS = List.of(4, 5);
 
-    private final SimCluster cluster =
-            new SimCluster(34, 1).set("segment.bytes", "16MiB");
+    private final SimCluster cluster = new SimCluster(34, 1).set("segment.bytes", "16MiB");
     private final Site site = new Site(cluster);
     private final SortedMap<Long, String> acknowledged = new TreeMap<>();
     private List<SimDisk.Backup> old = List.of();
@@ -125,6 +124,24 @@ class RecentRollbackTest {
 
         cluster.awaitStatus("it goes on", Status.Report::ready);
         assertThat(site.read()).isEqualTo(acknowledged.headMap(24L));
+    }
+
+    @Test
+    void aBackupIsNotReplacedByOneOfAShorterLog() {
+        List<SimDisk.Backup> everyDisk =
+                cluster.ids().stream().map(node -> site.disk(node).backUp()).toList();
+        acknowledged.putAll(site.publish("saved", 5));
+        site.backUp("vault");
+        site.killAll();
+        cluster.ids().forEach(node -> site.disk(node).restore(everyDisk.get(node - 1)));
+        site.restartAll();
+
+        assertThatThrownBy(() -> site.backUp("vault")).hasMessageContaining("Keep that backup");
+
+        site.wipeAll();
+        site.restore("vault", 1, 2, 3, 4, 5);
+        site.restartAll();
+        assertThat(site.read()).isEqualTo(acknowledged);
     }
 
     @Test

@@ -32,7 +32,8 @@ class ResolverTest {
 
     @Test
     void namesThatGetNoAnswerHoldUpNoOther() {
-        var stuck = IntStream.range(0, 200).mapToObj(i -> lookUp("dead" + i % 10)).toList();
+        var stuck =
+                IntStream.range(0, 200).mapToObj(i -> lookUp("dead" + i % 10)).toList();
 
         assertThat(lookUp("live"))
                 .succeedsWithin(PATIENCE)
