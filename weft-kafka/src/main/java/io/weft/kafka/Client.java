@@ -124,7 +124,7 @@ final class Client extends ChannelInboundHandlerAdapter {
                 lane.producing(),
                 writers,
                 new Origin(
-                        lane.control().contact.endBeforeAccept(),
+                        lane.control().contact::endBeforeAccept,
                         lane.control().contact::settledEnd,
                         () -> lane.loop().execute(this::retire)));
         this.fetcher = new Fetcher(lane.fetching());

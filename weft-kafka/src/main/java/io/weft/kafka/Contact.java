@@ -31,9 +31,9 @@ final class Contact {
     private final ChannelGroup clients = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
     private final CompletableFuture<Void> first = new CompletableFuture<>();
     private final ArrayDeque<Long> endsAtTicks = new ArrayDeque<>();
-    private long logEnd;
-    private long tickedNs;
-    private int ticksSincePause = SETTLING_TICKS;
+    private volatile long logEnd;
+    private volatile long tickedNs;
+    private volatile int ticksSincePause = SETTLING_TICKS;
     private volatile long settledEnd;
     private volatile boolean lost;
     private boolean asking;
@@ -46,9 +46,10 @@ final class Contact {
         loop.execute(this::tick);
     }
 
-    /** On the loop. The log had reached this before a connection that is accepted now was made, also if that waited out a pause. */
+    /** From any thread. The log had reached this before a connection that is accepted now was made, also if that waited out a pause. */
     long endBeforeAccept() {
-        return isLate() || ticksSincePause < SETTLING_TICKS ? settledEnd : logEnd;
+        long end = logEnd; // Read first, since a pause may come at any line.
+        return isLate() || ticksSincePause < SETTLING_TICKS ? settledEnd : end;
     }
 
     /** From any thread. Where the log ended a second ago, not counting any pause of this process. */

@@ -51,7 +51,8 @@ record Lane(
                         new Unpacker(options.format()),
                         new Budget(loop, requests, 2 * options.threads()),
                         new OpenQueues(producers, producers.limitBytes() / 4 * 3 / options.threads()),
-                        options.shared()),
+                        options.shared(),
+                        options.upgradeEndedMs()),
                 new Fetcher.Context(
                         loop,
                         log,

@@ -31,6 +31,10 @@ public final class Upgrade {
     @Tag(0xDBB32492)
     public record Finished(int format) {}
 
+    /** When the cluster got format 3, if its log had messages by then. Clients may remember what they were told before. */
+    @Tag(0x5E1A93C4)
+    public record Ended(long wallMs) {}
+
     /** Marks a command of the root that format 1 does not have. It fails as {@link #UNFINISHED} until the cluster has format 2. */
     public interface Required {}
 

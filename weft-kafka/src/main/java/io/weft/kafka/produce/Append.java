@@ -3,6 +3,8 @@ package io.weft.kafka.produce;
 import io.weft.kafka.topic.Discovery;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.InvalidRecordException;
+import java.util.Optional;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -38,6 +40,12 @@ final class Append {
     /** Whether its client waits for the answer, and so may have sent it again. */
     boolean isAwaited;
 
+    /** Whether any listener must take it, since its client might not send it again if it were refused. */
+    boolean goesAnywhere;
+
+    /** Whether its connection is left open if it is refused as late. See {@link StaleLeaders#isMoving}. */
+    boolean keepsConnection;
+
     /** Whether the partition's batch before it, on this connection, was refused for the moment and never queued. */
     boolean followsRefusal;
 
@@ -56,21 +64,30 @@ final class Append {
         this.partitions = partitions;
         this.response = response;
         this.onAnswered = onAnswered;
-        if (!(data.records() instanceof MemoryRecords all)
-                || !(all.firstBatch() instanceof DefaultRecordBatch only)
-                || only.sizeInBytes() != all.sizeInBytes()) {
-            throw new InvalidRecordException("a partition takes exactly one record batch, of format 2");
-        }
-        only.ensureValid();
-        batch = only;
-        sequence = only.baseSequence();
-        records = all.buffer().slice().position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+        batch = batchOf(data)
+                .orElseThrow(() -> new InvalidRecordException("a partition takes exactly one record batch, of format 2"));
+        batch.ensureValid();
+        sequence = batch.baseSequence();
+        records = ((MemoryRecords) data.records()).buffer().slice().position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
         if (batch.isTransactional() || batch.isControlBatch()) {
             throw Errors.INVALID_TXN_STATE.exception(Discovery.NO_TRANSACTIONS);
         } else if (count() < 1 || batch.lastOffset() - batch.baseOffset() != count() - 1) {
             throw new InvalidRecordException("the batch's count of records does not match its offsets");
         } else if (batch.hasProducerId() && (batch.baseSequence() < 0 || batch.producerEpoch() < 0)) {
             throw new InvalidRecordException("the batch has a producer id, but no sequence or no epoch");
+        }
+    }
+
+    /** Empty unless there is exactly one, of format 2. Its checksum is not checked. */
+    static Optional<DefaultRecordBatch> batchOf(PartitionProduceData data) {
+        try {
+            return data.records() instanceof MemoryRecords all
+                            && all.firstBatch() instanceof DefaultRecordBatch only
+                            && only.sizeInBytes() == all.sizeInBytes()
+                    ? Optional.of(only)
+                    : Optional.empty();
+        } catch (KafkaException e) {
+            return Optional.empty();
         }
     }
 

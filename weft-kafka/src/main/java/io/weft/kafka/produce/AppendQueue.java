@@ -41,6 +41,9 @@ abstract class AppendQueue {
     /** The sequence of the next message to be published. */
     long next;
 
+    /** The position after the last message that this queue has had ordered. */
+    long ownEnd;
+
     int inFlight;
     /** Whether the queue waits for an open or a search. */
     boolean waiting;
@@ -56,7 +59,9 @@ abstract class AppendQueue {
     abstract boolean decide(Append append);
 
     /** A batch has its position. The name had ordered {@code sequence} messages before it. */
-    abstract void onOrdered(long sequence, int messages, long position);
+    void onOrdered(long sequence, int messages, long position) {
+        ownEnd = position + messages;
+    }
 
     /** What a client is told if another listener or connection has opened the name. */
     abstract Errors ifFenced();
@@ -134,7 +139,9 @@ abstract class AppendQueue {
     /** Refuses the oldest batch. A client that still means it sends it again, on a new connection. */
     final void refuseAsLate() {
         Append append = queue.remove();
-        append.origin.retire.run();
+        if (!append.keepsConnection) {
+            append.origin.retire.run();
+        }
         append.fail(Errors.NOT_LEADER_OR_FOLLOWER, "this connection may have been left for a later one");
     }
 

@@ -4,9 +4,10 @@ import java.util.function.LongSupplier;
 
 /** The connection that a batch came on, as any loop may see it. */
 public final class Origin {
-    /** Whatever lies before this position was in the log before the connection was accepted. */
-    private final long logEnd;
+    /** Whatever lies before this position was in the log before the connection was accepted or renewed. On its own loop. */
+    private long logEnd;
 
+    private final LongSupplier knownEnd;
     private final LongSupplier settledEnd;
 
     /** Has the connection answer the requests that it has begun, and then close. */
@@ -21,11 +22,20 @@ public final class Origin {
     /** When it was last sent a response, or else made. On its own loop. */
     long answeredNs = connectedNs;
 
-    /** {@code settledEnd} is where the log ended a moment ago, or before a pause that ended then. */
-    public Origin(long logEnd, LongSupplier settledEnd, Runnable retire) {
-        this.logEnd = logEnd;
+    /**
+     * @param knownEnd a position that the log had reached before whatever arrives now was sent, unless the network held that
+     * @param settledEnd where the log ended a moment ago, or before a pause that ended then
+     */
+    public Origin(LongSupplier knownEnd, LongSupplier settledEnd, Runnable retire) {
+        this.logEnd = knownEnd.getAsLong();
+        this.knownEnd = knownEnd;
         this.retire = retire;
         this.settledEnd = settledEnd;
+    }
+
+    /** Lets it count as accepted just now, in place of closing it. */
+    void renew() {
+        logEnd = Math.max(logEnd, knownEnd.getAsLong());
     }
 
     /**

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only the partition's leader opens the name, so listeners do not take turns at it. Safety does not rest on that.
  * Clients that may have a {@link io.weft.kafka.common.KafkaJs home} have a name for each client id, which the home opens too.
+ * Any listener opens it for kafkajs, which may still go by the leaders from before an upgrade.
  */
 final class PartitionWriter extends AppendQueue {
     private static final int CLOSED_BYTES = 112;
@@ -37,8 +38,6 @@ final class PartitionWriter extends AppendQueue {
     private List<Node> listenersAtOpen = List.of();
     /** The position after the last write that this writer cannot account for. */
     private long foreignEnd;
-    /** The position after the last of its own. */
-    private long ownEnd;
 
     /** {@code clientId} is null for the writer that all clients without a home share. */
     record Key(String topic, int partition, @Nullable String clientId) {
@@ -83,6 +82,7 @@ final class PartitionWriter extends AppendQueue {
             return true;
         } else if (append.isAwaited && !newcomers.admit(append, () -> firstDigest(append))) {
             append.origin.closed = true;
+            append.keepsConnection = false;
             refuseAsLate();
             return true;
         }
@@ -99,11 +99,6 @@ final class PartitionWriter extends AppendQueue {
     }
 
     @Override
-    void onOrdered(long sequence, int messages, long position) {
-        ownEnd = position + messages;
-    }
-
-    @Override
     Errors ifFenced() {
         return Errors.NOT_LEADER_OR_FOLLOWER;
     }
@@ -114,7 +109,7 @@ final class PartitionWriter extends AppendQueue {
 
     private boolean leads(Append append) {
         String clientId = partition.clientId();
-        return listeners.leads(append.topic, append.partition, append.partitions)
+        return append.goesAnywhere || listeners.leads(append.topic, append.partition, append.partitions)
                 || (clientId != null && listeners.isHomeOf(clientId));
     }
 

@@ -6,6 +6,7 @@ import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.KafkaJs;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.SharedSettings;
+import io.weft.kafka.common.Software;
 import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -32,6 +34,8 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * Answers one connection's produce requests, on its loop. Each partition is answered with Weft's full acknowledgement,
@@ -45,6 +49,7 @@ public final class Producer {
     private final PartitionWriters writers;
     private final Origin origin;
     private final Map<Key, Sequence> sequences = new HashMap<>();
+    private final StaleLeaders staleLeaders = new StaleLeaders();
     /** Hashes of the partitions whose last batch was sent back for a retry before it reached its sequence. */
     private final Set<Integer> refused = new HashSet<>();
 
@@ -52,6 +57,7 @@ public final class Producer {
      * What the connections of one loop share.
      *
      * @param unanswered the batches that have been published and have no outcome yet
+     * @param upgradeEndedMs when the cluster's upgrade ended, or 0
      */
     public record Context(
             Loop loop,
@@ -62,7 +68,8 @@ public final class Producer {
             Unpacker unpacker,
             Budget unanswered,
             OpenQueues open,
-            Supplier<SharedSettings> shared) {}
+            Supplier<SharedSettings> shared,
+            LongSupplier upgradeEndedMs) {}
 
     private record Key(long producerId, String topic, int partition, boolean renumbered) {}
 
@@ -89,6 +96,40 @@ public final class Producer {
 
     /** The request's bytes are in use until the result is complete, which it always becomes. */
     public CompletableFuture<ProduceResponseData> produce(Caller caller, ProduceRequestData request) {
+        long nowNs = context.loop().nowNs();
+        StaleLeaders.Step step = isFromKafkaJs(caller, request)
+                ? staleLeaders.next(
+                        context.listeners().isHomeOf(caller.clientId()),
+                        context.loop().wallMs() - context.upgradeEndedMs().getAsLong(),
+                        nowNs)
+                : StaleLeaders.Step.ANSWER;
+        if (step == StaleLeaders.Step.ANSWER) {
+            return store(caller, request);
+        }
+        CompletableFuture<Boolean> held = new CompletableFuture<>();
+        context.loop().schedule(staleLeaders.holdNs(nowNs), () -> held.complete(true));
+        return (step == StaleLeaders.Step.REFUSE ? held : store(caller, request).thenCompose(stored -> held))
+                .thenApply(waited -> {
+                    throw Errors.REQUEST_TIMED_OUT.exception("the cluster has been upgraded: fetch metadata");
+                });
+    }
+
+    /** With acks=0 it would not hear of an error. */
+    private boolean isFromKafkaJs(Caller caller, ProduceRequestData request) {
+        return caller.software() == Software.PERHAPS_KAFKAJS
+                && request.acks() != 0
+                && context.listeners().knowKafkaJs()
+                && request.topicData().stream()
+                        .flatMap(topic -> topic.partitionData().stream())
+                        .limit(1)
+                        .anyMatch(data -> Append.batchOf(data).filter(batch -> KafkaJs.sent(caller, batch)).isPresent());
+    }
+
+    private CompletableFuture<ProduceResponseData> store(Caller caller, ProduceRequestData request) {
+        boolean moving = staleLeaders.isMoving(context.loop().nowNs());
+        if (moving) {
+            origin.renew();
+        }
         ProduceResponseData response = new ProduceResponseData();
         CompletableFuture<ProduceResponseData> answered = new CompletableFuture<>();
         AtomicInteger left = new AtomicInteger(1);
@@ -110,6 +151,7 @@ public final class Producer {
                     Append append = new Append(
                             origin, topic.name(), context.topics().partitions(topic.name()), data, answer, onAnswered);
                     append.follows = origin.follows(request.acks());
+                    append.keepsConnection = moving;
                     append.isAwaited = request.acks() != 0;
                     context.topics().checkSize(topic.name(), append.batch.sizeInBytes());
                     Consumer<Append> queue =
@@ -166,6 +208,7 @@ public final class Producer {
     private Consumer<Append> writer(Caller caller, Append append) {
         boolean apart =
                 KafkaJs.mayHaveHome(caller, append.batch) && context.listeners().knowKafkaJs();
+        append.goesAnywhere = apart && append.isAwaited && KafkaJs.sent(caller, append.batch);
         PartitionWriter.Key key =
                 new PartitionWriter.Key(append.topic, append.partition, apart ? caller.clientId() : null);
         return added -> writers.add(key, added);
@@ -184,6 +227,9 @@ public final class Producer {
         String name = name(caller.principal(), key);
         Sequence sequence =
                 renumbered ? new RenumberedSequence(context, name) : new Sequence(context, name, caller.software());
+        // Until the upgrade ended, this connection may have written the name through a plain sequence.
+        Sequence plain = sequences.get(new Key(key.producerId, key.topic, key.partition, false));
+        sequence.ownEnd = plain == null ? 0 : plain.ownEnd;
         if (!context.open().add(sequence, () -> {
             sequences.remove(key);
             sequence.close();

@@ -22,8 +22,6 @@ final class RenumberedSequence extends Sequence {
     private @Nullable Append numbered;
     /** The position after the name's last message, as the open found it. */
     private long foundEnd;
-    /** The position after the last message of this connection. */
-    private long ownEnd;
 
     RenumberedSequence(Producer.Context context, String name) {
         super(context, name, Software.PERHAPS_KAFKAJS);
@@ -79,11 +77,5 @@ final class RenumberedSequence extends Sequence {
                             foundEnd = end;
                         },
                         context.loop()::execute);
-    }
-
-    @Override
-    void onOrdered(long sequence, int messages, long position) {
-        super.onOrdered(sequence, messages, position);
-        ownEnd = position + messages;
     }
 }

@@ -279,6 +279,7 @@ class Sequence extends AppendQueue {
 
     @Override
     void onOrdered(long sequence, int messages, long position) {
+        super.onOrdered(sequence, messages, position);
         remember(new OpenPublisher.Outcome(sequence, messages, position));
     }
 

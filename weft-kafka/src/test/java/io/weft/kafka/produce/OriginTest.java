@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class OriginTest {
     @Test
     void onlyABatchThatIsNeverSentAgainCountsAsYoungerThanItsConnection() {
-        Origin origin = new Origin(10, () -> 50, () -> {});
+        Origin origin = new Origin(() -> 10, () -> 50, () -> {});
 
         assertThat(origin.follows((short) 0)).isEqualTo(50);
         assertThat(origin.follows((short) 1)).isEqualTo(10);

@@ -35,6 +35,8 @@ class UpgradeStepsTest {
         cluster.world().run(Duration.ofSeconds(5));
         assertThat(cluster.node(1).format()).isEqualTo(2);
 
+        assertThat(cluster.node(1).upgradeEndedMs()).isZero();
+
         cluster.machine(3).speakRelease(3);
         cluster.start(3);
         cluster.world().run(Duration.ofSeconds(5));
@@ -44,5 +46,8 @@ class UpgradeStepsTest {
         cluster.start(2);
         cluster.awaitHealthy();
         StoredCluster.check(cluster);
+        assertThat(cluster.node(2).upgradeEndedMs())
+                .isPositive()
+                .isEqualTo(cluster.node(1).upgradeEndedMs());
     }
 }

@@ -41,13 +41,13 @@ class KafkaJsTest extends OnThreeListeners {
 
     /** Its metadata is from before an upgrade. It retries no refused part once the home has answered its own. */
     @Test
-    @ExpectedToFail("fix7-kafkajs-loses-after-upgrade")
     void aSendThatGoesToEarlierLeadersIsStoredWhole() throws Exception {
-        cluster.create("stale", 1);
+        cluster.create("stale", 9);
         assertThat(leaders(1, "stale")).hasSize(1);
-        for (int node = 1; node <= 3; node++) {
-            try (Line line = line(node)) {
-                assertThat(send(line, "stale", 0, -1, 0, "v")).isInstanceOf(Long.class);
+        for (int partition = 0; partition < 9; partition++) {
+            // Each third of the partitions has another leader, and meets all three listeners.
+            try (Line line = line(partition % 3 + 1)) {
+                assertThat(send(line, "stale", partition, -1, 0, "v")).isInstanceOf(Long.class);
             }
         }
     }
@@ -171,9 +171,16 @@ class KafkaJsTest extends OnThreeListeners {
         }
     }
 
-    /** A batch has an epoch and a sequence even without a producer id, and each try has new timestamps. */
     private static Object send(Line line, String topic, int partition, long id, int sequence, String... values)
             throws IOException {
+        ProduceRequestData request = Line.produce(topic, batchOf(id, sequence, values));
+        request.topicData().iterator().next().partitionData().get(0).setIndex(partition);
+        line.send(request, 7);
+        return line.outcome();
+    }
+
+    /** A batch has an epoch and a sequence even without a producer id, and each try has new timestamps. */
+    static MemoryRecords batchOf(long id, int sequence, String... values) {
         SimpleRecord[] records = Stream.of(values)
                 .map(value -> new SimpleRecord(System.currentTimeMillis(), value.getBytes(UTF_8)))
                 .toArray(SimpleRecord[]::new);
@@ -183,9 +190,6 @@ class KafkaJsTest extends OnThreeListeners {
         batch.buffer().putLong(PRODUCER_ID_OFFSET, id);
         batch.buffer().putInt(DefaultRecordBatch.CRC_OFFSET, (int)
                 Crc32C.compute(batch.buffer(), checked, batch.sizeInBytes() - checked));
-        ProduceRequestData request = Line.produce(topic, batch);
-        request.topicData().iterator().next().partitionData().get(0).setIndex(partition);
-        line.send(request, 7);
-        return line.outcome();
+        return batch;
     }
 }

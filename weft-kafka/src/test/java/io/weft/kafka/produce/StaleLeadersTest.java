@@ -1,0 +1,45 @@
+package io.weft.kafka.produce;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.kafka.produce.StaleLeaders.Step;
+import org.junit.jupiter.api.Test;
+
+class StaleLeadersTest {
+    private static final long MS = 1_000_000;
+
+    private final StaleLeaders connection = new StaleLeaders();
+
+    @Test
+    void theHomeRefusesTheFirstSendAndThoseBesideItButNotTheRetry() {
+        assertThat(connection.next(true, 15_000, 0)).isEqualTo(Step.REFUSE);
+        assertThat(connection.holdNs(0)).isEqualTo(500 * MS);
+        assertThat(connection.next(true, 15_600, 600 * MS)).isEqualTo(Step.REFUSE);
+        assertThat(connection.holdNs(600 * MS)).isZero();
+        assertThat(connection.next(true, 15_740, 740 * MS)).isEqualTo(Step.ANSWER);
+    }
+
+    @Test
+    void itGivesABusyClientTimeToFinishElsewhere() {
+        assertThat(connection.next(true, 5, 0)).isEqualTo(Step.REFUSE);
+        assertThat(connection.holdNs(0)).isEqualTo(4_000 * MS);
+    }
+
+    @Test
+    void anotherListenerStoresWhatItFails() {
+        assertThat(connection.next(false, 15_000, 0)).isEqualTo(Step.STORE_AND_FAIL);
+        assertThat(connection.next(false, 16_000, 1_000 * MS)).isEqualTo(Step.ANSWER);
+    }
+
+    @Test
+    void itFailsNothingThatTheHomeMayHaveAcknowledgedAPartOf() {
+        assertThat(connection.next(false, 5, 0)).isEqualTo(Step.ANSWER);
+        assertThat(connection.next(false, 15_000, 15_000 * MS)).isEqualTo(Step.ANSWER);
+    }
+
+    @Test
+    void nothingIsRefusedLongAfterAnUpgradeOrWithoutOne() {
+        assertThat(connection.next(true, 1_800_000, 0)).isEqualTo(Step.ANSWER);
+        assertThat(connection.next(true, System.currentTimeMillis(), 0)).isEqualTo(Step.ANSWER);
+    }
+}

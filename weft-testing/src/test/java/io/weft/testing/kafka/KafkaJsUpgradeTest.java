@@ -1,0 +1,116 @@
+package io.weft.testing.kafka;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.GroupInfo.Offset;
+import io.weft.kafka.common.Software;
+import io.weft.kafka.topic.TopicTable;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.kafka.SimListener.Connection;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A kafkajs that still has the leaders from before an upgrade. It drops a failed part of a send if its home has acknowledged another. */
+class KafkaJsUpgradeTest {
+    private static final long NO_ID = -1;
+    private static final long ID = 7;
+
+    private final SimCluster cluster = new SimCluster(1, 1)
+            .set(1, "kafka.port", "9092")
+            .set(2, "kafka.port", "9092")
+            .start();
+    private SimListener home;
+    private SimListener other;
+
+    @BeforeEach
+    void startListeners() {
+        cluster.await(cluster.client("operator")
+                .groups()
+                .commitOffsetsAsync(TopicTable.GROUP, 1, Map.of("t", new Offset(2, ""))));
+        SimListener one = new SimListener(cluster, 1);
+        SimListener two = new SimListener(cluster, 2);
+        home = one.listeners.isHomeOf("test") ? one : two;
+        other = home == one ? two : one;
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {NO_ID, ID})
+    void theHomeAcknowledgesNothingUntilTheClientHasHadToFetchMetadata(long id) {
+        endUpgrade(15_000);
+        Connection toHome = home.connect(Software.PERHAPS_KAFKAJS);
+
+        assertThat(send(toHome, 0, id, 0, "a")).isEqualTo(Errors.REQUEST_TIMED_OUT);
+        assertThat(home.values("t")).isEmpty();
+        backOff();
+        assertThat(send(toHome, 0, id, 0, "a")).isInstanceOf(Long.class);
+    }
+
+    /** If the home has died, this listener may be the next, so it must not have acknowledged its part either. */
+    @Test
+    void anotherListenerStoresItsPartAndTheRetryAtHomeDoesNotRepeatIt() {
+        endUpgrade(15_000);
+        Connection toHome = home.connect(Software.PERHAPS_KAFKAJS);
+        send(toHome, 0, ID, 0, "a");
+
+        assertThat(send(other.connect(Software.PERHAPS_KAFKAJS), 1, ID, 0, "b")).isEqualTo(Errors.REQUEST_TIMED_OUT);
+        assertThat(home.values("t")).containsExactly("b");
+        assertThat(send(toHome, 1, ID, 0, "b")).isInstanceOf(Long.class);
+        assertThat(toHome.retired).isFalse();
+        assertThat(home.values("t")).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {NO_ID, ID})
+    void aBusyClientsOtherListenerRefusesNothingAsTheUpgradeEnds(long id) {
+        other.format = 2;
+        int led = other.listeners.leads("t", 0, 2) ? 0 : 1;
+        Connection busy = other.connect(Software.PERHAPS_KAFKAJS);
+        assertThat(send(busy, led, id, 0, "a")).isInstanceOf(Long.class);
+
+        endUpgrade(0);
+
+        assertThat(send(busy, led, id, 1, "b")).isInstanceOf(Long.class);
+        assertThat(send(busy, 1 - led, id, 0, "c")).isInstanceOf(Long.class);
+    }
+
+    @Test
+    void otherClientsAreNotDisturbed() {
+        endUpgrade(15_000);
+
+        assertThat(send(home.connect(Software.JAVA), 0, ID, 0, "a")).isInstanceOf(Long.class);
+    }
+
+    /** The client asked the listener that hangs for metadata. Its retry looks like that of a send to one partition. */
+    @Test
+    @ExpectedToFail("fix7-kafkajs-loses-after-upgrade")
+    void theHomeDoesNotAcknowledgeAPartOfARetryWhoseFetchOfMetadataFailed() {
+        endUpgrade(15_000);
+        Connection toHome = home.connect(Software.PERHAPS_KAFKAJS);
+        send(toHome, 0, NO_ID, 0, "a");
+        backOff();
+
+        assertThat(send(toHome, 0, NO_ID, 0, "a")).isEqualTo(Errors.REQUEST_TIMED_OUT);
+    }
+
+    private void endUpgrade(long agoMs) {
+        for (SimListener listener : List.of(home, other)) {
+            listener.format = 3;
+            listener.upgradeEndedMs = listener.wallMs() - agoMs;
+        }
+    }
+
+    private void backOff() {
+        cluster.world().run(ofMillis(240));
+    }
+
+    private static Object send(Connection connection, int partition, long id, int sequence, String value) {
+        return connection.append("t", partition, KafkaJsTest.batchOf(id, sequence, value));
+    }
+}

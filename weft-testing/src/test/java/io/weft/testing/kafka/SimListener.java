@@ -1,0 +1,129 @@
+package io.weft.testing.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
+
+import io.weft.client.Reader;
+import io.weft.client.Weft;
+import io.weft.kafka.common.Budget;
+import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.Listeners;
+import io.weft.kafka.common.SharedSettings;
+import io.weft.kafka.common.Software;
+import io.weft.kafka.produce.IssuedIds;
+import io.weft.kafka.produce.OpenQueues;
+import io.weft.kafka.produce.Origin;
+import io.weft.kafka.produce.PartitionWriters;
+import io.weft.kafka.produce.Producer;
+import io.weft.kafka.produce.Unpacker;
+import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
+/** A listener's side for producers, without sockets, on a node of the simulator. */
+final class SimListener {
+    final Listeners listeners;
+    int format = 3;
+    long upgradeEndedMs;
+
+    private final SimCluster cluster;
+    private final Loop loop;
+    private final Weft weft;
+    private final Producer.Context context;
+    private final PartitionWriters writers;
+    private long logEnd;
+
+    SimListener(SimCluster cluster, int node) {
+        this.cluster = cluster;
+        SimHost host = Objects.requireNonNull(cluster.machine(node).host());
+        loop = host.newLoop("kafka");
+        weft = Weft.on(List.of(loop), List.of(cluster.machine(node).address()));
+        listeners = new Listeners(loop, weft, node, () -> true, () -> format);
+        long none = Long.MAX_VALUE;
+        SharedSettings settings = new SharedSettings(1, 1, none, none, none, none, 1 << 20);
+        MemoryShare share = host.memory().share(MemoryUse.KAFKA_PRODUCERS);
+        context = new Producer.Context(
+                loop,
+                weft,
+                IssuedIds.of(weft, host.historyGate()),
+                listeners,
+                new TopicTable(loop, weft, node, () -> settings),
+                new Unpacker(() -> format),
+                new Budget(loop, share, 1),
+                new OpenQueues(share, 1 << 20),
+                () -> settings,
+                () -> upgradeEndedMs);
+        writers = new PartitionWriters(List.of(context), share, 1 << 20);
+        cluster.world().run(ofSeconds(1));
+    }
+
+    long wallMs() {
+        return loop.wallMs();
+    }
+
+    /** All that Weft's own reader finds in a topic. */
+    List<String> values(String topic) {
+        List<String> values = new ArrayList<>();
+        Reader reader = cluster.await(
+                Futures.on(loop, () -> weft.reader().topics(topic).untilEnd().openAsync()));
+        while (!reader.isFinished()) {
+            loop.execute(() -> reader.poll(Duration.ZERO)
+                    .forEach(message -> values.add(new String(message.value(), UTF_8))));
+            cluster.world().run(Duration.ofMillis(10));
+        }
+        return values;
+    }
+
+    Connection connect(Software software) {
+        askForEnd();
+        return new Connection(software);
+    }
+
+    private void askForEnd() {
+        logEnd = cluster.await(Futures.on(loop, () -> weft.log().boundsAsync())).end();
+    }
+
+    /** One client's connection. */
+    final class Connection {
+        boolean retired;
+
+        private final Caller caller;
+        private final Producer producer =
+                new Producer(context, writers, new Origin(() -> logEnd, () -> logEnd, () -> retired = true));
+
+        private Connection(Software software) {
+            caller = new Caller(Principal.TRUSTED, software, (short) 7, "test", "", 0, () -> {});
+        }
+
+        /** The batch's offset, or its error. */
+        Object append(String topic, int partition, MemoryRecords records) {
+            askForEnd();
+            ProduceRequestData request = Line.produce(topic, records);
+            request.topicData().iterator().next().partitionData().get(0).setIndex(partition);
+            return cluster.await(Futures.on(loop, () -> producer.produce(caller, request)).handle((response, thrown) -> {
+                if (thrown != null) {
+                    return Errors.forException(thrown);
+                }
+                PartitionProduceResponse answer = response.responses()
+                        .iterator()
+                        .next()
+                        .partitionResponses()
+                        .get(0);
+                return answer.errorCode() == 0 ? (Object) answer.baseOffset() : Errors.forCode(answer.errorCode());
+            }));
+        }
+    }
+}
