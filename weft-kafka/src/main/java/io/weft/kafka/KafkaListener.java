@@ -101,9 +101,7 @@ public final class KafkaListener {
         }
         MemoryShare producers = options.memory().share(MemoryUse.KAFKA_PRODUCERS);
         writers = new PartitionWriters(
-                lanes.stream().map(Lane::producing).toList(),
-                producers,
-                producers.limitBytes() / 4 / options.threads());
+                lanes.stream().map(Lane::producing).toList(), producers);
         socket.pipeline().addLast(new Acceptor());
         // A connection's age is told by the log's end, so the first ones wait in the backlog until that is known.
         socket.config().setAutoRead(false);

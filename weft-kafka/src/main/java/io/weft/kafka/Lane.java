@@ -50,7 +50,7 @@ record Lane(
                         control.topics,
                         new Unpacker(options.format()),
                         new Budget(loop, requests, 2 * options.threads()),
-                        new OpenQueues(producers, producers.limitBytes() / 4 * 3 / options.threads()),
+                        new OpenQueues(producers, producers.limitBytes() / 16 * 11 / options.threads()),
                         options.shared(),
                         options.upgradeEndedMs()),
                 new Fetcher.Context(

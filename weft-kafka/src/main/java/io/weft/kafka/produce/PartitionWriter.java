@@ -1,5 +1,6 @@
 package io.weft.kafka.produce;
 
+import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.LruMap;
@@ -31,7 +32,7 @@ final class PartitionWriter extends AppendQueue {
 
     private final Key partition;
     private final Listeners listeners;
-    private final Newcomers newcomers = new Newcomers();
+    private final Newcomers newcomers;
     /** For the writers that were closed, {@link #foreignEnd} by their partition and {@link #ownEnd}. */
     private final LruMap<Long, Long> closed;
 
@@ -47,8 +48,9 @@ final class PartitionWriter extends AppendQueue {
         }
     }
 
-    PartitionWriter(Producer.Context context, Key partition, LruMap<Long, Long> closed) {
+    PartitionWriter(Producer.Context context, Key partition, LruMap<Long, Long> closed, Budget forNewcomers) {
         super(context);
+        this.newcomers = new Newcomers(forNewcomers);
         this.closed = closed;
         this.partition = partition;
         this.listeners = context.listeners();
@@ -57,6 +59,7 @@ final class PartitionWriter extends AppendQueue {
     /** It is idle. A later writer of the partition will know its last write. */
     void close() {
         dropPublisher();
+        newcomers.close();
         closed.makeRoom(CLOSED_BYTES);
         if (ownEnd > 0) {
             closed.put(key(ownEnd), foreignEnd, CLOSED_BYTES);

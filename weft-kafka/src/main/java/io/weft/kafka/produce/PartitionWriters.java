@@ -1,5 +1,6 @@
 package io.weft.kafka.produce;
 
+import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.LruMap;
 import io.weft.protocol.memory.MemoryShare;
 import java.util.HashMap;
@@ -19,15 +20,17 @@ public final class PartitionWriters {
         final Producer.Context context;
         final Map<PartitionWriter.Key, PartitionWriter> writers = new HashMap<>();
         final LruMap<Long, Long> closed;
+        final Budget forNewcomers;
 
-        Home(Producer.Context context, MemoryShare share, long limitBytes) {
+        Home(Producer.Context context, MemoryShare share, int loops) {
             this.context = context;
-            this.closed = new LruMap<>(share, limitBytes, (ownEnd, foreignEnd) -> true);
+            this.closed = new LruMap<>(share, share.limitBytes() / 4 / loops, (ownEnd, foreignEnd) -> true);
+            this.forNewcomers = new Budget(context.loop(), share, 16 * loops);
         }
 
         void add(PartitionWriter.Key partition, Append append) {
             PartitionWriter writer =
-                    writers.computeIfAbsent(partition, key -> new PartitionWriter(context, key, closed));
+                    writers.computeIfAbsent(partition, key -> new PartitionWriter(context, key, closed, forNewcomers));
             if (context.open().touch(writer)
                     || context.open().add(writer, () -> {
                         writers.remove(partition);
@@ -41,10 +44,10 @@ public final class PartitionWriters {
         }
     }
 
-    /** What closed writers leave behind may take {@code limitBytes} of the share on each loop. */
-    public PartitionWriters(List<Producer.Context> loops, MemoryShare share, long limitBytes) {
+    /** What closed writers leave behind may take a quarter of the share, and their {@link Newcomers} a sixteenth. */
+    public PartitionWriters(List<Producer.Context> loops, MemoryShare share) {
         homes = loops.stream()
-                .map(context -> new Home(context, share, limitBytes))
+                .map(context -> new Home(context, share, loops.size()))
                 .toList();
     }
 

@@ -123,7 +123,6 @@ class KafkaRefusalsTest extends OnThreeListeners {
     }
 
     @Test
-    @ExpectedToFail("kleads-held-request-lands-after-later-record")
     void aRequestThatIsHeldWhileManyProducersComeDoesNotLand() throws Exception {
         cluster.create("crowded", 1);
         try (Line old = toLeader("crowded")) {

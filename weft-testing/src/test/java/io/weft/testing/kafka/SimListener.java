@@ -66,7 +66,7 @@ final class SimListener {
                 new OpenQueues(share, 1 << 20),
                 () -> settings,
                 () -> upgradeEndedMs);
-        writers = new PartitionWriters(List.of(context), share, 1 << 20);
+        writers = new PartitionWriters(List.of(context), share);
         cluster.world().run(ofSeconds(1));
     }
 
