@@ -1,7 +1,9 @@
 package io.weft.kafka.produce;
 
-import io.weft.client.Message;
+import io.weft.client.KafkaPartitions;
+import io.weft.client.MessageView;
 import io.weft.client.Reader;
+import io.weft.kafka.topic.DeletionFence;
 import io.weft.protocol.front.Buckets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Looks in the log for a batch that has come again. It holds one window of positions. */
 final class Recount {
@@ -54,7 +57,7 @@ final class Recount {
                 return CompletableFuture.completedFuture(position);
             }
             Digest stored = new Digest();
-            return read(topic, position, Math.min(bounds.end(), position + messages), stored::add)
+            return read(topic, position, Math.min(bounds.end(), position + messages), message -> stored.add(message.toMessage()))
                     .thenApply(done -> {
                         if (stored.value() != digest) {
                             throw new IllegalStateException("other records have its place");
@@ -64,7 +67,23 @@ final class Recount {
         });
     }
 
-    private CompletableFuture<Void> read(String topic, long from, long until, Consumer<Message> each) {
+    /** Gives the position back, unless the log shows that a message of the batch there lies in another partition by now. */
+    CompletableFuture<Long> confirmPartition(Append append, long position) {
+        return context.weft().log().boundsAsync().thenCompose(bounds -> {
+            long end = Math.min(bounds.end(), position + append.count());
+            if (end <= bounds.start()) {
+                return CompletableFuture.completedFuture(position);
+            }
+            return read(append.topic, Math.max(bounds.start(), position), end, message -> {
+                        if (KafkaPartitions.partitioning(message) % append.partitions != append.partition) {
+                            throw Errors.UNKNOWN_SERVER_ERROR.exception(DeletionFence.MOVED);
+                        }
+                    })
+                    .thenApply(done -> position);
+        });
+    }
+
+    private CompletableFuture<Void> read(String topic, long from, long until, Consumer<MessageView> each) {
         return context.weft()
                 .reader()
                 .topics(topic)
@@ -80,9 +99,9 @@ final class Recount {
                 });
     }
 
-    private void poll(Reader reader, Consumer<Message> each, CompletableFuture<Void> read) {
+    private void poll(Reader reader, Consumer<MessageView> each, CompletableFuture<Void> read) {
         try {
-            reader.poll(Duration.ZERO).forEach(each);
+            reader.poll(Duration.ZERO, each);
         } catch (RuntimeException e) {
             read.completeExceptionally(e);
             return;

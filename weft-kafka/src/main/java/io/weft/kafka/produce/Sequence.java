@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A batch is published only if its sequence is the name's count.
  *   <li>A repeated batch is answered with its first position. If the shard has forgotten that, the log is searched.
  *   <li>Unless its client has named itself, a batch counts as repeated only if the log has the same records there.
+ *   <li>If its topic may have been deleted, it is acknowledged again only if the log has it in the partition.
  *   <li>A batch is published only under an open with its stamp or a later one, and meets an empty name only after an open
  *       with its own. So the shard can refuse any batch that it may have ordered and forgotten, which ends its producer.
  *   <li>A batch is called out of order only on the strength of an open that began after it arrived.
@@ -95,7 +97,7 @@ class Sequence extends AppendQueue {
             if (append.term() == term
                     && distance(append, outcome.orderedBefore()) == 0
                     && outcome.messages() == append.count()) {
-                if (isTrusted()) {
+                if (isTrusted() && !context.topics().mayHaveBeenDeleted(append.topic)) {
                     queue.remove().succeed(outcome.position());
                     return true;
                 }
@@ -180,10 +182,16 @@ class Sequence extends AppendQueue {
                                         position,
                                         append.count(),
                                         context.unpacker().digest(append, append.count())))
+                .thenCompose(position -> !closed && context.topics().mayHaveBeenDeleted(append.topic)
+                        ? recount().confirmPartition(append, position)
+                        : found)
                 .whenCompleteAsync(
                         (position, thrown) -> {
                             waiting = false;
-                            if (thrown != null) {
+                            if (thrown != null && !closed && Futures.cause(thrown) instanceof UnknownServerException e) {
+                                queue.remove().fail(Errors.UNKNOWN_SERVER_ERROR, e.getMessage());
+                                pump();
+                            } else if (thrown != null) {
                                 failQueue(
                                         Errors.REQUEST_TIMED_OUT,
                                         "this sequence number has been used, but the batch was not found in the log: "

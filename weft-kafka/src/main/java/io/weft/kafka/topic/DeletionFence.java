@@ -12,6 +12,9 @@ import org.apache.kafka.common.protocol.Errors;
  * every record that was ordered by then. So a record may be acknowledged only under a lease on the partitions that it was sent to.
  */
 public final class DeletionFence {
+    public static final String MOVED =
+            "the topic was deleted and created again meanwhile, so the batch may be in another partition";
+
     private final TopicTable table;
     private final Map<String, Integer> counts = new HashMap<>();
 
@@ -50,7 +53,7 @@ public final class DeletionFence {
                                     .setErrorCode(Errors.UNKNOWN_SERVER_ERROR.code())
                                     .setBaseOffset(-1)
                                     .setErrorMessage(
-                                            "the topic was deleted and created again meanwhile, so the batch may be in another partition"));
+                                            MOVED));
             return response;
         });
     }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -51,6 +52,7 @@ public final class TopicTable {
     private static final int MAX_TOPICS = 10_000;
     private static final int MAX_PARTITIONS_IN_ALL = 200_000;
     private static final Shape ONE_PARTITION = new Shape(1, 0);
+    private static final int DELETED_HASHES = 4093;
     private static final int ATTEMPTS = 10;
     private static final long BACK_OFF_NS = 20_000_000;
     private static final long RENEW_NS = DeleteTopics.LEASE_NS / 5;
@@ -66,6 +68,9 @@ public final class TopicTable {
     private volatile Map<String, Shape> shapes = Map.of(WHOLE_LOG, ONE_PARTITION);
     /** The entries as they were last read, also those that are being deleted, and their fence. */
     private Map<String, Offset> entries = Map.of();
+
+    /** A filter of the topics that have been seen to go or to change their partitions. It is never cleared. */
+    private final Set<Integer> deleted = ConcurrentHashMap.newKeySet();
 
     private long fence;
     private volatile long leaseEndNs = Long.MIN_VALUE;
@@ -103,6 +108,11 @@ public final class TopicTable {
     /** 0 for a topic that has not been resolved, or does not exist. */
     public int partitions(String topic) {
         return shape(topic).partitions;
+    }
+
+    /** False only if this listener has never seen the topic deleted. */
+    public boolean mayHaveBeenDeleted(String topic) {
+        return deleted.contains(topic.hashCode() % DELETED_HASHES);
     }
 
     Shape shape(String topic) {
@@ -309,7 +319,13 @@ public final class TopicTable {
     private CompletableFuture<Void> read() {
         long askedNs = loop.nowNs();
         return FencedOffsets.read(weft.groups(), GROUP).thenAccept(info -> {
+            Map<String, Offset> before = entries;
             entries = info.map(GroupInfo::offsets).orElse(Map.of());
+            before.forEach((topic, entry) -> {
+                if (!entries.containsKey(topic) || entries.get(topic).offset() != entry.offset()) {
+                    deleted.add(topic.hashCode() % DELETED_HASHES);
+                }
+            });
             fence = info.map(GroupInfo::fence).orElse(0L);
             Map<String, Shape> live = new HashMap<>();
             entries.forEach((topic, entry) -> {

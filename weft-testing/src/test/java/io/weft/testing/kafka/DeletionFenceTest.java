@@ -1,5 +1,6 @@
 package io.weft.testing.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +8,13 @@ import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.SharedSettings;
+import io.weft.kafka.common.Software;
 import io.weft.kafka.topic.DeletionFence;
+import io.weft.protocol.batch.Routing;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
 import io.weft.testing.cluster.SimCluster;
@@ -70,6 +77,31 @@ class DeletionFenceTest {
 
         assertThat(orderAndAnswer()).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
         assertThat(table.partitions("orders")).isEqualTo(2);
+    }
+
+    /** The listener that stored it has died without an answer. To the other, only the table's change shows. */
+    @Test
+    void norIsItsRetryAtAnotherListener() {
+        SimListener dying = new SimListener(cluster, 2);
+        SimListener other = new SimListener(cluster, 3);
+        MemoryRecords moved = batchWithKeyIn(9, 7);
+        MemoryRecords stays = batchWithKeyIn(4, 8);
+        dying.connect(Software.JAVA).append("orders", 4, moved);
+        Object offset = dying.connect(Software.JAVA).append("orders", 4, stays);
+        create(10, 1L << 40);
+
+        assertThat(other.connect(Software.JAVA).append("orders", 4, moved)).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+        assertThat(other.connect(Software.JAVA).append("orders", 4, stays)).isEqualTo(offset);
+    }
+
+    /** A producer's first batch, whose key belongs in that one of ten partitions. */
+    private static MemoryRecords batchWithKeyIn(int partition, long producer) {
+        byte[] key = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> ("" + i).getBytes(UTF_8))
+                .filter(each -> Routing.ofKey(each) % 10 == partition)
+                .findFirst()
+                .orElseThrow();
+        return MemoryRecords.withIdempotentRecords(Compression.NONE, producer, (short) 0, 0, new SimpleRecord(key, key));
     }
 
     private void delete() {
