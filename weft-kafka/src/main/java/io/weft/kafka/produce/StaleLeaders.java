@@ -28,7 +28,13 @@ final class StaleLeaders {
     /** Longer than all of kafkajs's retries by default. */
     private static final long MOVE_NS = TimeUnit.SECONDS.toNanos(15);
 
+    /** A retry that takes longer may have waited in vain for metadata from a listener that hangs, so it gets the error again. */
+    private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final int MORE_ROUNDS = 3;
+
     private boolean begun;
+    private int roundsLeft;
     private long endNs;
 
     /** What is done with a request. */
@@ -42,14 +48,17 @@ final class StaleLeaders {
     Step next(boolean atHome, long sinceUpgradeMs, long nowNs) {
         if (!begun && Math.abs(sinceUpgradeMs) < WATCH_MS) {
             begun = true;
-            if (sinceUpgradeMs >= UNSETTLED_MS) {
-                endNs = nowNs + HOLD_NS + FETCH_NS;
-            } else {
-                // After an error that is not retried, kafkajs reuses the batch's number, and equal records pass for a retry.
-                endNs = atHome ? nowNs + BUSY_HOLD_NS + FETCH_NS : nowNs;
-            }
+            boolean busy = sinceUpgradeMs < UNSETTLED_MS;
+            // After an error that is not retried, kafkajs reuses the batch's number, and equal records pass for a retry.
+            boolean spared = busy && !atHome;
+            endNs = spared ? nowNs : nowNs + (busy ? BUSY_HOLD_NS : HOLD_NS) + FETCH_NS;
+            roundsLeft = spared ? 0 : MORE_ROUNDS;
+        } else if (roundsLeft > 0 && nowNs - endNs > RETRY_NS) {
+            roundsLeft--;
+            endNs = nowNs + HOLD_NS + FETCH_NS;
         }
         if (!begun || nowNs - endNs >= 0) {
+            roundsLeft = 0;
             return Step.ANSWER;
         }
         return atHome ? Step.REFUSE : Step.STORE_AND_FAIL;

@@ -17,12 +17,21 @@ class StaleLeadersTest {
         assertThat(connection.next(true, 15_600, 600 * MS)).isEqualTo(Step.REFUSE);
         assertThat(connection.holdNs(600 * MS)).isZero();
         assertThat(connection.next(true, 15_740, 740 * MS)).isEqualTo(Step.ANSWER);
+        assertThat(connection.next(true, 75_000, 60_000 * MS)).isEqualTo(Step.ANSWER);
     }
 
     @Test
     void itGivesABusyClientTimeToFinishElsewhere() {
         assertThat(connection.next(true, 5, 0)).isEqualTo(Step.REFUSE);
         assertThat(connection.holdNs(0)).isEqualTo(4_000 * MS);
+    }
+
+    @Test
+    void aSlowRetryIsRefusedAgainButNotForEver() {
+        for (int round = 0; round < 4; round++) {
+            assertThat(connection.next(true, 15_000, round * 30_000 * MS)).isEqualTo(Step.REFUSE);
+        }
+        assertThat(connection.next(true, 15_000, 120_000 * MS)).isEqualTo(Step.ANSWER);
     }
 
     @Test

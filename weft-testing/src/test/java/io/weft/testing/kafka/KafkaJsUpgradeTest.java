@@ -87,16 +87,16 @@ class KafkaJsUpgradeTest {
         assertThat(send(home.connect(Software.JAVA), 0, ID, 0, "a")).isInstanceOf(Long.class);
     }
 
-    /** The client asked the listener that hangs for metadata. Its retry looks like that of a send to one partition. */
+    /** The client has asked a listener that hangs for metadata, and sends more meanwhile. That looks like the retry. */
     @Test
     @ExpectedToFail("fix7-kafkajs-loses-after-upgrade")
-    void theHomeDoesNotAcknowledgeAPartOfARetryWhoseFetchOfMetadataFailed() {
+    void theHomeDoesNotAcknowledgeAPartOfASendThatIsMadeWhileTheFetchOfMetadataHangs() {
         endUpgrade(15_000);
         Connection toHome = home.connect(Software.PERHAPS_KAFKAJS);
         send(toHome, 0, NO_ID, 0, "a");
         backOff();
 
-        assertThat(send(toHome, 0, NO_ID, 0, "a")).isEqualTo(Errors.REQUEST_TIMED_OUT);
+        assertThat(send(toHome, 0, NO_ID, 0, "b")).isEqualTo(Errors.REQUEST_TIMED_OUT);
     }
 
     private void endUpgrade(long agoMs) {
