@@ -1,20 +1,15 @@
 package io.weft.testing.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.GroupInfo.Offset;
+import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.common.Software;
 import io.weft.kafka.topic.DeletionFence;
-import io.weft.protocol.batch.Routing;
-import java.util.stream.IntStream;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
 import io.weft.testing.cluster.SimCluster;
@@ -29,6 +24,8 @@ import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A listener has taken a record for the last of five partitions, and it is ordered only once the topic's deletion has got somewhere. */
 class DeletionFenceTest {
@@ -79,29 +76,22 @@ class DeletionFenceTest {
         assertThat(table.partitions("orders")).isEqualTo(2);
     }
 
-    /** The listener that stored it has died without an answer. To the other, only the table's change shows. */
-    @Test
-    void norIsItsRetryAtAnotherListener() {
-        SimListener dying = new SimListener(cluster, 2);
-        SimListener other = new SimListener(cluster, 3);
-        MemoryRecords moved = batchWithKeyIn(9, 7);
-        MemoryRecords stays = batchWithKeyIn(4, 8);
-        dying.connect(Software.JAVA).append("orders", 4, moved);
-        Object offset = dying.connect(Software.JAVA).append("orders", 4, stays);
+    /** The listener that stored it has died without an answer. The topic has ten partitions by now. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 9})
+    void norIsItsRetryAtAnotherListenerUnlessItIsInThePartitionStill(int routing) {
+        SimListener other = new SimListener(cluster, 2);
+        delete();
         create(10, 1L << 40);
+        Publisher ofListener = cluster.await(client.publisher()
+                .name("kafka/0/7/orders/4")
+                .term(1)
+                .keepOutcomes(8)
+                .openAsync());
+        long offset = cluster.await(ofListener.publish("orders", routing, 0, null, List.of(), null));
 
-        assertThat(other.connect(Software.JAVA).append("orders", 4, moved)).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
-        assertThat(other.connect(Software.JAVA).append("orders", 4, stays)).isEqualTo(offset);
-    }
-
-    /** A producer's first batch, whose key belongs in that one of ten partitions. */
-    private static MemoryRecords batchWithKeyIn(int partition, long producer) {
-        byte[] key = IntStream.iterate(0, i -> i + 1)
-                .mapToObj(i -> ("" + i).getBytes(UTF_8))
-                .filter(each -> Routing.ofKey(each) % 10 == partition)
-                .findFirst()
-                .orElseThrow();
-        return MemoryRecords.withIdempotentRecords(Compression.NONE, producer, (short) 0, 0, new SimpleRecord(key, key));
+        assertThat(other.connect(Software.JAVA).append("orders", 4, KafkaJsTest.batchOf(7, 0, "retry")))
+                .isEqualTo(routing == 4 ? offset : Errors.UNKNOWN_SERVER_ERROR);
     }
 
     private void delete() {
