@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * <p>One that is not would go on naming itself leader, and clients believe whichever listener they ask. So it then closes
  * their connections, and new ones at once, which every client takes as the sign to ask another.
  */
-final class Contact {
+public final class Contact {
     private static final Logger LOG = LoggerFactory.getLogger(Contact.class);
     private static final long PERIOD_NS = 200_000_000;
     /** Well above an election. Ticks are counted and not time, so that a pause of this process is not taken for a cut. */
@@ -39,15 +39,15 @@ final class Contact {
     private boolean asking;
     private int silentTicks;
 
-    Contact(Loop loop, Log log) {
+    public Contact(Loop loop, Log log) {
         this.loop = loop;
         this.log = log;
-        tickedNs = System.nanoTime();
+        tickedNs = loop.nowNs();
         loop.execute(this::tick);
     }
 
     /** From any thread. The log had reached this before a connection that is accepted now was made, also if that waited out a pause. */
-    long endBeforeAccept() {
+    public long endBeforeAccept() {
         long end = logEnd; // Read first, since a pause may come at any line.
         return isLate() || ticksSincePause < SETTLING_TICKS ? settledEnd : end;
     }
@@ -71,12 +71,12 @@ final class Contact {
     }
 
     private boolean isLate() {
-        return System.nanoTime() - tickedNs > SETTLING_TICKS * PERIOD_NS;
+        return loop.nowNs() - tickedNs > SETTLING_TICKS * PERIOD_NS;
     }
 
     private void tick() {
         ticksSincePause = isLate() && first.isDone() ? 0 : Math.min(SETTLING_TICKS, ticksSincePause + 1);
-        tickedNs = System.nanoTime();
+        tickedNs = loop.nowNs();
         loop.schedule(PERIOD_NS, this::tick);
         endsAtTicks.add(logEnd);
         if (endsAtTicks.size() > SETTLING_TICKS) {
