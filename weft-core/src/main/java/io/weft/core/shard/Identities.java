@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Opens, fences, closes and expires the publishers of one shard, and keeps their number within its limits. Each step is
@@ -26,6 +27,11 @@ final class Identities {
 
     /** The most by which a stamp must be older than the expiry of names before it is forgotten. */
     private static final long GRACE_MS = 30 * 24 * Stamps.HOUR_MS;
+
+    /** Parts of the room for names. Kafka's producers are refused at seven eighths. */
+    private static final double SHORT_OF_ROOM = 0.75;
+
+    private static final double OUT_OF_ROOM = 0.85;
 
     private static final int MAX_EXPIRED = 4096;
 
@@ -161,7 +167,7 @@ final class Identities {
         long current = name == null ? 0 : table.id(bucket.row(name));
         boolean meant = current == request.request().identity();
         if (name != null && meant) {
-            if (name.stamp() != Stamps.NONE && !isPast(name.stamp(), 0)) {
+            if (name.stamp() != Stamps.NONE && !isPast(name.stamp(), settings().nameExpiryNs() / 1_000_000)) {
                 // Drops the stamp, or any user could have the opens of others refused for years.
                 long id = table.newId(bucket.number, bucket.row(name), firstId);
                 change(new Change.PublisherOpened(id, request.principal(), true, name.text(), 0, name.term()));
@@ -209,16 +215,38 @@ final class Identities {
     /** Ends the publishers without a name, and deletes the temporary names, that this generation has long not heard from. */
     void expireIdle(Bucket bucket) {
         long idleBeforeNs = loop.nowNs() - startNs - settings().expiryNs();
+        long kafkaExpiryNs = kafkaExpiryNs(bucket);
         table.forEach(bucket.number, row -> {
+            long idleNs = loop.nowNs() - startNs - table.activeNs(row);
             if (table.activeNs(row) < idleBeforeNs && !table.has(row, Publishers.NAMED)) {
                 expire(row);
-            } else if (table.activeNs(row) < loop.nowNs() - startNs - settings().nameExpiryNs()) {
+            } else if (idleNs > kafkaExpiryNs) {
                 Bucket.Name name = bucket.name(row);
-                if (name != null && name.term() > 0 && mayForget(bucket, name.stamp())) {
-                    change(new Change.NameDeleted(name.text()));
+                if (name != null && name.term() > 0) {
+                    boolean guarded = name.stamp() != Stamps.NONE && OpenPublisher.isKafkaProducers(name.text());
+                    long expiryNs = guarded ? kafkaExpiryNs : settings().nameExpiryNs();
+                    if (idleNs > expiryNs && mayForget(bucket, name.stamp(), expiryNs)) {
+                        change(new Change.NameDeleted(name.text()));
+                    }
                 }
             }
         });
+    }
+
+    /**
+     * The expiry of Kafka's producers. Just before new ones would be refused, it falls from {@code name.expiry} to a 24th of it, so
+     * those that have been idle longest make room. Their stamps keep a retry from being stored again, however early they go.
+     */
+    private long kafkaExpiryNs(Bucket bucket) {
+        long mostNs = settings().nameExpiryNs();
+        long leastNs = Math.max(mostNs / 24, Math.min(mostNs, TimeUnit.MINUTES.toNanos(1)));
+        double shortage = (taken(bucket) - SHORT_OF_ROOM) / (OUT_OF_ROOM - SHORT_OF_ROOM);
+        return shortage <= 0 ? mostNs : leastNs + (long) ((mostNs - leastNs) * Math.max(0, 1 - shortage));
+    }
+
+    /** The part of the shard's or the bucket's names that is in use, whichever is higher. */
+    private double taken(Bucket bucket) {
+        return Math.max((double) names / memory.maxNames(), (double) bucket.names() / MAX_NAMES_IN_BUCKET);
     }
 
     /** The counts stay, so a retry whose outcome is forgotten is still not stored again. */
@@ -234,11 +262,10 @@ final class Identities {
      * the past. The grace shrinks as room is taken, to none at half, so the oldest stamps go first. A wrong clock can cause
      * such refusals, or keep a name for longer, and nothing worse.
      */
-    private boolean mayForget(Bucket bucket, int stamp) {
+    private boolean mayForget(Bucket bucket, int stamp, long expiryNs) {
         boolean roomWanted = names > memory.maxNames() / 10 || bucket.names() > MAX_NAMES_IN_BUCKET / 4;
-        double taken = Math.max((double) names / memory.maxNames(), (double) bucket.names() / MAX_NAMES_IN_BUCKET);
-        long graceMs = (long) (GRACE_MS * Math.max(0, 1 - 2 * taken));
-        return stamp == Stamps.NONE || (roomWanted && isPast(stamp, graceMs));
+        long graceMs = (long) (GRACE_MS * Math.max(0, 1 - 2 * taken(bucket)));
+        return stamp == Stamps.NONE || (roomWanted && isPast(stamp, graceMs + expiryNs / 1_000_000));
     }
 
     /** Kafka's producers take names unasked and leave them behind, so they must leave an eighth of the room to others. */
@@ -269,8 +296,8 @@ final class Identities {
         return true;
     }
 
-    private boolean isPast(int stamp, long graceMs) {
-        return stamp + 1 < (loop.wallMs() - graceMs - settings().nameExpiryNs() / 1_000_000) / Stamps.HOUR_MS;
+    private boolean isPast(int stamp, long byMs) {
+        return stamp + 1 < (loop.wallMs() - byMs) / Stamps.HOUR_MS;
     }
 
     private void setBackIfGivenUp(Bucket bucket, Bucket.Name name) {

@@ -6,6 +6,7 @@ import static io.weft.protocol.publish.Outcomes.UNKNOWN;
 import static io.weft.testing.shard.ShardRig.ask;
 import static io.weft.testing.shard.ShardRig.order;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.weft.core.cluster.ShardRequests;
 import io.weft.protocol.front.Buckets;
@@ -163,6 +164,31 @@ class IdentityTest {
             assertThat(rig.open(more)).isInstanceOf(Opened.class);
             rig.world.run(Duration.ofMillis(50));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {70, 87})
+    void kafkasIdleProducersMakeRoomOnlyWhenNewOnesWouldBeRefused(int producers) {
+        ShardRig rig = new ShardRig(1, "shards=1", "shard.names=100", "name.expiry=24m");
+        int hour = (int) (SimMachine.FIRST_WALL_MS / Stamps.HOUR_MS);
+        List<OpenPublisher> gone = IntStream.range(0, producers)
+                .mapToObj(id -> ofKafka(id, hour - 4))
+                .toList();
+        gone.forEach(rig::open);
+
+        rig.world.run(Duration.ofSeconds(90));
+
+        assertThat(rig.metric("publishers")).isEqualTo(Math.min(producers, 84));
+        assertThat(gone.stream().filter(retry -> catchThrowable(() -> rig.open(retry)) != null))
+                .as("those that went cannot store a batch again")
+                .hasSize(Math.max(0, producers - 84))
+                .allMatch(retry ->
+                        rig.refusal(retry.bucket(), new ShardRequests.Open(0, retry)) == Failure.Code.NOT_FOUND);
+        assertThat(rig.open(ofKafka(100, hour))).isInstanceOf(Opened.class);
+    }
+
+    private static OpenPublisher ofKafka(int producer, int stamp) {
+        return new OpenPublisher("kafka/0/" + producer + "/job/0", Stamps.nonce(1, stamp), 0, true, 1);
     }
 
     private static OpenPublisher daysOld(String name, int days) {
