@@ -4,6 +4,7 @@ import io.weft.kafka.topic.Discovery;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.InvalidRecordException;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -45,6 +46,12 @@ final class Append {
 
     /** Whether its connection is left open if it is refused as late. See {@link StaleLeaders#isMoving}. */
     boolean keepsConnection;
+
+    /** Whether its whole request has been answered as a success. It does not hold on to the request's bytes. */
+    BooleanSupplier isAcknowledged = () -> false;
+
+    /** Whether that was so for the partition's batch before it, on this connection, when this one arrived. */
+    boolean followsSuccess;
 
     /** Whether the partition's batch before it, on this connection, was refused for the moment and never queued. */
     boolean followsRefusal;

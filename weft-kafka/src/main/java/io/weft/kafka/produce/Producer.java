@@ -20,6 +20,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -104,11 +106,17 @@ public final class Producer {
                         nowNs)
                 : StaleLeaders.Step.ANSWER;
         if (step == StaleLeaders.Step.ANSWER) {
-            return store(caller, request);
+            AtomicBoolean acknowledged = new AtomicBoolean();
+            return store(caller, request, acknowledged::get).thenApply(response -> {
+                acknowledged.set(response.responses().stream()
+                        .flatMap(topic -> topic.partitionResponses().stream())
+                        .allMatch(partition -> partition.errorCode() == 0));
+                return response;
+            });
         }
         CompletableFuture<Boolean> held = new CompletableFuture<>();
         context.loop().schedule(staleLeaders.holdNs(nowNs), () -> held.complete(true));
-        return (step == StaleLeaders.Step.REFUSE ? held : store(caller, request).thenCompose(stored -> held))
+        return (step == StaleLeaders.Step.REFUSE ? held : store(caller, request, () -> false).thenCompose(stored -> held))
                 .thenApply(waited -> {
                     throw Errors.REQUEST_TIMED_OUT.exception("the cluster has been upgraded: fetch metadata");
                 });
@@ -125,7 +133,7 @@ public final class Producer {
                         .anyMatch(data -> Append.batchOf(data).filter(batch -> KafkaJs.sent(caller, batch)).isPresent());
     }
 
-    private CompletableFuture<ProduceResponseData> store(Caller caller, ProduceRequestData request) {
+    private CompletableFuture<ProduceResponseData> store(Caller caller, ProduceRequestData request, BooleanSupplier isAcknowledged) {
         boolean moving = staleLeaders.isMoving(context.loop().nowNs());
         if (moving) {
             origin.renew();
@@ -152,6 +160,7 @@ public final class Producer {
                             origin, topic.name(), context.topics().partitions(topic.name()), data, answer, onAnswered);
                     append.follows = origin.follows(request.acks());
                     append.keepsConnection = moving;
+                    append.isAcknowledged = isAcknowledged;
                     append.isAwaited = request.acks() != 0;
                     context.topics().checkSize(topic.name(), append.batch.sizeInBytes());
                     Consumer<Append> queue =

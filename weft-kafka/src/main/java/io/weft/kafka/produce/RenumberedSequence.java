@@ -3,6 +3,8 @@ package io.weft.kafka.produce;
 import io.weft.client.Publisher;
 import io.weft.kafka.common.Software;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +15,25 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A batch is in the name's note, {@link LastBatch}, before it is published or answered.
+ *   <li>A repeat of it is stored again if the client may have had it acknowledged while another batch failed: if this connection
+ *       did acknowledge it and took over from another, or if it came on another and the numbers have shown an overlap.
  *   <li>Numbers cannot show that a batch was given up, so its connection must be younger than any other's last write.
  * </ul>
  */
 final class RenumberedSequence extends Sequence {
-    private LastBatch last = LastBatch.NONE;
+    /** Four times as long as kafkajs waits for an answer by default. */
+    private static final long OVERLAP_NS = TimeUnit.MINUTES.toNanos(2);
+
+    private LastBatch last = LastBatch.of(new byte[0], 0);
+    /** The last batch that this connection has noted. */
+    private @Nullable LastBatch ownLast;
+    /** Whether the request of the last batch that arrived here has been answered as a success. */
+    private BooleanSupplier wasAcknowledged = () -> false;
+    /** Whether a batch from before this connection's may still fail elsewhere. */
+    private boolean hasPredecessor;
+    /** When this connection began, or last met an irregular number. */
+    private long overlappedNs;
+
     /** The batch that this open has noted last, until it has been dealt with. */
     private @Nullable Append numbered;
     /** The position after the name's last message, as the open found it. */
@@ -25,6 +41,14 @@ final class RenumberedSequence extends Sequence {
 
     RenumberedSequence(Producer.Context context, String name) {
         super(context, name, Software.PERHAPS_KAFKAJS);
+        overlappedNs = context.loop().nowNs();
+    }
+
+    @Override
+    void add(Append append) {
+        append.followsSuccess = wasAcknowledged.getAsBoolean();
+        wasAcknowledged = append.isAcknowledged;
+        super.add(append);
     }
 
     @Override
@@ -54,7 +78,17 @@ final class RenumberedSequence extends Sequence {
             queue.remove().fail(Errors.forException(e), e.getMessage());
             return true;
         }
-        last = last.next(digest, append.batch.baseSequence(), (int) next);
+        int sequence = append.batch.baseSequence();
+        boolean isOwn = last.equals(ownLast);
+        boolean repeats = last.isRepeatedBy(digest, sequence);
+        boolean retry = repeats && (isOwn ? !(append.followsSuccess && hasPredecessor) : !last.overlapped());
+        boolean irregular = !last.leadsTo(sequence, (int) next) || (repeats && !retry);
+        long nowNs = context.loop().nowNs();
+        overlappedNs = irregular ? nowNs : overlappedNs;
+        boolean overlapped = irregular || (last.overlapped() && nowNs - overlappedNs < OVERLAP_NS);
+        hasPredecessor |= overlapped || (!isOwn && next > 0 && sequence != last.sequence());
+        last = new LastBatch(digest, sequence, append.count(), retry ? last.place() : (int) next, overlapped);
+        ownLast = last;
         append.sequence = last.place();
         numbered = append;
         await(current.keepNoteAsync(last.bytes()));
@@ -73,7 +107,7 @@ final class RenumberedSequence extends Sequence {
                 .thenAcceptBothAsync(
                         lastWriteEnd(opened),
                         (note, end) -> {
-                            last = note.map(LastBatch::of).orElse(LastBatch.NONE);
+                            last = LastBatch.of(note.orElse(new byte[0]), (int) next);
                             foundEnd = end;
                         },
                         context.loop()::execute);

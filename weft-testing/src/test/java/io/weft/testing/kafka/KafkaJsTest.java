@@ -20,6 +20,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.internals.Crc32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests as kafkajs 2.2.4 makes them. */
@@ -122,6 +124,50 @@ class KafkaJsTest extends OnThreeListeners {
             }
         }
         assertThat(cluster.values("equal")).hasSize(3);
+    }
+
+    /** A send that no listener saw took the number 1, and gave it back after the next had succeeded. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNumberThatAnotherSendsFailureBringsBackIsNoRetry(boolean sameConnection) throws Exception {
+        String topic = cluster.create("unseen-" + sameConnection, 1).get(0).topic();
+        long id = newProducer();
+        try (Line line = line(1)) {
+            send(line, topic, 0, id, 0, "first");
+            send(line, topic, 0, id, 2, "click");
+
+            assertThat(sameConnection ? send(line, topic, 0, id, 2, "click") : sendSurely(2, topic, id, 2, "click"))
+                    .isInstanceOf(Long.class);
+        }
+        assertThat(cluster.values(topic)).containsExactly("first", "click", "click");
+    }
+
+    /** The first send was stored, and its listener hung before it answered. The client gave up on it after the second. */
+    @Test
+    void norIsOneThatComesBackAfterItsAcknowledgementWhenTheClientHasMoved() throws Exception {
+        cluster.create("moved", 1);
+        long id = newProducer();
+        sendSurely(1, "moved", id, 0, "first");
+        boolean taken = false;
+        while (!taken) {
+            try (Line line = line(2)) {
+                taken = send(line, "moved", 0, id, 1, "click") instanceof Long
+                        && send(line, "moved", 0, id, 1, "click") instanceof Long;
+            }
+        }
+        assertThat(cluster.values("moved")).containsExactly("first", "click", "click");
+    }
+
+    @Test
+    void aRetryAfterATimeoutIsStoredOnceIfTheClientHasNeverMoved() throws Exception {
+        cluster.create("slow", 1);
+        long id = newProducer();
+        try (Line line = line(1)) {
+            send(line, "slow", 0, id, 0, "a");
+
+            assertThat(send(line, "slow", 0, id, 1, "b")).isEqualTo(send(line, "slow", 0, id, 1, "b"));
+        }
+        assertThat(cluster.values("slow")).containsExactly("a", "b");
     }
 
     @Test
