@@ -338,7 +338,7 @@ final class Client extends ChannelInboundHandlerAdapter {
         } else if (request.data() instanceof OffsetForLeaderEpochRequestData ends) {
             return EpochEnds.find(lane.fetching(), principal, ends).thenApply(exchange::encode);
         } else if (request.data() instanceof InitProducerIdRequestData init) {
-            return producer.newId(init).thenApply(exchange::encode);
+            return producer.newId(caller(exchange, principal), init).thenApply(exchange::encode);
         }
         int lookupBytes = Apis.lookupBytes(request.apiKey());
         return lookupBytes == 0

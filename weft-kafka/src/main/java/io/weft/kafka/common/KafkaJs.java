@@ -1,5 +1,6 @@
 package io.weft.kafka.common;
 
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
@@ -31,11 +32,20 @@ public final class KafkaJs {
                 && (batch.baseSequence() != RecordBatch.NO_SEQUENCE || caller.version() == JAVA_2_0_PRODUCE);
     }
 
-    /** Most others give a batch no leader epoch, and sarama gives it no highest timestamp. */
+    /**
+     * The epoch for a new producer. kafkajs never leaves the one that it is given, so any other than 0 marks a producer as not
+     * being it. sarama is told by its request, which has no transaction timeout.
+     */
+    public static short firstEpoch(Caller caller, InitProducerIdRequestData request) {
+        return (short) (caller.software() == Software.PERHAPS_KAFKAJS && request.transactionTimeoutMs() == 0 ? 1 : 0);
+    }
+
+    /** Most others give a batch no leader epoch. sarama's has another producer epoch, or in older releases no highest timestamp. */
     public static boolean sent(Caller caller, RecordBatch batch) {
         return caller.software() == Software.PERHAPS_KAFKAJS
                 && caller.version() == PRODUCE
                 && batch.partitionLeaderEpoch() == 0
+                && batch.producerEpoch() == 0
                 && batch.maxTimestamp() != RecordBatch.NO_TIMESTAMP;
     }
 }

@@ -82,7 +82,7 @@ public final class Producer {
     }
 
     /** Opens a publisher for its identity, and closes it at once. */
-    public CompletableFuture<InitProducerIdResponseData> newId(InitProducerIdRequestData request) {
+    public CompletableFuture<InitProducerIdResponseData> newId(Caller caller, InitProducerIdRequestData request) {
         if (request.transactionalId() != null) {
             throw Errors.UNSUPPORTED_VERSION.exception(Discovery.NO_TRANSACTIONS);
         }
@@ -92,6 +92,7 @@ public final class Producer {
             }
             publisher.closeAsync();
             return new InitProducerIdResponseData()
+                    .setProducerEpoch(KafkaJs.firstEpoch(caller, request))
                     .setProducerId(ProducerIds.of(publisher.id(), context.loop().wallMs()));
         });
     }

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -181,6 +183,28 @@ class KafkaJsTest extends OnThreeListeners {
             assertThat(send(old, "left", 0, id, 0, "a")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
         }
         assertThat(cluster.values("left")).containsExactly("a", "b");
+    }
+
+    /** Its newer releases make the same requests and batches, but keep a record's number through every retry. */
+    @Test
+    void saramaIsNotTakenForIt() throws Exception {
+        cluster.create("go", 1);
+        try (Line line = line(1)) {
+            InitProducerIdRequestData init = new InitProducerIdRequestData().setTransactionalId(null);
+            assertThat(line.call(init.duplicate().setTransactionTimeoutMs(60_000), 1, InitProducerIdResponseData.class)
+                            .producerEpoch())
+                    .isZero();
+            InitProducerIdResponseData given = line.call(init, 1, InitProducerIdResponseData.class);
+            SimpleRecord early = new SimpleRecord(System.currentTimeMillis(), new byte[1]);
+            line.send(
+                    Line.produce(
+                            "go",
+                            MemoryRecords.withIdempotentRecords(
+                                    0, Compression.NONE, given.producerId(), given.producerEpoch(), 1, 0, early)),
+                    7);
+
+            assertThat(line.outcome()).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        }
     }
 
     private static long newProducer() throws IOException {
