@@ -50,7 +50,7 @@ final class Append {
     /** Whether its whole request has been answered as a success. It does not hold on to the request's bytes. */
     BooleanSupplier isAcknowledged = () -> false;
 
-    /** Whether that was so for the partition's batch before it, on this connection, when this one arrived. */
+    /** Whether that was so for the batch that its sequence had noted last, when this one arrived. */
     boolean followsSuccess;
 
     /** Whether the partition's batch before it, on this connection, was refused for the moment and never queued. */

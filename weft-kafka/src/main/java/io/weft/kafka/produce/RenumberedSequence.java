@@ -27,7 +27,7 @@ final class RenumberedSequence extends Sequence {
     private LastBatch last = LastBatch.of(new byte[0], 0);
     /** The last batch that this connection has noted. */
     private @Nullable LastBatch ownLast;
-    /** Whether the request of the last batch that arrived here has been answered as a success. */
+    /** Whether the request of that batch has been answered as a success. */
     private BooleanSupplier wasAcknowledged = () -> false;
     /** Whether a batch from before this connection's may still fail elsewhere. */
     private boolean hasPredecessor;
@@ -47,7 +47,6 @@ final class RenumberedSequence extends Sequence {
     @Override
     void add(Append append) {
         append.followsSuccess = wasAcknowledged.getAsBoolean();
-        wasAcknowledged = append.isAcknowledged;
         super.add(append);
     }
 
@@ -89,6 +88,7 @@ final class RenumberedSequence extends Sequence {
         hasPredecessor |= overlapped || (!isOwn && next > 0 && sequence != last.sequence());
         last = new LastBatch(digest, sequence, append.count(), retry ? last.place() : (int) next, overlapped);
         ownLast = last;
+        wasAcknowledged = append.isAcknowledged;
         append.sequence = last.place();
         numbered = append;
         await(current.keepNoteAsync(last.bytes()));
