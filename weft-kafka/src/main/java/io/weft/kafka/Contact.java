@@ -49,7 +49,12 @@ public final class Contact {
     /** From any thread. The log had reached this before a connection that is accepted now was made, also if that waited out a pause. */
     public long endBeforeAccept() {
         long end = logEnd; // Read first, since a pause may come at any line.
-        return isLate() || ticksSincePause < SETTLING_TICKS ? settledEnd : end;
+        return hasJustWoken() ? settledEnd : end;
+    }
+
+    /** From any thread. Whether what is read or accepted now may have waited out a pause of this process. */
+    boolean hasJustWoken() {
+        return isLate() || ticksSincePause < SETTLING_TICKS;
     }
 
     /** From any thread. Where the log ended a second ago, not counting any pause of this process. */

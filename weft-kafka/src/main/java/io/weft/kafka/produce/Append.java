@@ -4,7 +4,7 @@ import io.weft.kafka.topic.Discovery;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.InvalidRecordException;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -47,11 +47,11 @@ final class Append {
     /** Whether its connection is left open if it is refused as late. See {@link StaleLeaders#isMoving}. */
     boolean keepsConnection;
 
-    /** Whether its whole request has been answered as a success. It does not hold on to the request's bytes. */
-    BooleanSupplier isAcknowledged = () -> false;
+    /** That of its whole request. */
+    Supplier<Acknowledgement> acknowledgement = () -> Acknowledgement.NONE;
 
-    /** Whether that was so for the batch that its sequence had noted last, when this one arrived. */
-    boolean followsSuccess;
+    /** That of the batch which its sequence had noted last, when this one arrived. */
+    Acknowledgement acknowledgedBefore = Acknowledgement.NONE;
 
     /** Whether the partition's batch before it, on this connection, was refused for the moment and never queued. */
     boolean followsRefusal;

@@ -20,7 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -60,6 +60,7 @@ public final class Producer {
      *
      * @param unanswered the batches that have been published and have no outcome yet
      * @param upgradeEndedMs when the cluster's upgrade ended, or 0
+     * @param hasJustWoken whether a request that is read now may have waited out a pause
      */
     public record Context(
             Loop loop,
@@ -71,7 +72,8 @@ public final class Producer {
             Budget unanswered,
             OpenQueues open,
             Supplier<SharedSettings> shared,
-            LongSupplier upgradeEndedMs) {}
+            LongSupplier upgradeEndedMs,
+ BooleanSupplier hasJustWoken) {}
 
     private record Key(long producerId, String topic, int partition, boolean renumbered) {}
 
@@ -107,17 +109,16 @@ public final class Producer {
                         nowNs)
                 : StaleLeaders.Step.ANSWER;
         if (step == StaleLeaders.Step.ANSWER) {
-            AtomicBoolean acknowledged = new AtomicBoolean();
-            return store(caller, request, acknowledged::get).thenApply(response -> {
-                acknowledged.set(response.responses().stream()
-                        .flatMap(topic -> topic.partitionResponses().stream())
-                        .allMatch(partition -> partition.errorCode() == 0));
+            boolean waited = context.hasJustWoken().getAsBoolean();
+            AtomicReference<Acknowledgement> given = new AtomicReference<>(Acknowledgement.NONE);
+            return store(caller, request, given::get).thenApply(response -> {
+                given.set(Acknowledgement.of(response, waited ? Long.MAX_VALUE : context.loop().nowNs() - nowNs));
                 return response;
             });
         }
         CompletableFuture<Boolean> held = new CompletableFuture<>();
         context.loop().schedule(staleLeaders.holdNs(nowNs), () -> held.complete(true));
-        return (step == StaleLeaders.Step.REFUSE ? held : store(caller, request, () -> false).thenCompose(stored -> held))
+        return (step == StaleLeaders.Step.REFUSE ? held : store(caller, request, () -> Acknowledgement.NONE).thenCompose(stored -> held))
                 .thenApply(waited -> {
                     throw Errors.REQUEST_TIMED_OUT.exception("the cluster has been upgraded: fetch metadata");
                 });
@@ -134,7 +135,7 @@ public final class Producer {
                         .anyMatch(data -> Append.batchOf(data).filter(batch -> KafkaJs.sent(caller, batch)).isPresent());
     }
 
-    private CompletableFuture<ProduceResponseData> store(Caller caller, ProduceRequestData request, BooleanSupplier isAcknowledged) {
+    private CompletableFuture<ProduceResponseData> store(Caller caller, ProduceRequestData request, Supplier<Acknowledgement> acknowledgement) {
         boolean moving = staleLeaders.isMoving(context.loop().nowNs());
         if (moving) {
             origin.renew();
@@ -161,7 +162,7 @@ public final class Producer {
                             origin, topic.name(), context.topics().partitions(topic.name()), data, answer, onAnswered);
                     append.follows = origin.follows(request.acks());
                     append.keepsConnection = moving;
-                    append.isAcknowledged = isAcknowledged;
+                    append.acknowledgement = acknowledgement;
                     append.isAwaited = request.acks() != 0;
                     context.topics().checkSize(topic.name(), append.batch.sizeInBytes());
                     Consumer<Append> queue =

@@ -4,7 +4,7 @@ import io.weft.client.Publisher;
 import io.weft.kafka.common.Software;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A batch is in the name's note, {@link LastBatch}, before it is published or answered.
  *   <li>A repeat of it is stored again if the client may have had it acknowledged while another batch failed: if this connection
- *       did acknowledge it and took over from another, or if it came on another and the numbers have shown an overlap.
+ *       did so promptly and took over from another, or if the numbers have shown an overlap.
  *   <li>Numbers cannot show that a batch was given up, so its connection must be younger than any other's last write.
  * </ul>
  */
@@ -27,8 +27,8 @@ final class RenumberedSequence extends Sequence {
     private LastBatch last = LastBatch.of(new byte[0], 0);
     /** The last batch that this connection has noted. */
     private @Nullable LastBatch ownLast;
-    /** Whether the request of that batch has been answered as a success. */
-    private BooleanSupplier wasAcknowledged = () -> false;
+    /** That of its request. It does not hold on to the request's bytes. */
+    private Supplier<Acknowledgement> acknowledgement = () -> Acknowledgement.NONE;
     /** Whether a batch from before this connection's may still fail elsewhere. */
     private boolean hasPredecessor;
     /** When this connection began, or last met an irregular number. */
@@ -46,7 +46,7 @@ final class RenumberedSequence extends Sequence {
 
     @Override
     void add(Append append) {
-        append.followsSuccess = wasAcknowledged.getAsBoolean();
+        append.acknowledgedBefore = acknowledgement.get();
         super.add(append);
     }
 
@@ -80,7 +80,7 @@ final class RenumberedSequence extends Sequence {
         int sequence = append.batch.baseSequence();
         boolean isOwn = last.equals(ownLast);
         boolean repeats = last.isRepeatedBy(digest, sequence);
-        boolean retry = repeats && (isOwn ? !(append.followsSuccess && hasPredecessor) : !last.overlapped());
+        boolean retry = repeats && !mayBeNew(isOwn ? append.acknowledgedBefore : Acknowledgement.SLOW);
         boolean irregular = !last.leadsTo(sequence, (int) next) || (repeats && !retry);
         long nowNs = context.loop().nowNs();
         overlappedNs = irregular ? nowNs : overlappedNs;
@@ -88,11 +88,20 @@ final class RenumberedSequence extends Sequence {
         hasPredecessor |= overlapped || (!isOwn && next > 0 && sequence != last.sequence());
         last = new LastBatch(digest, sequence, append.count(), retry ? last.place() : (int) next, overlapped);
         ownLast = last;
-        wasAcknowledged = append.isAcknowledged;
+        acknowledgement = append.acknowledgement;
         append.sequence = last.place();
         numbered = append;
         await(current.keepNoteAsync(last.bytes()));
         return false;
+    }
+
+    /** Whether a repeat of the last batch may be another send. Another connection's answer is unknown, so it counts as slow. */
+    private boolean mayBeNew(Acknowledgement ofLast) {
+        return switch (ofLast) {
+            case NONE -> false;
+            case SLOW -> last.overlapped();
+            case PROMPT -> hasPredecessor;
+        };
     }
 
     @Override

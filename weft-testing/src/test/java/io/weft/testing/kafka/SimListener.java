@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -38,6 +39,7 @@ final class SimListener {
     final Listeners listeners;
     int format = 3;
     long upgradeEndedMs;
+    boolean hasJustWoken;
 
     private final SimCluster cluster;
     private final Loop loop;
@@ -65,7 +67,8 @@ final class SimListener {
                 new Budget(loop, share, 1),
                 new OpenQueues(share, 1 << 20),
                 () -> settings,
-                () -> upgradeEndedMs);
+                () -> upgradeEndedMs,
+ () -> hasJustWoken);
         writers = new PartitionWriters(List.of(context), share);
         cluster.world().run(ofSeconds(1));
     }
@@ -111,9 +114,13 @@ final class SimListener {
         /** The batch's offset, or its error. */
         Object append(String topic, int partition, MemoryRecords records) {
             askForEnd();
+            return cluster.await(appendAsync(topic, partition, records));
+        }
+
+        CompletableFuture<Object> appendAsync(String topic, int partition, MemoryRecords records) {
             ProduceRequestData request = Line.produce(topic, records);
             request.topicData().iterator().next().partitionData().get(0).setIndex(partition);
-            return cluster.await(Futures.on(loop, () -> producer.produce(caller, request)).handle((response, thrown) -> {
+            return Futures.on(loop, () -> producer.produce(caller, request)).handle((response, thrown) -> {
                 if (thrown != null) {
                     return Errors.forException(thrown);
                 }
@@ -123,7 +130,7 @@ final class SimListener {
                         .partitionResponses()
                         .get(0);
                 return answer.errorCode() == 0 ? (Object) answer.baseOffset() : Errors.forCode(answer.errorCode());
-            }));
+            });
         }
     }
 }
