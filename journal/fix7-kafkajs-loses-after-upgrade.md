@@ -1,4 +1,4 @@
-# kafkajs loses sent records until it has fetched metadata after an upgrade
+# kafkajs lost sent records until it had fetched metadata after an upgrade
 
 **Found by** an independent test of the fixes.
 
@@ -8,6 +8,27 @@ were lost at each restart during the upgrade.
 **Cause.** Their metadata still named several leaders, and one of those refused its part. The next metadata names [one home](clients-kafkajs-send-loses-records.md) for all partitions,
 and kafkajs sends nothing more to a broker that has answered.
 
-**Open.** No fix has been built. The home could refuse a client's batches until that client has had the new metadata, or any listener could take kafkajs's batches. Nodes of 0.2 cannot do either.
+**Fix.** A record is dropped only if its part is not stored and the home has acknowledged another part. So two things are safe whatever else happens: for the home to refuse, and for any other
+listener to store. Any listener now takes kafkajs's batches. For 30 minutes after an upgrade (`Upgrade.Ended`), each connection's first send also gets an error, which makes the client fetch metadata:
+the home refuses it, and another listener stores it first (`StaleLeaders`). Times only choose which requests get those answers. A connection also keeps its last write when its sequence changes its kind at format 3.
 
-**Test.** `KafkaJsTest.aSendThatGoesToEarlierLeadersIsStoredWhole`, which is expected to fail. It shows the refusal, and not the client.
+With 54 busy or idle producers through the last restart, six runs lost nothing after the upgrade's end. In two of them a listener hung and died at the idle producers' first send.
+
+**Tried and failed**, on real nodes unless it says otherwise:
+
+| Try | Result |
+| --- | --- |
+| Closing the home's connection for its age, as usual | That failed the fetch of metadata, and once made kafkajs mix up its brokers. For 15 s the connection's age is renewed instead |
+| The home's error after 500 ms for a busy client | Its retry fenced a part that was still queued elsewhere, of a send that the home had acknowledged before the end. It now waits 4 s |
+| One error for each connection | 5 to 7 of 18 idle producers asked the hung listener for metadata, and retried with the old leaders. A retry that takes over 2 s gets the error again, three times at most |
+| Other listeners refuse without storing (on paper) | Loses the send that straddles the upgrade's end |
+| A new id or rack for the home (on paper) | kafkajs then forgets who has answered, except for its seed |
+
+**Open.** While a node of 0.2 runs, every listener has that release's bug, since all must name the same leaders. Afterwards a send can still lose a part if a listener fails before the client has new metadata,
+and the home acknowledges the rest: a second `send()` that is made while the fetch hangs looks just like the retry. A request does not show which metadata it was made under.
+
+**Test.** `KafkaJsUpgradeTest`, in which `theHomeDoesNotAcknowledgeAPartOfASendThatIsMadeWhileTheFetchOfMetadataHangs` is expected to fail, `StaleLeadersTest`, and
+`KafkaJsTest.aSendThatGoesToEarlierLeadersIsStoredWhole`. That one used to write a single partition at three listeners within milliseconds, which the fence against late requests must refuse. It now gives each its own partitions.
+
+**Cost.** In those 30 minutes each kafkajs connection's first send takes one retry and about a second, or 4.5 s if it was busy at the end. With `retries: 0` it fails. Parts of that send can be stored twice,
+with idempotence only if the client was busy or has several under way. For 15 s, a request that the network holds up is not known as late.

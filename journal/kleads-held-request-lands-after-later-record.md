@@ -6,14 +6,21 @@
 
 **Cause.** Nothing ordered two connections of one client to a leader that stays.
 
-**Fix.** A partition's writer keeps the first record of each of its 16 youngest connections. It refuses a batch whose connection has not been answered since one
-of those was made, if that one began with the same record.
+**Fix.** A partition's writer keeps the first record of each connection. It refuses a batch whose connection has not been answered since one of those was made, if that one began with the same record.
+At first it kept only 16. It now keeps all from the last 11 minutes, after which an unanswered connection has been closed, within a sixteenth of `kafka_producers`. The rule is the same, so it refuses nobody for a new reason.
 
-**Open.** Such a batch does not say who sent it, so no rule is exact. This one misses a request that is held while 16 more connections write the partition, and one that was never
-sent again. A guess at the latter [hurt innocent producers](fix7-neighbour-reorders-producer.md), and was taken out. Refusing every older connection of a host and client id was rejected, since healthy producers would close each other's.
-Waiting for the close that follows a held request was rejected, since it rests on time and holds up the partition.
+**Open.** A held request that was never sent again still lands, and no listener can prevent that. These two histories send the same bytes at the same times:
 
-**Test.** In `KafkaRefusalsTest`: `aRequestThatTheNetworkHeldDoesNotLandAfterALaterRecord` and
-`producersThatShareAHostAndAClientIdDoNotDisturbEachOther`. `aRequestThatIsHeldWhileManyProducersComeDoesNotLand` and `aHeldRequestThatWasNotSentAgainDoesNotLandAfterALaterRecord` are expected to fail.
+| | Connection 1 | Connection 2 | Connection 1 |
+| --- | --- | --- | --- |
+| One producer | Sends 0 | Has given up on 1, and sends 2 | 1 arrives, and must be refused |
+| Two producers with one host and client id | A sends 0 | B sends 2 | A sends 1, which must be stored |
 
-**Cost.** A producer must reconnect and retry once if a newer connection began with the very record that it sends, timestamp included.
+Refusing both [reordered and repeated innocent producers' records](fix7-neighbour-reorders-producer.md). The close that follows a held request may be held too, and waiting for it would hold up every partition.
+Kafka 4.4.0, given these three requests, stored 0, 2, 1.
+
+**Test.** In `KafkaRefusalsTest`: `aRequestThatTheNetworkHeldDoesNotLandAfterALaterRecord`, `aRequestThatIsHeldWhileManyProducersComeDoesNotLand` and
+`producersThatShareAHostAndAClientIdDoNotDisturbEachOther`. `aHeldRequestThatWasNotSentAgainDoesNotLandAfterALaterRecord` is the first history, and is expected to fail.
+`anIdleProducerWithOldTimestampsIsNotRefusedForANeighbour` is the second.
+
+**Cost.** A producer must reconnect and retry once if a newer connection began with the very record that it sends, timestamp included. A listener keeps a twelfth fewer partitions open.
