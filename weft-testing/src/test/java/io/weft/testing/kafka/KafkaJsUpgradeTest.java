@@ -76,7 +76,9 @@ class KafkaJsUpgradeTest {
 
         endUpgrade(0);
 
-        assertThat(send(busy, led, id, 1, "b")).isInstanceOf(Long.class);
+        // The listener has yet to hear that the log has grown.
+        assertThat(cluster.await(busy.appendAsync("t", led, KafkaJsTest.batchOf(id, 1, "b"))))
+                .isInstanceOf(Long.class);
         assertThat(send(busy, 1 - led, id, 0, "c")).isInstanceOf(Long.class);
     }
 
