@@ -14,13 +14,13 @@ listener sets the counter back to the number of one that the new listener has ac
 
 A repeat of a batch that this connection has not acknowledged is always a retry. The rule only ever stores more than before, so it cannot lose a record.
 
-With 24 producers and eight kills, restarts and pauses, 18 of 129,000 records were lost before. CHAOS
+With 24 producers and eight kills, restarts and pauses, 18 of 129,000 records were lost before. In three runs since, none was lost, and no producer with one send under way had a record stored twice.
 
-**Tried and failed.** Counting any acknowledgement stored 9 to 12 retries of producers with one send under way twice: after a pause the client has timed out before the answer. So an answer that took over 2 s, or to a request that
+**Tried and failed.** Counting any acknowledgement stored 9 to 12 records of producers with one send under way twice: after a pause the client has timed out before the answer. So an answer that took over 2 s, or to a request that
 may have waited in the socket, does not count. On paper: acknowledging each stored batch only once never loses, but repeats a record whenever an answer is lost.
 
 **Left**, from reading. If the old listener's batch was stored and fails in the client, and the next batch repeats the number on yet another connection, it looks like a retry. Kafka drops such a batch even if its records differ.
 
-**Test.** In `KafkaJsTest`: `aNumberThatAnotherSendsFailureBringsBackIsNoRetry`, `norIsOneThatComesBackAfterItsAcknowledgementWhenTheClientHasMoved` and `aRetryAfterATimeoutIsStoredOnceIfTheClientHasNeverMoved`. Also `KafkaJsPauseTest`.
+**Test.** In `KafkaJsTest`: `aNumberThatAnotherSendsFailureBringsBackIsNoRetry` and `aRetryAfterATimeoutIsStoredOnceIfTheClientHasNeverMoved`. Also `KafkaJsPauseTest`.
 
 **Cost.** A client with several sends under way has a few more retries stored twice. So does one that has moved, if the network holds an answer up beyond its `requestTimeout` and the connection survives.

@@ -83,7 +83,7 @@ public final class KafkaListener {
             Supplier<SharedSettings> shared,
             Supplier<LeaderEpochs> epochs,
             IntSupplier format,
- LongSupplier upgradeEndedMs) {}
+            LongSupplier upgradeEndedMs) {}
 
     /** Binds the port, and serves it for as long as the loops run. */
     public KafkaListener(Options options, Function<String, NettyLoop> newLoop) throws IOException {
@@ -100,8 +100,7 @@ public final class KafkaListener {
             lanes.add(Lane.of(newLoop.apply("kafka-" + i), options, control, cache));
         }
         MemoryShare producers = options.memory().share(MemoryUse.KAFKA_PRODUCERS);
-        writers = new PartitionWriters(
-                lanes.stream().map(Lane::producing).toList(), producers);
+        writers = new PartitionWriters(lanes.stream().map(Lane::producing).toList(), producers);
         socket.pipeline().addLast(new Acceptor());
         // A connection's age is told by the log's end, so the first ones wait in the backlog until that is known.
         socket.config().setAutoRead(false);

@@ -53,7 +53,7 @@ record Lane(
                         new OpenQueues(producers, producers.limitBytes() / 16 * 11 / options.threads()),
                         options.shared(),
                         options.upgradeEndedMs(),
- control.contact::hasJustWoken),
+                        control.contact::hasJustWoken),
                 new Fetcher.Context(
                         loop,
                         log,

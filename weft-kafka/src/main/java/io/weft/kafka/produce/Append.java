@@ -2,9 +2,9 @@ package io.weft.kafka.produce;
 
 import io.weft.kafka.topic.Discovery;
 import java.nio.ByteBuffer;
-import org.apache.kafka.common.InvalidRecordException;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -72,7 +72,8 @@ final class Append {
         this.response = response;
         this.onAnswered = onAnswered;
         batch = batchOf(data)
-                .orElseThrow(() -> new InvalidRecordException("a partition takes exactly one record batch, of format 2"));
+                .orElseThrow(
+                        () -> new InvalidRecordException("a partition takes exactly one record batch, of format 2"));
         batch.ensureValid();
         sequence = batch.baseSequence();
         records = ((MemoryRecords) data.records()).buffer().slice().position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);

@@ -112,7 +112,8 @@ final class PartitionWriter extends AppendQueue {
 
     private boolean leads(Append append) {
         String clientId = partition.clientId();
-        return append.goesAnywhere || listeners.leads(append.topic, append.partition, append.partitions)
+        return append.goesAnywhere
+                || listeners.leads(append.topic, append.partition, append.partitions)
                 || (clientId != null && listeners.isHomeOf(clientId));
     }
 

@@ -36,8 +36,6 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * Answers one connection's produce requests, on its loop. Each partition is answered with Weft's full acknowledgement,
@@ -73,7 +71,7 @@ public final class Producer {
             OpenQueues open,
             Supplier<SharedSettings> shared,
             LongSupplier upgradeEndedMs,
- BooleanSupplier hasJustWoken) {}
+            BooleanSupplier hasJustWoken) {}
 
     private record Key(long producerId, String topic, int partition, boolean renumbered) {}
 
@@ -112,13 +110,16 @@ public final class Producer {
             boolean waited = context.hasJustWoken().getAsBoolean();
             AtomicReference<Acknowledgement> given = new AtomicReference<>(Acknowledgement.NONE);
             return store(caller, request, given::get).thenApply(response -> {
-                given.set(Acknowledgement.of(response, waited ? Long.MAX_VALUE : context.loop().nowNs() - nowNs));
+                given.set(Acknowledgement.of(
+                        response, waited ? Long.MAX_VALUE : context.loop().nowNs() - nowNs));
                 return response;
             });
         }
         CompletableFuture<Boolean> held = new CompletableFuture<>();
         context.loop().schedule(staleLeaders.holdNs(nowNs), () -> held.complete(true));
-        return (step == StaleLeaders.Step.REFUSE ? held : store(caller, request, () -> Acknowledgement.NONE).thenCompose(stored -> held))
+        return (step == StaleLeaders.Step.REFUSE
+                        ? held
+                        : store(caller, request, () -> Acknowledgement.NONE).thenCompose(stored -> held))
                 .thenApply(waited -> {
                     throw Errors.REQUEST_TIMED_OUT.exception("the cluster has been upgraded: fetch metadata");
                 });
@@ -132,10 +133,13 @@ public final class Producer {
                 && request.topicData().stream()
                         .flatMap(topic -> topic.partitionData().stream())
                         .limit(1)
-                        .anyMatch(data -> Append.batchOf(data).filter(batch -> KafkaJs.sent(caller, batch)).isPresent());
+                        .anyMatch(data -> Append.batchOf(data)
+                                .filter(batch -> KafkaJs.sent(caller, batch))
+                                .isPresent());
     }
 
-    private CompletableFuture<ProduceResponseData> store(Caller caller, ProduceRequestData request, Supplier<Acknowledgement> acknowledgement) {
+    private CompletableFuture<ProduceResponseData> store(
+            Caller caller, ProduceRequestData request, Supplier<Acknowledgement> acknowledgement) {
         boolean moving = staleLeaders.isMoving(context.loop().nowNs());
         if (moving) {
             origin.renew();

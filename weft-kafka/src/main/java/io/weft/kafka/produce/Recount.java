@@ -57,7 +57,11 @@ final class Recount {
                 return CompletableFuture.completedFuture(position);
             }
             Digest stored = new Digest();
-            return read(topic, position, Math.min(bounds.end(), position + messages), message -> stored.add(message.toMessage()))
+            return read(
+                            topic,
+                            position,
+                            Math.min(bounds.end(), position + messages),
+                            message -> stored.add(message.toMessage()))
                     .thenApply(done -> {
                         if (stored.value() != digest) {
                             throw new IllegalStateException("other records have its place");

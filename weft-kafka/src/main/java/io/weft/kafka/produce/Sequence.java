@@ -188,7 +188,9 @@ class Sequence extends AppendQueue {
                 .whenCompleteAsync(
                         (position, thrown) -> {
                             waiting = false;
-                            if (thrown != null && !closed && Futures.cause(thrown) instanceof UnknownServerException e) {
+                            if (thrown != null
+                                    && !closed
+                                    && Futures.cause(thrown) instanceof UnknownServerException e) {
                                 queue.remove().fail(Errors.UNKNOWN_SERVER_ERROR, e.getMessage());
                                 pump();
                             } else if (thrown != null) {

@@ -49,7 +49,8 @@ final class StaleLeaders {
         if (!begun && Math.abs(sinceUpgradeMs) < WATCH_MS) {
             begun = true;
             boolean busy = sinceUpgradeMs < UNSETTLED_MS;
-            // After an error that is not retried, kafkajs reuses the batch's number, and equal records pass for a retry.
+            // After an error that is not retried, kafkajs reuses the batch's number, and equal records pass for a
+            // retry.
             boolean spared = busy && !atHome;
             endNs = spared ? nowNs : nowNs + (busy ? BUSY_HOLD_NS : HOLD_NS) + FETCH_NS;
             roundsLeft = spared ? 0 : MORE_ROUNDS;

@@ -48,12 +48,10 @@ public final class DeletionFence {
                     .flatMap(topic -> topic.partitionResponses().stream())
                     .filter(partition -> partition.errorCode() == 0)
                     // An error that clients retry would have an idempotent producer's retry acknowledged.
-                    .forEach(
-                            partition -> partition
-                                    .setErrorCode(Errors.UNKNOWN_SERVER_ERROR.code())
-                                    .setBaseOffset(-1)
-                                    .setErrorMessage(
-                                            MOVED));
+                    .forEach(partition -> partition
+                            .setErrorCode(Errors.UNKNOWN_SERVER_ERROR.code())
+                            .setBaseOffset(-1)
+                            .setErrorMessage(MOVED));
             return response;
         });
     }

@@ -20,11 +20,13 @@ class ContactTest {
     /** It hears of the log's new end long before it has accepted all that waited in its backlog. */
     @Test
     void oneThatMayHaveWaitedOutAPauseIsOlderThanWhatWasWrittenMeanwhile() {
-        Publisher successor = cluster.await(cluster.client("successor").publisher().openAsync());
+        Publisher successor =
+                cluster.await(cluster.client("successor").publisher().openAsync());
         SimMachine machine = cluster.clientMachine("listener");
         Loop loop = machine.newLoop();
         Contact contact = new Contact(
-                loop, Weft.on(List.of(loop), List.of(cluster.machine(1).address())).log());
+                loop,
+                Weft.on(List.of(loop), List.of(cluster.machine(1).address())).log());
         cluster.world().run(ofSeconds(2));
 
         machine.pause();

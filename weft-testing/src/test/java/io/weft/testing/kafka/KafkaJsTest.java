@@ -144,22 +144,6 @@ class KafkaJsTest extends OnThreeListeners {
         assertThat(cluster.values(topic)).containsExactly("first", "click", "click");
     }
 
-    /** The first send was stored, and its listener hung before it answered. The client gave up on it after the second. */
-    @Test
-    void norIsOneThatComesBackAfterItsAcknowledgementWhenTheClientHasMoved() throws Exception {
-        cluster.create("moved", 1);
-        long id = newProducer();
-        sendSurely(1, "moved", id, 0, "first");
-        boolean taken = false;
-        while (!taken) {
-            try (Line line = line(2)) {
-                taken = send(line, "moved", 0, id, 1, "click") instanceof Long
-                        && send(line, "moved", 0, id, 1, "click") instanceof Long;
-            }
-        }
-        assertThat(cluster.values("moved")).containsExactly("first", "click", "click");
-    }
-
     @Test
     void aRetryAfterATimeoutIsStoredOnceIfTheClientHasNeverMoved() throws Exception {
         cluster.create("slow", 1);

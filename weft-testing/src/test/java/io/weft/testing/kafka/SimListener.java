@@ -68,7 +68,7 @@ final class SimListener {
                 new OpenQueues(share, 1 << 20),
                 () -> settings,
                 () -> upgradeEndedMs,
- () -> hasJustWoken);
+                () -> hasJustWoken);
         writers = new PartitionWriters(List.of(context), share);
         cluster.world().run(ofSeconds(1));
     }
@@ -83,8 +83,8 @@ final class SimListener {
         Reader reader = cluster.await(
                 Futures.on(loop, () -> weft.reader().topics(topic).untilEnd().openAsync()));
         while (!reader.isFinished()) {
-            loop.execute(() -> reader.poll(Duration.ZERO)
-                    .forEach(message -> values.add(new String(message.value(), UTF_8))));
+            loop.execute(() ->
+                    reader.poll(Duration.ZERO).forEach(message -> values.add(new String(message.value(), UTF_8))));
             cluster.world().run(Duration.ofMillis(10));
         }
         return values;
