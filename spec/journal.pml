@@ -1,7 +1,7 @@
 /*
- * A lane's journal and one copy (core.replica.Journal, JournalFiles, LocalCopies).
+ * A lane's journal and one copy (core.replica.Journal, JournalReplay, LocalCopies).
  *
- * Sets of records are bits. The lane gives a record to the page cache, commits it to a file of the journal, and confirms
+ * Sets of records are bits. The lane commits a record to a file of the journal, gives it to the page cache, and confirms
  * it. Checkpoints and the copy manager's seal sync the copy beside it. A sync may fail and forget its pages, the kernel may write
  * any back, and the process or the power may go at any time, in a replay too. Every confirmed record must always be on the
  * medium in the copy, or in a journal file that a start would replay.
@@ -49,9 +49,10 @@ active proctype lane() {
     byte next;
 end:
     do
-    :: atomic { !crashed && !closed && !stopped && next < RECORDS -> pages = pages | 1 << next };
+    :: atomic { !crashed && !closed && !stopped && next < RECORDS ->
+            journal[half] = (fresh -> 0 : journal[half]) | 1 << next; fresh = false; SAFE };
+        atomic { !crashed -> pages = pages | 1 << next };
         atomic { !crashed -> dirty = true };
-        atomic { !crashed -> journal[half] = (fresh -> 0 : journal[half]) | 1 << next; fresh = false; SAFE };
         atomic { !crashed && !closed -> confirmed = confirmed | 1 << next; next++; SAFE }
     /* A commit for another segment. */
     :: atomic { !crashed && fresh && !stopped -> journal[half] = 0; fresh = false; SAFE }

@@ -19,7 +19,7 @@ import io.weft.core.replica.AppendLane;
 import io.weft.core.replica.DiskLoops;
 import io.weft.core.replica.FetchLane;
 import io.weft.core.replica.FreeFiles.Use;
-import io.weft.core.replica.JournalFiles;
+import io.weft.core.replica.JournalReplay;
 import io.weft.core.replica.LocalCopies;
 import io.weft.core.replica.Pusher;
 import io.weft.core.segment.StoreMessages;
@@ -98,7 +98,7 @@ public final class Store {
     /** A node must start on a full disk. The copies that it could not complete count as missing until there is room. */
     private boolean replayJournals() {
         try {
-            new JournalFiles().replay(localCopies);
+            JournalReplay.run(localCopies);
             return true;
         } catch (IOException e) {
             LOG.warn("Cannot replay the journal, so its copies count as missing until that works: {}", e.getMessage());
@@ -120,7 +120,7 @@ public final class Store {
                 REPLAY_AGAIN_NS,
                 () -> managerDisk.submit(
                         () -> {
-                            new JournalFiles().replay(localCopies);
+                            JournalReplay.run(localCopies);
                             return new Done();
                         },
                         done -> {

@@ -9,8 +9,8 @@ import java.util.List;
  * A folder of files. Every call blocks, and any thread may make it.
  *
  * <p>A power cut may drop or tear whatever has not been synced: a file's bytes until {@link File#sync}, and its
- * creation, renaming or deletion until {@link #syncFolder}. A torn write leaves each byte old or new. Blocks are written
- * whole, so Weft relies on that for the synced bytes that share a block with new ones.
+ * creation, renaming or deletion until {@link #syncFolder}. Blocks are written whole, and a torn one may hold anything. So
+ * synced bytes that share a block with new ones must be durable somewhere else too, until that block has been synced again.
  */
 public interface Disk {
     /** How many bytes there are from an offset in a file to the start of a block, which may be none. */

@@ -197,6 +197,7 @@ public final class AppendLane {
                 return true;
             }
             long bytes = 0;
+            int entryBytes = 0;
             for (int i = due.size() - 1; i >= 0; i--) {
                 Appender appender = due.get(i);
                 // A replay finds a file by its header, which the first sync of the file itself makes durable.
@@ -204,9 +205,10 @@ public final class AppendLane {
                     disks.submit(due.remove(i));
                 } else {
                     bytes += appender.received - appender.writingEnd;
+                    entryBytes += appender.copy.entryBytes();
                 }
             }
-            if (due.isEmpty() || bytes > MAX_JOURNAL_COMMIT_BYTES || !journal.begin(due.size(), (int) bytes)) {
+            if (due.isEmpty() || bytes > MAX_JOURNAL_COMMIT_BYTES || !journal.begin(entryBytes, (int) bytes)) {
                 return false;
             }
             members.addAll(due);
@@ -224,10 +226,12 @@ public final class AppendLane {
         @Override
         public void run() throws IOException {
             for (Appender member : members) {
-                member.copy.append(member.writing, member.writingEnd, journal);
+                member.copy.addTo(journal, member.writing, member.writingEnd);
             }
             journal.commit();
-            members.forEach(member -> member.copy.onDurable(member.writingEnd));
+            for (Appender member : members) {
+                member.copy.onCommitted(member.writing, member.writingEnd);
+            }
         }
 
         @Override

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 public final class Copy {
     final long segment;
 
+    /** The number in its first name, or -1 if it was found sealed. That name outlasts a header that is garbled. */
+    final long fileNumber;
+
     /** Changes under this object's lock, which is also held while the file is opened. */
     String name;
 
@@ -46,6 +49,7 @@ public final class Copy {
 
     Copy(long segment, String name, int readableBytes) {
         this.segment = segment;
+        this.fileNumber = SegmentFiles.isOpenName(name) ? SegmentFiles.number(name) : -1;
         this.name = name;
         this.readableBytes = readableBytes;
     }

@@ -20,18 +20,22 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A lane's write-ahead journal: one write and one sync make appends to many segments durable, while their own files are
- * written only to the page cache. A start {@link JournalFiles#replay replays} it.
+ * written only to the page cache. A start {@link JournalReplay replays} it.
  *
  * <p>It has two files, and turns to the other when one is full or half a second old. A checkpoint then syncs the copies that
  * the file has entries for. A file is overwritten only after its checkpoint has succeeded, so every confirmed byte is always
  * durable in the journal or in its copy. After a failed checkpoint the journal takes nothing more until the node restarts.
  * A file that a commit has failed in may be gone or have a bad block, so it is made anew after its checkpoint.
  *
+ * <p>A power cut may garble any block that is being written. So each commit begins a block, and a file has all the confirmed
+ * bytes of a copy's block before the first of its entries is written there.
+ *
  * <p>It belongs to the lane's loop. Between {@link #begin} and {@link #end}, whichever loop commits has it.
  */
 final class Journal {
     private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
     private static final int MAX_FILE_BYTES = 8 << 20;
+    private static final byte[] ZEROS = new byte[Disk.Appender.BLOCK_BYTES];
 
     /** It keeps checkpoints small. And nothing checks the journal for damage, so no byte may depend on it for long. */
     private static final long TURN_NS = 500_000_000;
@@ -80,11 +84,11 @@ final class Journal {
         create();
     }
 
-    /** Starts a commit of so many entries and bytes of records, unless it has no room for them now. */
-    boolean begin(int entries, int recordBytes) {
-        int bytes = JournalFiles.HEADER_BYTES + entries * JournalFiles.ENTRY_BYTES + recordBytes;
-        // Format 1 would not replay it.
-        if (!created || stopped || bytes > maxFileBytes || !cluster.view().upgraded()) {
+    /** Starts a commit of so many bytes of entries and of their records, unless it has no room for them now. */
+    boolean begin(int entryBytes, int recordBytes) {
+        int bytes = JournalFiles.HEADER_BYTES + entryBytes + recordBytes;
+        // Earlier releases would not replay it.
+        if (!created || stopped || bytes > maxFileBytes || !cluster.view().hasFormat(3)) {
             return false;
         }
         mustTurn |= length + bytes > maxFileBytes;
@@ -102,10 +106,14 @@ final class Journal {
         return true;
     }
 
-    /** Borrows records that have been written to a copy's file, whose header is durable. */
-    void add(Copy copy, int offset, List<ByteBuf> records, int recordBytes) {
-        copies.add(copy);
-        format.addEntry(headers, key, length, copy.segment, offset, recordBytes);
+    /**
+     * Borrows records for a copy whose header is durable. They are written to its file after the commit, and before {@link #end}.
+     *
+     * @param follows whether the copy's last append came here too
+     */
+    void add(Copy copy, ByteBuf lastBlock, boolean follows, int offset, List<ByteBuf> records, int recordBytes) {
+        boolean hasBlock = !copies.add(copy) && follows;
+        format.addEntry(headers, key, length, copy, hasBlock ? Unpooled.EMPTY_BUFFER : lastBlock, offset, recordBytes);
         addHeaders();
         pieces.addAll(records);
         length += recordBytes;
@@ -113,6 +121,8 @@ final class Journal {
 
     /** Makes what was added durable. It blocks. */
     void commit() throws IOException {
+        pieces.add(Unpooled.wrappedBuffer(ZEROS, 0, Disk.restOfBlock(length)));
+        length += Disk.restOfBlock(length);
         if (length > fileBytes[half]) {
             localCopies.claim(length - fileBytes[half], Use.BATCHES);
             fileBytes[half] = length;

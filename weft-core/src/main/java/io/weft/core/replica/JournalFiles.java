@@ -6,35 +6,56 @@ import io.weft.core.host.Disk;
 import io.weft.protocol.record.Records;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How a {@link Journal} lies in its files, and how a start replays them.
+ * How a {@link Journal} lies in its files, as do the {@link TailFiles}.
  *
  * <p>A file is a header and then entries. The header is a record, as in {@link Records}, of the version (4 bytes) and a random
  * key (8). An entry is a record of a segment (8), an offset (4) and a length (4), and then so many bytes of the segment's own
  * records. Its checksum is mixed with the key, so nothing that is left from the file's last use passes for an entry.
  *
- * <p>A segment's bytes never change, so entries can be replayed in any order and any number of times.
+ * <p>From version 2, each commit begins a block, and an entry's record may go on with a {@link LastBlock}: the number of the
+ * copy's file (8), and its bytes from the start of a block up to the offset.
  */
-public final class JournalFiles {
+final class JournalFiles {
     static final int HEADER_BYTES = Records.HEADER_BYTES + 12;
-    static final int ENTRY_BYTES = Records.HEADER_BYTES + 16;
 
     private static final Logger LOG = LoggerFactory.getLogger(JournalFiles.class);
-    private static final int VERSION = 1;
+    private static final int ENTRY_BYTES = Records.HEADER_BYTES + 16;
+    private static final int VERSION = 2;
     private static final long HEADER_KEY = 0;
     private static final Pattern NAME = Pattern.compile("journal\\.\\d\\.[01]");
 
     private final Records records = new Records();
 
+    /**
+     * Checked bytes of a copy's file.
+     *
+     * @param fileName the name that the file had, if the entry says
+     */
+    record Piece(long segment, @Nullable String fileName, long fileOffset, ByteBuf bytes) {}
+
     static String name(int lane, int half) {
         return "journal." + lane + "." + half;
+    }
+
+    static boolean isName(String name) {
+        return NAME.matcher(name).matches();
+    }
+
+    /** The most that an entry takes besides the segment's records. */
+    static int entryBytes(int lastBlockBytes) {
+        return ENTRY_BYTES + Long.BYTES + lastBlockBytes;
+    }
+
+    /** Makes a file hold nothing, once it is synced. */
+    static void empty(Disk.File file) throws IOException {
+        file.write(0, Unpooled.wrappedBuffer(new byte[HEADER_BYTES]));
     }
 
     void addHeader(ByteBuf out, long key) {
@@ -44,39 +65,60 @@ public final class JournalFiles {
     }
 
     /** Adds what goes before a segment's records, for a position in the file. */
-    void addEntry(ByteBuf out, long key, int position, long segment, int offset, int length) {
+    void addEntry(ByteBuf out, long key, int position, Copy copy, ByteBuf lastBlock, int offset, int length) {
         int at = out.writerIndex();
-        out.writeZero(Records.HEADER_BYTES).writeLong(segment).writeInt(offset).writeInt(length);
+        out.writeZero(Records.HEADER_BYTES).writeLong(copy.segment).writeInt(offset).writeInt(length);
+        if (lastBlock.isReadable()) {
+            out.writeLong(copy.fileNumber).writeBytes(lastBlock.slice());
+        }
         finishRecord(out, at, key, position);
     }
 
-    /**
-     * Makes all that a node's journals hold durable in the segments' own files, and then empties them. It blocks. If a file
-     * fails, it does what it can for the others, keeps the journal that has the rest, and throws.
-     */
-    public void replay(LocalCopies localCopies) throws IOException {
-        Disk folder = localCopies.folder();
-        List<IOException> failures = new ArrayList<>();
-        for (String name :
-                folder.list().stream().filter(NAME.asMatchPredicate()).toList()) {
-            try (Disk.File file = folder.open(name)) {
-                ByteBuf bytes = read(file, name);
-                if (records.isIntact(bytes, 0, HEADER_BYTES, HEADER_KEY, 0)) {
-                    replay(bytes, localCopies);
-                    file.write(0, Unpooled.wrappedBuffer(new byte[HEADER_BYTES]));
-                    file.sync();
-                }
-            } catch (IOException e) {
-                failures.add(e);
+    /** What a file holds up to its first damage, in order. It blocks. */
+    List<Piece> read(Disk.File file, String name) throws IOException {
+        ByteBuf bytes = readBytes(file, name);
+        List<Piece> pieces = new ArrayList<>();
+        if (!records.isIntact(bytes, 0, HEADER_BYTES, HEADER_KEY, 0)) {
+            return pieces;
+        }
+        if (bytes.getInt(Records.HEADER_BYTES) > VERSION) {
+            throw new IllegalStateException("the journal is from a later version of Weft: run that version");
+        }
+        long key = bytes.getLong(Records.HEADER_BYTES + Integer.BYTES);
+        bytes.readerIndex(HEADER_BYTES);
+        // A tail file has no random key, so what follows its one entry could be made to pass for another.
+        for (boolean more = true; more && findEntry(bytes, key); more = !TailFiles.isName(name)) {
+            ByteBuf entry = bytes.readSlice(Records.claimedLength(bytes, bytes.readerIndex()));
+            long segment = entry.skipBytes(Records.HEADER_BYTES).readLong();
+            int offset = entry.readInt();
+            ByteBuf added = bytes.readSlice(Math.min(entry.readInt(), bytes.readableBytes()));
+            long fileOffset = (long) SegmentFiles.HEADER_BYTES + offset;
+            if (entry.isReadable()) {
+                String fileName = SegmentFiles.openName(entry.readLong());
+                pieces.add(new Piece(segment, fileName, fileOffset - entry.readableBytes(), entry.slice()));
             }
+            pieces.add(
+                    new Piece(segment, null, fileOffset, added.slice(0, records.intactPrefix(added, segment, offset))));
         }
-        if (!failures.isEmpty()) {
-            throw failures.get(0);
-        }
+        return pieces;
+    }
+
+    /** Whether an entry follows, at once or at the next block, to which it then skips. */
+    private boolean findEntry(ByteBuf bytes, long key) {
+        return isAtEntry(bytes, key)
+                || isAtEntry(
+                        bytes.skipBytes(Math.min(Disk.restOfBlock(bytes.readerIndex()), bytes.readableBytes())), key);
+    }
+
+    private boolean isAtEntry(ByteBuf bytes, long key) {
+        int at = bytes.readerIndex();
+        return bytes.readableBytes() >= ENTRY_BYTES
+                && Records.claimedLength(bytes, at) >= ENTRY_BYTES
+                && records.isIntact(bytes, at, Records.claimedLength(bytes, at), key, at);
     }
 
     /** A block that cannot be read is damage like any other, and is given as zeros. */
-    private static ByteBuf read(Disk.File file, String name) throws IOException {
+    private static ByteBuf readBytes(Disk.File file, String name) throws IOException {
         int size = (int) file.size();
         ByteBuf bytes = Unpooled.buffer(size);
         for (int at = 0; at < size; at += Disk.Appender.BLOCK_BYTES) {
@@ -89,47 +131,6 @@ public final class JournalFiles {
             bytes.writeZero(at + length - bytes.writerIndex());
         }
         return bytes;
-    }
-
-    private void replay(ByteBuf bytes, LocalCopies localCopies) throws IOException {
-        if (bytes.getInt(Records.HEADER_BYTES) != VERSION) {
-            throw new IllegalStateException("the journal is from a later version of Weft: run that version");
-        }
-        long key = bytes.getLong(Records.HEADER_BYTES + Integer.BYTES);
-        Set<Copy> written = new LinkedHashSet<>();
-        IOException failure = null;
-        try {
-            for (int at = HEADER_BYTES; records.isIntact(bytes, at, ENTRY_BYTES, key, at); at = bytes.readerIndex()) {
-                long segment = bytes.readerIndex(at + Records.HEADER_BYTES).readLong();
-                int offset = bytes.readInt();
-                ByteBuf entry = bytes.readSlice(Math.min(bytes.readInt(), bytes.readableBytes()));
-                Copy copy = localCopies.pin(segment);
-                if (copy != null && !written.add(copy)) {
-                    localCopies.unpin(copy);
-                }
-                // A copy was synced before it was sealed.
-                if (copy != null && !copy.sealed) {
-                    try {
-                        localCopies.restore(
-                                copy, offset, entry.writerIndex(records.intactPrefix(entry, segment, offset)));
-                    } catch (IOException e) {
-                        failure = e;
-                    }
-                }
-            }
-            for (Copy copy : written) {
-                try {
-                    localCopies.sync(copy);
-                } catch (IOException e) {
-                    failure = e;
-                }
-            }
-        } finally {
-            written.forEach(localCopies::unpin);
-        }
-        if (failure != null) {
-            throw failure;
-        }
     }
 
     private void finishRecord(ByteBuf out, int at, long key, int position) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class LocalCopies {
 
     private final Disk disk;
     private final FreeFiles freeFiles;
+    private final TailFiles tails;
     private final DiskProbe probe;
     private final Long2ObjectLinkedOpenHashMap<Copy> copies = new Long2ObjectLinkedOpenHashMap<>();
     private final Set<Copy> opened = new LinkedHashSet<>();
@@ -54,6 +56,9 @@ public final class LocalCopies {
         this.freeFiles = new FreeFiles(disk, settings);
         this.probe = new DiskProbe(disk);
         List<String> names = disk.list();
+        this.tails = new TailFiles(disk, freeFiles, names);
+        Map<String, Long> owners = JournalReplay.owners(disk, names);
+        owners.keySet().forEach(name -> freeFiles.skipNumber(SegmentFiles.number(name)));
         for (String name : names.stream().filter(SegmentFiles::isSealedName).toList()) {
             Copy copy = new Copy(SegmentFiles.number(name), name, Integer.MAX_VALUE);
             copy.sealed = true;
@@ -73,6 +78,8 @@ public final class LocalCopies {
                         e.toString());
                 continue;
             }
+            // A power cut may have garbled the header with the rest of its block.
+            segment = segment == SegmentFiles.NO_SEGMENT ? owners.getOrDefault(name, segment) : segment;
             if (segment == SegmentFiles.NO_SEGMENT || copies.containsKey(segment)) {
                 freeFiles.delete(name);
             } else {
@@ -125,15 +132,19 @@ public final class LocalCopies {
 
     /** Writes the next bytes of a pinned copy's file to the page cache. It must stay pinned until {@link #sync}. */
     void append(Copy copy, long fileOffset, List<ByteBuf> pieces) throws IOException {
-        open(copy).append(fileOffset, pieces);
-        copy.dirty = true;
+        try {
+            open(copy).append(fileOffset, pieces);
+        } finally {
+            copy.dirty = true;
+        }
     }
 
-    /** The same for records from a journal, in a copy that an earlier process left open. */
-    void restore(Copy copy, int offset, ByteBuf records) throws IOException {
-        open(copy).write((long) SegmentFiles.HEADER_BYTES + offset, records);
-        copy.readableBytes = Math.max(copy.readableBytes, offset + records.readableBytes());
-        copy.fileBytes = Math.max(copy.fileBytes, (long) SegmentFiles.HEADER_BYTES + copy.readableBytes);
+    /** The same for bytes from a journal, in a copy that an earlier process wrote. */
+    void restore(Copy copy, long fileOffset, ByteBuf bytes) throws IOException {
+        long end = fileOffset + bytes.readableBytes();
+        open(copy).write(fileOffset, bytes);
+        copy.readableBytes = (int) Math.max(copy.readableBytes, end - SegmentFiles.HEADER_BYTES);
+        copy.fileBytes = Math.max(copy.fileBytes, end);
         copy.dirty = true;
     }
 
@@ -285,7 +296,7 @@ public final class LocalCopies {
             copy.readableBytes = length;
         }
         if (file.size() > keptBytes + keptBytes / 8) {
-            file.truncate(keptBytes);
+            tails.truncate(copy, file, keptBytes);
             copy.fileBytes = keptBytes;
         }
     }
@@ -329,6 +340,15 @@ public final class LocalCopies {
 
     Disk folder() {
         return disk;
+    }
+
+    TailFiles tails() {
+        return tails;
+    }
+
+    /** Deletes a file that is no copy, or leaves it for the next start. */
+    void deleteFile(String name) {
+        freeFiles.delete(name);
     }
 
     public void syncFolder() throws IOException {

@@ -57,6 +57,7 @@ final class RandomFaults {
     private final List<Integer> fragile;
     private final Map<Integer, SimDisk.Backup> backups = new HashMap<>();
     private final boolean drains;
+    private boolean garbles;
     private int staged;
 
     /** With {@code drains}, an operator drains nodes and takes that back, beside the faults. */
@@ -72,6 +73,12 @@ final class RandomFaults {
         fragile.forEach(id -> backups.put(id, cluster.machine(id).disk().backUp()));
     }
 
+    /** Has every disk garble torn blocks, and adds power cuts that find all nodes in the middle of a write. */
+    void garbleTornBlocks() {
+        garbles = true;
+        cluster.machines().forEach(machine -> machine.disk().garbleSomeTornBlocks());
+    }
+
     int staged() {
         return staged;
     }
@@ -81,6 +88,9 @@ final class RandomFaults {
         for (long endNs = world.nowNs() + duration.toNanos(); world.nowNs() < endNs; staged++) {
             if (drains) {
                 drainOrUndrain();
+            }
+            if (garbles && random.nextInt(3) == 0) {
+                cutPowerInWritesEverywhere();
             }
             stage(pick(kinds));
             world.run(Duration.ofMillis(random.nextInt(2 * meanGapMs)));
@@ -115,6 +125,20 @@ final class RandomFaults {
         } else {
             operator.admin().undrain(id);
         }
+    }
+
+    /** Nodes start again at once, and some lose power once more as they replay. */
+    private void cutPowerInWritesEverywhere() {
+        LOG.debug("{} ms: power cuts in writes everywhere", world.nowNs() / 1_000_000);
+        cluster.machines().forEach(machine -> machine.disk().cutPowerAfter(random.nextInt(8)));
+        world.run(upToMs(30));
+        cluster.machines().forEach(SimMachine::cutPower);
+        cluster.machines().forEach(machine -> machine.disk().cutPowerAfter(random.nextInt(-1, 30)));
+        cluster.ids().forEach(this::revive);
+        world.run(upToMs(30));
+        cluster.machines().forEach(machine -> machine.disk().cutPowerAfter(-1));
+        cluster.ids().forEach(this::revive);
+        world.run(upToMs(1500));
     }
 
     private void stage(Kind kind) {

@@ -11,9 +11,12 @@ import java.util.stream.LongStream;
 /**
  * One seed's run: a cluster of a random shape takes load and random faults. Then the faults heal, the cluster must make
  * progress and become whole, and the history must keep every promise. With a negative seed the cluster also has two
- * more spares, dead voters are soon replaced, and nodes are drained at random.
+ * more spares, dead voters are soon replaced, and nodes are drained at random. From {@link #FIRST_GARBLING_SEED} on, every
+ * disk garbles blocks that it was writing when it lost power.
  */
 public final class Simulation {
+    public static final long FIRST_GARBLING_SEED = 1_000_000;
+
     private static final Duration FAULTY_TIME = Duration.ofSeconds(6);
 
     /** What a run did. Two runs of one seed give equal results. */
@@ -62,6 +65,9 @@ public final class Simulation {
         SimLoad load = new SimLoad(cluster, 3 + random.nextInt(12), 50 << random.nextInt(3), deliveryTimeout);
         cluster.world().run(Duration.ofMillis(random.nextInt(1000)));
         RandomFaults faults = new RandomFaults(cluster, load, votersChange);
+        if (seed >= FIRST_GARBLING_SEED) {
+            faults.garbleTornBlocks();
+        }
         faults.run(FAULTY_TIME);
         faults.heal();
         Verdict verdict = load.finish();

@@ -201,13 +201,14 @@ public final class SimDisk {
 
     void beforeChange() {
         if (changesUntilPowerCut >= 0 && changesUntilPowerCut-- == 0) {
-            cutPower.run();
-            throw new SimHost.Stopped();
+            cut();
         }
     }
 
     void afterRewrite() {
-        changesUntilPowerCut = cutsRewrite ? 0 : changesUntilPowerCut;
+        if (cutsRewrite) {
+            cut();
+        }
     }
 
     void beforeWrite(int bytes, long growthBytes) throws IOException {
@@ -228,6 +229,11 @@ public final class SimDisk {
             failed = true;
             throw new IOException("Input/output error");
         }
+    }
+
+    private void cut() {
+        cutPower.run();
+        throw new SimHost.Stopped();
     }
 
     private SimFolder simFolder(String path) {

@@ -21,6 +21,15 @@ class SimulationTest {
     }
 
     @Test
+    void soDoesOneInWhichAllDisksGarbleTornBlocks() {
+        assertThat(LongStream.range(0, 20)
+                        .parallel()
+                        .mapToObj(seed -> Simulation.run(Simulation.FIRST_GARBLING_SEED + seed)))
+                .allSatisfy(
+                        result -> assertThat(result.verdict().acknowledged()).isPositive());
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         for (long seed : new long[] {1, 2}) {
             assertThat(Simulation.run(seed)).isEqualTo(Simulation.run(seed));

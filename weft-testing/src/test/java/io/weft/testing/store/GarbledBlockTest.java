@@ -8,14 +8,20 @@ import io.weft.client.Message;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** The power fails on both brokers while each appends to the block that holds an acknowledged message. */
+/** The power fails on all copies while each appends to a block that holds acknowledged bytes. */
 class GarbledBlockTest {
     private static final byte[] VALUE = "acknowledged".getBytes(UTF_8);
 
@@ -27,9 +33,70 @@ class GarbledBlockTest {
     }
 
     @Test
-    @ExpectedToFail("last-block-rewritten")
     void theMessageSurvivesIfBothDisksGarbleTheBlock() {
         assertThat(readAfterPowerCut(true)).first().extracting(Message::value).isEqualTo(VALUE);
+    }
+
+    /** The large message is synced in the segment's own file, between two commits to one file of the journal. */
+    @Test
+    void theJournalKeepsTheEndOfAnAppendThatPassedItBy() {
+        SimCluster lone = new SimCluster(1, 0).set("segment.bytes", "64MiB").start();
+        Publisher publisher = lone.await(lone.client("publisher").publisher().openAsync());
+        List<Integer> sizes = List.of(10, 10, 10, 300_000, 10);
+        sizes.forEach(bytes -> lone.await(publisher.publish("topic", new byte[0], new byte[bytes])));
+        lone.machine(1).disk().garbleTornBlocks();
+        lone.machine(1).cutPower();
+        lone.start(1);
+
+        assertThat(read(lone, sizes.size()))
+                .extracting(message -> message.value().length)
+                .isEqualTo(sizes);
+    }
+
+    static Stream<Arguments> seedsAndSegments() {
+        // The smallest segments have no journal, and the next have one that is often full.
+        return LongStream.range(0, Long.getLong("weft.seeds", 4))
+                .boxed()
+                .flatMap(seed -> Stream.of("16KiB", "128KiB", "8MiB").map(bytes -> Arguments.of(seed, bytes)));
+    }
+
+    /** With one copy of everything, no other replica can make up for a mistake. */
+    @ParameterizedTest
+    @MethodSource("seedsAndSegments")
+    void aLoneCopyOutlivesGarbledAppendsSealsAndReplays(long seed, String segmentBytes) {
+        StoreRig rig = new StoreRig(seed, 0, 1, "segment.bytes", segmentBytes);
+        SimMachine machine = rig.machine(1);
+        SimDisk disk = machine.disk();
+        RandomGenerator random = rig.world.random();
+        if (seed % 2 == 0) {
+            disk.garbleTornBlocks();
+        } else {
+            disk.garbleSomeTornBlocks();
+        }
+        for (int round = 0; round < 16; round++) {
+            rig.new Load(1);
+            rig.new Load(1);
+            // A short round ends within the block that has a file's header.
+            rig.run(random.nextBoolean() ? 5 + random.nextInt(20) : random.nextInt(1500));
+            if (random.nextBoolean()) {
+                disk.cutPowerInNextRewrite();
+            } else {
+                disk.cutPowerAfter(random.nextInt(30));
+            }
+            rig.run(100);
+            machine.cutPower();
+            for (int replay = 0; replay < 2; replay++) {
+                disk.cutPowerAfter(random.nextInt(20));
+                rig.start(1);
+                rig.run(20);
+                machine.cutPower();
+            }
+            rig.start(1);
+            rig.run(100);
+        }
+        rig.awaitWhole();
+        assertThat(rig.log).hasSizeGreaterThan(1000);
+        rig.verify();
     }
 
     private List<Message> readAfterPowerCut(boolean garbles) {
@@ -58,13 +125,16 @@ class GarbledBlockTest {
         brokers.get(0).disk().failNextSyncs(0);
         cluster.machines().forEach(SimMachine::cutPower);
         cluster.ids().forEach(cluster::start);
-        cluster.world().run(ofSeconds(5));
+        return read(cluster, 1);
+    }
 
+    private static List<Message> read(SimCluster cluster, int count) {
+        cluster.world().run(ofSeconds(5));
         Reader reader = cluster.await(cluster.client("reader").reader().from(0).openAsync());
         List<Message> read = new ArrayList<>();
-        cluster.world().runUntil("a message is read", ofSeconds(20), () -> {
+        cluster.world().runUntil("the messages are read", ofSeconds(20), () -> {
             read.addAll(reader.poll(Duration.ZERO));
-            return !read.isEmpty();
+            return read.size() >= count;
         });
         return read;
     }
