@@ -40,8 +40,25 @@ final class LogFile {
 
     private static final byte[] ZEROS = new byte[64 << 10];
 
-    /** What a folder held. A damaged log gives the part before the damage, if that is an image at all. */
-    record Found(@Nullable Image image, boolean damaged) {}
+    /**
+     * What a folder held. A damaged log gives the part before the damage, if that is an image at all.
+     *
+     * @param hasBadBlock whether a part of the file cannot be read, which need not be one with records
+     */
+    record Found(@Nullable Image image, boolean damaged, boolean hasBadBlock) {
+        Found(@Nullable Image image, boolean damaged) {
+            this(image, damaged, false);
+        }
+    }
+
+    /** The spare has failed, and is gone. The call can be made again, and then makes a new one. */
+    static final class BadSpareException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        BadSpareException(IOException cause) {
+            super(cause.getMessage(), cause);
+        }
+    }
 
     /** The file could not grow. What it held is unharmed, and the call can be made again. */
     static final class NoRoomException extends IOException {
@@ -86,21 +103,37 @@ final class LogFile {
             size = file.size();
             end = writeHeader();
             writePages(image.changes());
+            imageEnd = end;
+            size = roomBytes == 0 ? file.size() : grow(file, stepAfter(end + roomBytes));
+            file.sync();
         } catch (NoRoomException e) {
             file.close();
             throw e;
+        } catch (IOException e) {
+            file.close();
+            deleteSpare(folder);
+            throw new BadSpareException(e);
         }
-        imageEnd = end;
-        size = roomBytes == 0 ? file.size() : grow(file, stepAfter(end + roomBytes));
-        file.sync();
+    }
+
+    /** For one that may have a bad block. No image may be on its way. */
+    static void deleteSpare(Disk folder) throws IOException {
+        folder.delete(SPARE);
     }
 
     /** Adds the changes made since the image was taken, and makes this the folder's log. */
     void publish(List<Change> changes) throws IOException {
         end = imageEnd;
-        writePages(changes);
-        writeHeader();
-        file.sync();
+        try {
+            writePages(changes);
+            writeHeader();
+            file.sync();
+        } catch (NoRoomException e) {
+            throw e;
+        } catch (IOException e) {
+            deleteSpare(folder);
+            throw e;
+        }
         List<String> older = logs(folder);
         long number = older.isEmpty() ? 0 : Long.parseLong(last(older).substring(PREFIX.length()));
         folder.rename(
@@ -228,8 +261,9 @@ final class LogFile {
         try (Disk.File file = folder.open(last(logs))) {
             int size = Math.toIntExact(file.size());
             ByteBuf bytes = Unpooled.buffer(size);
-            file.read(0, bytes, size);
-            return parse(bytes, cluster);
+            boolean readable = StoredRecords.readAroundBadBlocks(file, last(logs), bytes, size);
+            Found found = parse(bytes, cluster);
+            return new Found(found.image, found.damaged, !readable);
         }
     }
 

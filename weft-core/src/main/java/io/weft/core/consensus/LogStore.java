@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
  * Keeps the {@link LogFile} up to date. Changes become durable in order, all that gathered during one sync going into
  * the next. They are written on a thread of their own, or on the root's loop if that {@link #mayWait} and the disk has been
  * quick. An image is written on a second thread while appends go on in the old
- * file. What waits here is bounded by the log in memory. A write that finds no room waits for it, and any other disk
- * error stops the node. The second thread also keeps the spare long enough, and reads a log back once it is old.
+ * file. What waits here is bounded by the log in memory. A write that finds no room waits for it, and any other error
+ * in the log stops the node. A file that may have a bad block is not used again. The second thread also keeps the spare long enough, and reads a log back once it is old.
  */
 final class LogStore {
     static final String FOLDER = "raft";
@@ -64,6 +64,9 @@ final class LogStore {
     /** A log that is damaged, or had no room for an append. */
     private @Nullable LogFile unfit;
 
+    /** Whether the folder's log must not become the next spare. */
+    private boolean mayHaveBadBlock;
+
     private long spareBytes;
     private boolean growingSpare;
     private boolean mayWait;
@@ -90,7 +93,10 @@ final class LogStore {
     }
 
     void read(Consumer<LogFile.Found> onFound) {
-        run(imager, () -> LogFile.read(folder(), cluster), onFound);
+        run(imager, () -> LogFile.read(folder(), cluster), found -> {
+            mayHaveBadBlock |= found.hasBadBlock();
+            onFound.accept(found);
+        });
     }
 
     void readRoster(Consumer<@Nullable Roster> onFound) {
@@ -157,7 +163,7 @@ final class LogStore {
         long salt = loop.random().nextLong() ^ loop.wallMs();
         run(
                 imager,
-                () -> new LogFile(folder(), growth, cluster, salt, image, fileBytes + LogFile.HEADROOM_BYTES),
+                () -> prepare(salt, image),
                 file -> {
                     prepared = file;
                     waiting.add(() -> {
@@ -172,6 +178,16 @@ final class LogStore {
                     });
                     flush();
                 });
+    }
+
+    private LogFile prepare(long salt, Image image) throws IOException {
+        long roomBytes = fileBytes + LogFile.HEADROOM_BYTES;
+        try {
+            return new LogFile(folder(), growth, cluster, salt, image, roomBytes);
+        } catch (LogFile.BadSpareException e) {
+            LOG.warn("The spare file of the root's log has failed, and is made anew: {}", e.getMessage());
+            return new LogFile(folder(), growth, cluster, salt, image, roomBytes);
+        }
     }
 
     /** Whether the voters can do without this loop for as long as a sync may hang. */
@@ -198,7 +214,9 @@ final class LogStore {
         LogFile old = current;
         LogFile file = Objects.requireNonNull(prepared == null ? old : prepared);
         List<Change> changes = prepared == null ? unwritten : Objects.requireNonNull(sinceImage);
+        boolean deletesOld = prepared != null && mayHaveBadBlock;
         if (prepared != null) {
+            mayHaveBadBlock = false;
             current = prepared;
             prepared = null;
             sinceImage = null;
@@ -207,7 +225,7 @@ final class LogStore {
         writing = tasks;
         waiting = new ArrayList<>();
         unwritten = new ArrayList<>();
-        run(thread, () -> write(old, file, changes), tookNs -> {
+        run(thread, () -> write(old, file, changes, deletesOld), tookNs -> {
             if (tookNs == NO_ROOM) {
                 putBack(changes, tasks);
             } else {
@@ -256,6 +274,7 @@ final class LogStore {
                     LOG.warn("The root's log is damaged on the disk, and will be written again from memory");
                     host.metrics().counter("weft.root.damaged.logs").increment();
                     unfit = log;
+                    mayHaveBadBlock |= log == current;
                 }
             });
         }
@@ -271,7 +290,7 @@ final class LogStore {
         }
     }
 
-    private long write(@Nullable LogFile old, LogFile file, List<Change> changes) throws IOException {
+    private long write(@Nullable LogFile old, LogFile file, List<Change> changes, boolean deletesOld) throws IOException {
         long startNs = appender.nowNs();
         if (file == old) {
             try {
@@ -284,6 +303,9 @@ final class LogStore {
             file.publish(changes);
             if (old != null) {
                 old.close();
+            }
+            if (deletesOld) {
+                LogFile.deleteSpare(folder());
             }
         }
         return appender.nowNs() - startNs;

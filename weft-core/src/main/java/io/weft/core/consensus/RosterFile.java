@@ -3,6 +3,7 @@ package io.weft.core.consensus;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
+import io.weft.core.host.StoredRecords;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Wire;
 import java.io.IOException;
@@ -26,8 +27,8 @@ final class RosterFile {
         try (Disk.File file = folder.open(NAME)) {
             int size = (int) Math.min(file.size(), Change.PAGE_BYTES);
             ByteBuf bytes = Unpooled.buffer(size);
-            int length = file.read(0, bytes, size);
-            return length > Records.HEADER_BYTES && new Records().isIntact(bytes, 0, length, KEY, 0)
+            StoredRecords.readAroundBadBlocks(file, NAME, bytes, size);
+            return size > Records.HEADER_BYTES && new Records().isIntact(bytes, 0, size, KEY, 0)
                     ? Wire.read(bytes.skipBytes(Records.HEADER_BYTES), Roster.class)
                     : null;
         }

@@ -38,12 +38,23 @@ public final class DiskProbe {
         } catch (IOException e) {
             if (!mayTakeSpace || folder.freeBytes() >= LEAST_FREE_BYTES) {
                 doubted = true;
+                forgetFile();
                 throw e;
             }
         }
         doubted = false;
         keepMark();
         return new Done();
+    }
+
+    /** The fault may be a bad block under that one file, so the next run takes a new one. */
+    private void forgetFile() {
+        try {
+            folder.delete(FILE);
+            exists = false;
+        } catch (IOException e) {
+            LOG.debug("Cannot delete the file {}: {}", FILE, e.toString());
+        }
     }
 
     /** Names an empty file without which the next start would refuse the folder. */

@@ -3,14 +3,13 @@ package io.weft.core.replica;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
+import io.weft.core.host.StoredRecords;
 import io.weft.protocol.record.Records;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * How a {@link Journal} lies in its files, as do the {@link TailFiles}.
@@ -25,7 +24,6 @@ import org.slf4j.LoggerFactory;
 final class JournalFiles {
     static final int HEADER_BYTES = Records.HEADER_BYTES + 12;
 
-    private static final Logger LOG = LoggerFactory.getLogger(JournalFiles.class);
     private static final int ENTRY_BYTES = Records.HEADER_BYTES + 16;
     private static final int VERSION = 2;
     private static final long HEADER_KEY = 0;
@@ -76,7 +74,9 @@ final class JournalFiles {
 
     /** What a file holds up to its first damage, in order. It blocks. */
     List<Piece> read(Disk.File file, String name) throws IOException {
-        ByteBuf bytes = readBytes(file, name);
+        int size = (int) file.size();
+        ByteBuf bytes = Unpooled.buffer(size);
+        StoredRecords.readAroundBadBlocks(file, name, bytes, size);
         List<Piece> pieces = new ArrayList<>();
         if (!records.isIntact(bytes, 0, HEADER_BYTES, HEADER_KEY, 0)) {
             return pieces;
@@ -115,22 +115,6 @@ final class JournalFiles {
         return bytes.readableBytes() >= ENTRY_BYTES
                 && Records.claimedLength(bytes, at) >= ENTRY_BYTES
                 && records.isIntact(bytes, at, Records.claimedLength(bytes, at), key, at);
-    }
-
-    /** A block that cannot be read is damage like any other, and is given as zeros. */
-    private static ByteBuf readBytes(Disk.File file, String name) throws IOException {
-        int size = (int) file.size();
-        ByteBuf bytes = Unpooled.buffer(size);
-        for (int at = 0; at < size; at += Disk.Appender.BLOCK_BYTES) {
-            int length = Math.min(Disk.Appender.BLOCK_BYTES, size - at);
-            try {
-                file.read(at, bytes, length);
-            } catch (IOException e) {
-                LOG.warn("Cannot read {} at offset {}: {}", name, at, e.toString());
-            }
-            bytes.writeZero(at + length - bytes.writerIndex());
-        }
-        return bytes;
     }
 
     private void finishRecord(ByteBuf out, int at, long key, int position) {

@@ -26,6 +26,7 @@ public final class SimDisk {
     private boolean greedy;
     private double garbledShare;
     private boolean forgets;
+    private boolean failsBadWrites;
     private BiPredicate<Operation, String> fails = (operation, path) -> false;
 
     /** What can fail for a file. */
@@ -104,6 +105,11 @@ public final class SimDisk {
         Objects.requireNonNull(files().get(path), path).spoil(offset);
     }
 
+    /** From now on such a block cannot be written either. */
+    public void failWritesToBadBlocks() {
+        failsBadWrites = true;
+    }
+
     /** The paths of all files, sorted. */
     public List<String> paths() {
         return List.copyOf(files().keySet());
@@ -173,6 +179,10 @@ public final class SimDisk {
 
     boolean forgetsFailedWrites() {
         return forgets;
+    }
+
+    boolean failsWritesToBadBlocks() {
+        return failsBadWrites;
     }
 
     boolean hasFailed() {

@@ -61,6 +61,12 @@ final class SimFile {
         spoiled.set((int) (offset / PAGE_BYTES));
     }
 
+    /** Whether any block of a range cannot be read. */
+    boolean isSpoiled(long offset, int length) {
+        int next = spoiled.nextSetBit((int) (offset / PAGE_BYTES));
+        return next >= 0 && (long) next * PAGE_BYTES < offset + length;
+    }
+
     void truncate(long newSize) {
         for (long at = newSize; at < size; at = (at / PAGE_BYTES + 1) * PAGE_BYTES) {
             Arrays.fill(writablePage((int) (at / PAGE_BYTES)), (int) (at % PAGE_BYTES), PAGE_BYTES, (byte) 0);

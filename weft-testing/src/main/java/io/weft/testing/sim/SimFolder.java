@@ -151,6 +151,9 @@ final class SimFolder implements Disk {
         @Override
         public void write(long offset, ByteBuf bytes) throws IOException {
             before(Operation.WRITE, name);
+            if (disk.failsWritesToBadBlocks() && file.isSpoiled(offset, bytes.readableBytes())) {
+                throw new IOException("Input/output error");
+            }
             disk.beforeWrite(bytes.readableBytes(), offset + bytes.readableBytes() - file.size());
             file().write(offset, bytes);
         }
