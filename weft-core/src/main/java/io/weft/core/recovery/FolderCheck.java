@@ -154,7 +154,7 @@ public final class FolderCheck {
                 return;
             }
         }
-        localCopies.probe().setMark(FolderMark.name(origin));
+        localCopies.probe().setMark(FolderMark.name(origin), FolderMark::isName);
         seen.follow(cluster, new DiskLoops(host, cluster.loop(), "store-seen", 1));
         onPassed.run();
     }

@@ -40,6 +40,10 @@ final class FolderMark {
         folder.syncFolder();
     }
 
+    static boolean isName(String name) {
+        return NAME.matcher(name).matches();
+    }
+
     static String name(Origin origin) {
         return "origin.%016x.%016x.%08x".formatted(origin.backup(), origin.log(), origin.number());
     }

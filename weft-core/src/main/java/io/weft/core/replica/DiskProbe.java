@@ -5,6 +5,8 @@ import io.weft.core.host.Disk;
 import io.weft.protocol.wire.Done;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,12 +20,15 @@ public final class DiskProbe {
     private static final long LEAST_FREE_BYTES = 1 << 20;
 
     private final Disk folder;
+    private final LongPredicate hasCopy;
     private volatile boolean exists;
     private volatile boolean doubted;
     private volatile @Nullable String fault;
     private volatile @Nullable String mark;
+    private volatile Predicate<String> isMark = name -> false;
 
-    DiskProbe(Disk folder) {
+    DiskProbe(Disk folder, LongPredicate hasCopy) {
+        this.hasCopy = hasCopy;
         this.folder = folder;
     }
 
@@ -57,8 +62,9 @@ public final class DiskProbe {
         }
     }
 
-    /** Names an empty file without which the next start would refuse the folder. */
-    public void setMark(String name) {
+    /** Names an empty file without which the next start would refuse the folder, and says which names such files have. */
+    public void setMark(String name, Predicate<String> isMark) {
+        this.isMark = isMark;
         mark = name;
     }
 
@@ -66,13 +72,18 @@ public final class DiskProbe {
     void keepMark() {
         String name = mark;
         try {
-            if (name != null && !exists(name)) {
+            if (name != null && !exists(name) && folder.list().stream().noneMatch(this::isForeign)) {
                 folder.open(name).close();
                 folder.syncFolder();
             }
         } catch (IOException e) {
             LOG.debug("Cannot make the file {} again: {}", name, e.toString());
         }
+    }
+
+    /** Whether a file shows that another folder has been put in this one's place, which the next start must refuse. */
+    private boolean isForeign(String name) {
+        return isMark.test(name) || (SegmentFiles.isSealedName(name) && !hasCopy.test(SegmentFiles.number(name)));
     }
 
     private boolean exists(String name) throws IOException {

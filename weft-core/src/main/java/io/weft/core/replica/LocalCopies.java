@@ -54,7 +54,7 @@ public final class LocalCopies {
     public LocalCopies(Disk disk, Settings settings) throws IOException {
         this.disk = disk;
         this.freeFiles = new FreeFiles(disk, settings);
-        this.probe = new DiskProbe(disk);
+        this.probe = new DiskProbe(disk, this::has);
         List<String> names = disk.list();
         this.tails = new TailFiles(disk, freeFiles, names);
         Map<String, Long> owners = JournalReplay.owners(disk, names);
