@@ -161,23 +161,20 @@ final class LogStore {
         rewriting = true;
         sinceImage = new ArrayList<>();
         long salt = loop.random().nextLong() ^ loop.wallMs();
-        run(
-                imager,
-                () -> prepare(salt, image),
-                file -> {
-                    prepared = file;
-                    waiting.add(() -> {
-                        rewriting = false;
-                        spareBytes = 0;
-                        onDone.run();
-                        Runnable next = nextRewrite;
-                        nextRewrite = null;
-                        if (next != null) {
-                            next.run();
-                        }
-                    });
-                    flush();
-                });
+        run(imager, () -> prepare(salt, image), file -> {
+            prepared = file;
+            waiting.add(() -> {
+                rewriting = false;
+                spareBytes = 0;
+                onDone.run();
+                Runnable next = nextRewrite;
+                nextRewrite = null;
+                if (next != null) {
+                    next.run();
+                }
+            });
+            flush();
+        });
     }
 
     private LogFile prepare(long salt, Image image) throws IOException {
@@ -290,7 +287,8 @@ final class LogStore {
         }
     }
 
-    private long write(@Nullable LogFile old, LogFile file, List<Change> changes, boolean deletesOld) throws IOException {
+    private long write(@Nullable LogFile old, LogFile file, List<Change> changes, boolean deletesOld)
+            throws IOException {
         long startNs = appender.nowNs();
         if (file == old) {
             try {

@@ -65,7 +65,10 @@ final class JournalFiles {
     /** Adds what goes before a segment's records, for a position in the file. */
     void addEntry(ByteBuf out, long key, int position, Copy copy, ByteBuf lastBlock, int offset, int length) {
         int at = out.writerIndex();
-        out.writeZero(Records.HEADER_BYTES).writeLong(copy.segment).writeInt(offset).writeInt(length);
+        out.writeZero(Records.HEADER_BYTES)
+                .writeLong(copy.segment)
+                .writeInt(offset)
+                .writeInt(length);
         if (lastBlock.isReadable()) {
             out.writeLong(copy.fileNumber).writeBytes(lastBlock.slice());
         }

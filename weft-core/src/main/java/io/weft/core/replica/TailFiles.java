@@ -63,7 +63,8 @@ final class TailFiles {
             tail = new Tail(name, folder.open(name), new JournalFiles());
         }
         try {
-            ByteBuf bytes = Unpooled.buffer(JournalFiles.HEADER_BYTES + JournalFiles.entryBytes(lastBlock.readableBytes()));
+            ByteBuf bytes =
+                    Unpooled.buffer(JournalFiles.HEADER_BYTES + JournalFiles.entryBytes(lastBlock.readableBytes()));
             tail.format.addHeader(bytes, 0);
             tail.format.addEntry(bytes, 0, bytes.writerIndex(), copy, lastBlock, length, 0);
             tail.file.append(0, List.of(bytes));

@@ -76,7 +76,7 @@ final class RandomFaults {
     /** Has every disk garble torn blocks, and adds power cuts that find all nodes in the middle of a write. */
     void garbleTornBlocks() {
         garbles = true;
-        cluster.machines().forEach(machine -> machine.disk().garbleSomeTornBlocks());
+        disks().forEach(random.nextBoolean() ? SimDisk::garbleTornBlocks : SimDisk::garbleSomeTornBlocks);
     }
 
     int staged() {
@@ -130,13 +130,17 @@ final class RandomFaults {
     /** Nodes start again at once, and some lose power once more as they replay. */
     private void cutPowerInWritesEverywhere() {
         LOG.debug("{} ms: power cuts in writes everywhere", world.nowNs() / 1_000_000);
-        cluster.machines().forEach(machine -> machine.disk().cutPowerAfter(random.nextInt(8)));
-        world.run(upToMs(30));
+        // All copies of a segment rewrite a block at once, which chance alone seldom hits.
+        disks().forEach(
+                        random.nextBoolean()
+                                ? SimDisk::cutPowerInNextRewrite
+                                : disk -> disk.cutPowerAfter(random.nextInt(8)));
+        world.run(upToMs(100));
         cluster.machines().forEach(SimMachine::cutPower);
-        cluster.machines().forEach(machine -> machine.disk().cutPowerAfter(random.nextInt(-1, 30)));
+        disks().forEach(disk -> disk.cutPowerAfter(random.nextInt(-1, 30)));
         cluster.ids().forEach(this::revive);
         world.run(upToMs(30));
-        cluster.machines().forEach(machine -> machine.disk().cutPowerAfter(-1));
+        disks().forEach(disk -> disk.cutPowerAfter(-1));
         cluster.ids().forEach(this::revive);
         world.run(upToMs(1500));
     }
@@ -214,6 +218,10 @@ final class RandomFaults {
             LOG.debug("{} ms: starting node {}", world.nowNs() / 1_000_000, id);
             cluster.start(id);
         }
+    }
+
+    private List<SimDisk> disks() {
+        return cluster.machines().stream().map(SimMachine::disk).toList();
     }
 
     private List<SimMachine> everyone() {

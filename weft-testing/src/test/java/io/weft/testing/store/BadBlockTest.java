@@ -43,7 +43,8 @@ class BadBlockTest {
 
     @Test
     void aLogThatTheScrubCannotReadDoesNotBecomeTheSpare() throws IOException {
-        SimCluster cluster = new SimCluster(1, 1).set("root.snapshot.entries", "65536").start();
+        SimCluster cluster =
+                new SimCluster(1, 1).set("root.snapshot.entries", "65536").start();
         SimDisk disk = cluster.machine(3).disk();
         spoil(disk, "root/raft/log-", 0);
         cluster.world().run(ofSeconds(22));

@@ -111,7 +111,8 @@ class HiddenDamageTest {
                 // Chance alone may never hit a segment's block.
                 first.forEach(machine -> machine.disk().cutPowerInNextRewrite());
                 cluster.world()
-                        .runUntil("the cuts", ofSeconds(10), () -> first.stream().noneMatch(SimMachine::isRunning));
+                        .runUntil(
+                                "the cuts", ofSeconds(10), () -> first.stream().noneMatch(SimMachine::isRunning));
             }
             cluster.machines().forEach(SimMachine::cutPower);
             cluster.ids().forEach(cluster::start);
