@@ -16,7 +16,8 @@ On a loaded machine, 43 ms of silence in mid-upload also set off copies. A broke
 **Test.** `ThinLinkTest`: `andDoesNotWaitLongForThat`, `thinWaysToAsManyBrokersAsMayFailHoldNoMessageForLong`, `andProbesItsOwnLinkOnlyOnceForMany` and `alsoIfNothingComesBackForAMoment`.
 The link in `aPublisherSendsOneOnlyOnce` passed every frame under 1 MB at once, as no thin link does. It now carries all frames at the same rate, and the test also bounds the bytes.
 
-On real processes, in one run each, the longest waits were 2.5 s with one thin path and 4.4 s with two, and nothing was lost. Behind its own link of 49 KB/s, a message of 1 MB arrived after 31 s, before and after.
+On real processes, in one run each, the longest waits were 0.8 s with one thin path and 0.6 s with two, and nothing was lost. With the probe alone, on a loaded machine, they were 2.5 s and 4.4 s,
+and behind its own link of 49 KB/s a message of 1 MB arrived after 31 s, as it did without the probe.
 
 **Cost.** On its own thin link a publisher sends about 6% more for one upload, and at most once in twice that upload's time, or once a minute. Its delivery timeout is then 32 s, not 30. A broker that stops in mid-upload is left up to a second later.
 The wait is at least 64 round trips, so it stays 15 s for a client that is over 100 ms or so away, and while the other brokers are of release 0.2.
