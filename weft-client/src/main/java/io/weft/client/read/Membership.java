@@ -215,6 +215,10 @@ public final class Membership {
         // An assignment that must wait may take slots away, so it renews no lease.
         if (assignment == null || inbox.assign(assignment)) {
             latest = assignment == null ? latest : assignment;
+            // With slots it reads for itself, perhaps from where the group has been set back to.
+            if (assignment != null && !assignment.slots().isEmpty()) {
+                groupHasFinished = false;
+            }
             boolean lapsed = !hasLease();
             leaseEndNs = sentNs + timeoutNs;
             if (lapsed) {
@@ -228,11 +232,13 @@ public final class Membership {
     }
 
     /** A standby reads nothing, and the others' commits bring it no new assignment. */
+    @SuppressWarnings("ReferenceEquality")
     private void askIfGroupHasFinished() {
         describing = true;
+        Assignment askedUnder = latest;
         Consumer<GroupState> onState = state -> {
             describing = false;
-            if (LongStream.of(state.positions()).min().orElse(-1) >= until) {
+            if (latest == askedUnder && LongStream.of(state.positions()).min().orElse(-1) >= until) {
                 groupHasFinished = true;
                 inbox.signal();
             }

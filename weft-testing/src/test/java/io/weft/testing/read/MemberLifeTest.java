@@ -253,6 +253,29 @@ class MemberLifeTest {
     }
 
     @Test
+    void aFormerStandbyIsNotFinishedByWhatItsGroupHadCommittedBeforeARewind() {
+        scene.publish(300);
+        App first = scene.app("first", builder -> builder.group("g"));
+        App second = scene.app("second", builder -> builder.group("g").untilEnd().sessionTimeout(ofSeconds(2)));
+        scene.awaitEnd(first);
+        scene.cluster.await(first.reader.commitAsync());
+        scene.runUntil("the standby has finished", second.reader::isFinished);
+
+        first.polling(false).reader.seek(0);
+        scene.cluster.await(first.reader.commitAsync());
+        scene.cluster.await(first.close());
+        scene.runUntil("the standby reads", () -> !second.positions().isEmpty());
+        scene.app("third", builder -> builder.group("g"));
+        scene.cluster.world().network().partition(List.of(second.machine), scene.cluster.machines());
+        scene.run(8_000);
+        scene.cluster.world().network().heal();
+        scene.run(5_000);
+
+        assertThat(second.reader.isActive()).isFalse();
+        assertThat(second.reader.isFinished()).as("the group has committed nothing").isFalse();
+    }
+
+    @Test
     void theEarliestAndLatestInstantsAreTheEndsOfTheLog() {
         scene.publish(300);
         Log log = scene.cluster.client("app").log();
