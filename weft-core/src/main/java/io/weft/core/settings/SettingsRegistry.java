@@ -28,11 +28,13 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,8 @@ import org.jspecify.annotations.Nullable;
  *       upgrade, it waits until all those have reported their files, and before format 3 for every member.
  *   <li>While the log is empty it follows from the set of files alone, and not from the order in which they came. The first
  *       message waits for the file of every node that is up and has a say.
- *   <li>It changes when the files of all those nodes state the same other value.
+ *   <li>It changes when the files of all those nodes state the same other value. From format 3 on, it falls only if one
+ *       of them has just changed to that, and not because a node has left or joined.
  *   <li>An admin can set it, and then no file counts any more.
  * </ul>
  *
@@ -147,7 +150,7 @@ public final class SettingsRegistry implements RootPart {
         if (root.view().upgraded()) {
             forgetFile(node);
             values.remove(StoreSettings.retentionBytesKey(node));
-            followFiles();
+            followFiles(Set.of());
         }
     }
 
@@ -156,6 +159,7 @@ public final class SettingsRegistry implements RootPart {
             throw new Refusal(Failure.Code.FENCED, "this incarnation of the node has ended");
         }
         if (!nodesByFile.getOrDefault(report.file, Collections.emptySortedSet()).contains(report.node)) {
+            Set<String> changed = changedKeys(report);
             forgetFile(report.node);
             nodesByFile.computeIfAbsent(report.file, file -> new TreeSet<>()).add(report.node);
             if (root.end() == 0 && !isNew()) {
@@ -163,9 +167,21 @@ public final class SettingsRegistry implements RootPart {
                         .filter(given -> given.stated || report.founder)
                         .forEach(given -> raise(given.value));
             }
-            followFiles();
+            followFiles(changed);
         }
         return new Done();
+    }
+
+    /** Those for which the node's earlier file gave something else. */
+    private Set<String> changedKeys(ReportFile report) {
+        return nodesByFile.entrySet().stream()
+                .filter(file -> file.getValue().contains(report.node))
+                .flatMap(file -> file.getKey().stream())
+                .filter(was -> report.file.stream()
+                        .anyMatch(now -> now.value.key.equals(was.value.key)
+                                && (now.value.number != was.value.number || now.stated != was.stated)))
+                .map(was -> was.value.key)
+                .collect(Collectors.toSet());
     }
 
     private void forgetFile(int node) {
@@ -179,7 +195,7 @@ public final class SettingsRegistry implements RootPart {
         }
     }
 
-    private void followFiles() {
+    private void followFiles(Set<String> changed) {
         boolean isEmpty = root.end() == 0;
         boolean everyMember =
                 nodesByFile.values().stream().mapToInt(SortedSet::size).sum()
@@ -193,7 +209,7 @@ public final class SettingsRegistry implements RootPart {
             boolean allStated = votes.stream().allMatch(Vote::stated);
             boolean allSame = votes.stream().allMatch(vote -> vote.value.number == largest.number);
             boolean adopts = values.containsKey(key) && !isNew()
-                    ? allStated && (isEmpty || (allReported && allSame))
+                    ? allStated && (isEmpty || (allReported && allSame && (changed.contains(key) || !falls(largest, votes))))
                     : isEmpty || allReported;
             if (adopts && !setByAdmin.contains(key)) {
                 put(largest);
@@ -203,6 +219,14 @@ public final class SettingsRegistry implements RootPart {
             }
         });
         publish();
+    }
+
+    private boolean falls(Value next, List<Vote> votes) {
+        Value common = values.getOrDefault(next.key, next);
+        return root.view().hasFormat(3)
+                && votes.stream()
+                        .flatMap(vote -> vote.nodes.stream())
+                        .anyMatch(node -> valueFor(node, common).number > next.number);
     }
 
     /** Whether every first voter's file has the line. Then a node that joins without it changes nothing. */

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.Admin;
 import io.weft.client.Publisher;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.SettingsInForce;
@@ -92,6 +93,33 @@ class EarlyDeletionTest {
         publish(cluster, 300);
 
         assertThat(startAfter(cluster, 3)).isZero();
+    }
+
+    /** Broker 4's file gave the limit. Neither its removal nor a later node with the others' file is a decision to lower it. */
+    @Test
+    void removingTheNodeWithTheLargestLimitDeletesNothing() {
+        SimCluster cluster = new SimCluster(6, 1).set("retention.time", "20s");
+        cluster.set(cluster.addNode("root,broker"), "retention.time", "1h");
+        cluster.start();
+        publish(cluster, 10);
+        assertThat(startAfter(cluster, 30)).isZero();
+
+        Admin admin = cluster.client("operator").admin();
+        cluster.await(admin.drain(4));
+        cluster.world().run(ofSeconds(10));
+        cluster.stop(4);
+        cluster.world().run(ofSeconds(5));
+        cluster.await(admin.remove(4));
+        assertThat(startAfter(cluster, 30)).isZero();
+        cluster.start(cluster.addNode("root,broker"));
+        assertThat(startAfter(cluster, 30)).isZero();
+
+        for (int node : List.of(1, 2, 3, 5)) {
+            cluster.stop(node);
+            cluster.set(node, "retention.time", "10s").start(node);
+            cluster.world().run(ofSeconds(5));
+        }
+        assertThat(startAfter(cluster, 15)).isEqualTo(10);
     }
 
     @Test
