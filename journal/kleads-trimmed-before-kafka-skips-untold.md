@@ -23,3 +23,12 @@ root's loop: with 9,000 topics of 4 partitions, a simulated trim took 80 to 250 
 
 **Considered.** "Out of range" on a doubt resets a consumer that has lost nothing, and it skips kept records. An error that resets nobody would stop such
 a consumer for good. Fixing the number at the first trim would forbid creating the topic later.
+
+Keeping the last position of each routing number would answer for every count, but a topic can have a new number in every message. Keeping only the last few hundred
+leaves the doubt for quiet partitions. Writing down a count with many divisors leaves it for the others, and has the leader read all of every topic with few keys, which
+[slows publishers](retention-outrun-by-partitioned-load.md).
+
+**Why no rule is right.** Take two logs that differ only in the routing number of their last trimmed message, in such a way that what the trim wrote down is the same.
+They exist as soon as that is smaller than the routing numbers themselves. For some count, one has lost a record of a partition at an offset and the other has not. After the trim
+nothing tells them apart, so any answer is wrong for one: it skips a trimmed record untold, or resets a consumer that lost nothing. The same holds wherever nothing was written down:
+before release 0.3, for messages whose copies are all lost, and beyond any bound on the memory for deleted topics, whose names have no bound.

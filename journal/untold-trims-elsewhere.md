@@ -14,7 +14,8 @@ limited user was given none of the whole log. Each left a doubt, and the listene
 it can read. A limited user's earliest offset in `__weft_log` is the highest of its topics', deleted ones included.
 
 Two doubts cannot be removed, since the messages are gone and nothing else recorded them: trims by earlier releases, and trims while all copies of a segment are
-lost. The latter go ahead, since they may end a stop, or make the room that a journal's replay needs. `docs/guarantees.md` states both.
+lost. The latter go ahead, since they may end a stop, or make the room that a journal's replay needs. Retention did so at once, even if what it took could be read a moment later.
+Now it goes on in exact steps, and gives up only after 30 s without one (`UntoldLossTest.retentionIsToldThoughOtherSegmentsAreLost`). An admin's trim is a decision, and does not wait. `docs/guarantees.md` states both.
 
 **Test.** `UntoldLossTest.aTrimOfAFullLogIsTold` and `aTrimOfAStoppedLogWaitsForItsBrokersAndIsTold`, and
 `KafkaSecurityTest.aLimitedReaderOfTheWholeLogIsToldOfItsOwnLossesOnly`. The second replaces a test that wanted the trim made while no broker ran, and exact all the same.

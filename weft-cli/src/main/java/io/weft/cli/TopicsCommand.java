@@ -4,6 +4,7 @@ import io.weft.cli.common.Output;
 import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.UsageException;
 import io.weft.client.KafkaGroups;
+import io.weft.client.TopicTotal;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
 import io.weft.protocol.batch.Topics;
@@ -44,7 +45,7 @@ final class TopicsCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Prints JSON.")
     private boolean json;
 
-    record Rate(String topic, long perSecond, long total) {}
+    record Rate(String topic, long perSecond, long total, boolean exact) {}
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -69,24 +70,25 @@ final class TopicsCommand implements Callable<Integer> {
     }
 
     private void printRates(Weft weft) throws IOException, InterruptedException {
-        weft.log().topicTotalsAsync().join(); // The first answer takes longer, which would skew the rates.
+        weft.log().topicCountsAsync().join(); // The first answer takes longer, which would skew the rates.
         long beganNs = System.nanoTime();
-        Map<String, Long> before = weft.log().topicTotalsAsync().join();
+        Map<String, TopicTotal> before = weft.log().topicCountsAsync().join();
         Thread.sleep(2000);
         double seconds = (System.nanoTime() - beganNs) / 1e9;
         List<Rate> all = new ArrayList<>();
-        weft.log()
-                .topicTotalsAsync()
-                .join()
-                .forEach((topic, total) -> all.add(new Rate(
-                        topic, Math.round(Math.max(0, total - before.getOrDefault(topic, 0L)) / seconds), total)));
+        weft.log().topicCountsAsync().join().forEach((topic, total) -> {
+            long added = total.messages()
+                    - before.getOrDefault(topic, new TopicTotal(0, true)).messages();
+            all.add(new Rate(topic, Math.round(Math.max(0, added) / seconds), total.messages(), total.exact()));
+        });
         if (json) {
             Output.json(all);
         } else {
             Output.table(
                     "TOPIC PER_SECOND TOTAL",
                     all.stream()
-                            .map(rate -> List.of(rate.topic, rate.perSecond, rate.total))
+                            .map(rate ->
+                                    List.of(rate.topic, rate.perSecond, (rate.exact ? "" : "at least ") + rate.total))
                             .toList());
         }
     }

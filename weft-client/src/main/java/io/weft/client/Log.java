@@ -7,12 +7,14 @@ import io.weft.protocol.index.IndexMessages.SeekTime;
 import io.weft.protocol.summary.Summary;
 import io.weft.protocol.summary.SummaryMessages;
 import io.weft.protocol.summary.SummaryMessages.AskSummaries;
+import io.weft.protocol.summary.SummaryMessages.AskTopicCounts;
 import io.weft.protocol.summary.SummaryMessages.AskTopicLosses;
 import io.weft.protocol.summary.SummaryMessages.AskTopicTotals;
+import io.weft.protocol.summary.SummaryMessages.NamedCount;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.summary.SummaryMessages.SetPartitions;
+import io.weft.protocol.summary.SummaryMessages.TopicCounts;
 import io.weft.protocol.summary.SummaryMessages.TopicLosses;
-import io.weft.protocol.summary.SummaryMessages.TopicTotals;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.time.Duration;
@@ -21,9 +23,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Questions about the log as a whole. Each fails with a {@link WeftException} if the cluster cannot answer. */
@@ -82,15 +86,56 @@ public final class Log {
                                 .toList()));
     }
 
-    /** How many messages each topic has had, trimmed ones included, by name. Rates follow from two calls. After a failure it waits until all are counted. */
+    /**
+     * How many messages each topic has had, by name. Rates follow from two calls. After a failure it waits until all that are
+     * kept are counted. Until every node runs release 0.3, no total of a log that has been trimmed is known to be exact.
+     */
+    public CompletableFuture<Map<String, TopicTotal>> topicCountsAsync() {
+        return askIfUpgraded(new AskTopicCounts())
+                .thenCompose(answer -> answer.isPresent()
+                        ? CompletableFuture.completedFuture(totals(answer.get()))
+                        : askEarlierRelease()
+                                .thenCompose(totals -> boundsAsync()
+                                        .thenApply(bounds -> byName(
+                                                totals,
+                                                topic -> new TopicTotal(topic.messages(), bounds.start() == 0)))));
+    }
+
+    /** The numbers of {@link #topicCountsAsync}. It fails as {@code TRIMMED} if the cluster says that one is not exact. */
     public CompletableFuture<Map<String, Long>> topicTotalsAsync() {
-        return askIfUpgraded(new AskTopicTotals()).thenApply(answer -> {
-            TopicTotals totals =
-                    answer.orElseThrow(() -> new WeftException(Request.TOO_NEW.code(), Request.TOO_NEW.message()));
-            Map<String, Long> byName = new TreeMap<>();
-            totals.topics().forEach(topic -> byName.put(topic.name(), topic.messages()));
-            return byName;
-        });
+        return askIfUpgraded(new AskTopicCounts())
+                .thenCompose(answer -> answer.isPresent()
+                        ? CompletableFuture.completedFuture(requireExact(answer.get()))
+                        : askEarlierRelease())
+                .thenApply(totals -> byName(totals, NamedCount::messages));
+    }
+
+    private CompletableFuture<List<NamedCount>> askEarlierRelease() {
+        return askIfUpgraded(new AskTopicTotals())
+                .thenApply(answer -> answer.orElseThrow(
+                                () -> new WeftException(Request.TOO_NEW.code(), Request.TOO_NEW.message()))
+                        .topics());
+    }
+
+    private static Map<String, TopicTotal> totals(TopicCounts counts) {
+        Set<String> inexact = Set.copyOf(counts.inexact());
+        return byName(counts.topics(), topic -> new TopicTotal(topic.messages(), !inexact.contains(topic.name())));
+    }
+
+    private static List<NamedCount> requireExact(TopicCounts counts) {
+        if (!counts.inexact().isEmpty()) {
+            throw new WeftException(
+                    Failure.Code.TRIMMED,
+                    "the total of '" + counts.inexact().get(0)
+                            + "' may lack messages that were trimmed before they were counted: use topicCountsAsync()");
+        }
+        return counts.topics();
+    }
+
+    private static <T> Map<String, T> byName(List<NamedCount> topics, Function<NamedCount, T> value) {
+        Map<String, T> byName = new TreeMap<>();
+        topics.forEach(topic -> byName.put(topic.name(), value.apply(topic)));
+        return byName;
     }
 
     /** For the Kafka listener: what trims have taken from each topic. Empty until every node runs release 0.3. */

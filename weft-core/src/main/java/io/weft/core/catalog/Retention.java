@@ -74,7 +74,7 @@ public final class Retention {
     /** How long a trim that is due is left to the leader. */
     public enum Wait {
         NEVER,
-        /** Until it is 30 s or an eighth of the size late. */
+        /** Until it is 30 s or an eighth of the size late. From format 3 on, the leader counts those 30 s, from when it became due. */
         BRIEFLY,
         UNTIL_KNOWN
     }
@@ -362,20 +362,24 @@ public final class Retention {
         if (last == null || (command.end > last.end && clockMs - last.clockMs >= retentionMs / MARKS)) {
             marks.add(new TimeMark(clockMs, command.end));
         }
-        if (waitsUntilKnown()) {
+        if (wait.get() != Wait.NEVER && root.view().hasFormat(3)) {
             // Of those that are overdue only the last matters, however long the trim waits.
             long overdue = overdueByTime();
             marks.removeIf(mark -> mark.end < overdue);
-            return new Done();
-        }
-        while (!marks.isEmpty()
-                && clockMs - marks.getFirst().clockMs > retentionMs + (wait.get() == Wait.BRIEFLY ? GRACE_MS : 0)
-                && trimTo(marks.getFirst().end, byTime())) {
-            marks.removeFirst();
+        } else {
+            trimOlderThan(retentionMs + (wait.get() == Wait.BRIEFLY ? GRACE_MS : 0));
         }
         if (upgraded) {
             root.view().members().keySet().forEach(this::fit);
         }
         return new Done();
+    }
+
+    private void trimOlderThan(long ageMs) {
+        while (!marks.isEmpty()
+                && clockMs - marks.getFirst().clockMs > ageMs
+                && trimTo(marks.getFirst().end, byTime())) {
+            marks.removeFirst();
+        }
     }
 }

@@ -209,7 +209,9 @@ public final class SettingsRegistry implements RootPart {
             boolean allStated = votes.stream().allMatch(Vote::stated);
             boolean allSame = votes.stream().allMatch(vote -> vote.value.number == largest.number);
             boolean adopts = values.containsKey(key) && !isNew()
-                    ? allStated && (isEmpty || (allReported && allSame && (changed.contains(key) || !falls(largest, votes))))
+                    ? allStated
+                            && (isEmpty
+                                    || (allReported && allSame && (changed.contains(key) || !falls(largest, votes))))
                     : isEmpty || allReported;
             if (adopts && !setByAdmin.contains(key)) {
                 put(largest);

@@ -41,6 +41,12 @@ final class Holes {
         }
     }
 
+    /** Where the hole begins that has this position, or else that position. */
+    long startOf(long position) {
+        Map.Entry<Long, Long> hole = ranges.floorEntry(position);
+        return hole != null && hole.getValue() > position ? hole.getKey() : position;
+    }
+
     /** One past the last position below this one that is in a hole, or 0. */
     long endBelow(long position) {
         Map.Entry<Long, Long> hole = ranges.lowerEntry(position);

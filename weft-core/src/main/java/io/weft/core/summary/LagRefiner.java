@@ -62,7 +62,8 @@ final class LagRefiner {
         // Running groups leave two thirds of the credit to those that stop.
         read(
                 doubtful(groups, false),
-                true,
+                // Before that, a track can still get messages that have been trimmed.
+                reader.cluster().view().hasFormat(3),
                 0,
                 () -> read(doubtful(groups, true), false, MOST_CREDIT_NS * 2 / 3, onDone));
     }

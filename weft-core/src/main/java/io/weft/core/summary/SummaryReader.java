@@ -7,16 +7,21 @@ import io.micrometer.core.instrument.Counter;
 import io.weft.client.read.ReadContext;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Host;
+import io.weft.core.summary.TallyMessages.AskStoredCounts;
 import io.weft.core.summary.TallyMessages.AskStoredSummary;
 import io.weft.core.summary.TallyMessages.AskStoredTotals;
 import io.weft.core.summary.TallyMessages.AskTally;
+import io.weft.core.summary.TallyMessages.StoredCounts;
 import io.weft.core.summary.TallyMessages.StoredSummary;
+import io.weft.core.summary.TallyMessages.StoredTotals;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Sessions;
+import io.weft.protocol.summary.SummaryMessages.NamedCount;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.summary.SummaryMessages.Summaries;
+import io.weft.protocol.summary.SummaryMessages.TopicCounts;
 import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import io.weft.protocol.summary.Track;
 import io.weft.protocol.wire.Failure;
@@ -123,24 +128,36 @@ final class SummaryReader {
                 onFailure);
     }
 
-    /** How many messages each topic has had, by name. It fails unless every kept message is counted. */
-    void count(Consumer<Map<String, Long>> onReply, Consumer<Failure> onFailure) {
-        cluster.askRoot(
-                new AskStoredTotals(),
-                stored -> poll(new AskTally(stored.covered(), stored.end(), List.of(), false), tail -> {
-                    if (tail.isEmpty()) {
-                        onFailure.accept(UNCOUNTED);
-                        return;
-                    }
-                    Map<String, Long> totals = new TreeMap<>();
-                    stored.topics().forEach(topic -> totals.put(topic.name(), topic.messages()));
-                    tail.get()
-                            .tracks()
-                            .forEach(named ->
-                                    totals.merge(named.topic(), named.track().countFrom(0), Long::sum));
-                    onReply.accept(totals);
-                }),
-                onFailure);
+    /** How many messages each topic has had. It fails unless every kept message is counted. Before format 3 it calls none inexact. */
+    void count(Consumer<TopicCounts> onReply, Consumer<Failure> onFailure) {
+        if (cluster.view().hasFormat(3)) {
+            cluster.askRoot(new AskStoredCounts(), stored -> addTail(stored, onReply, onFailure), onFailure);
+        } else {
+            cluster.askRoot(
+                    new AskStoredTotals(),
+                    totals -> addTail(new StoredCounts(totals, List.of()), onReply, onFailure),
+                    onFailure);
+        }
+    }
+
+    private void addTail(StoredCounts counts, Consumer<TopicCounts> onReply, Consumer<Failure> onFailure) {
+        StoredTotals stored = counts.totals();
+        poll(new AskTally(stored.covered(), stored.end(), List.of(), false), tail -> {
+            if (tail.isEmpty()) {
+                onFailure.accept(UNCOUNTED);
+                return;
+            }
+            Map<String, Long> totals = new TreeMap<>();
+            stored.topics().forEach(topic -> totals.put(topic.name(), topic.messages()));
+            tail.get()
+                    .tracks()
+                    .forEach(named -> totals.merge(named.topic(), named.track().countFrom(0), Long::sum));
+            onReply.accept(new TopicCounts(
+                    totals.entrySet().stream()
+                            .map(topic -> new NamedCount(topic.getKey(), topic.getValue()))
+                            .toList(),
+                    counts.inexact()));
+        });
     }
 
     private static Summaries withTail(StoredSummary stored, List<Partitioned> topics, @Nullable Tally tail) {

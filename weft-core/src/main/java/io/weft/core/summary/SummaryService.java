@@ -30,14 +30,15 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.summary.SummaryMessages.AskGivenUp;
 import io.weft.protocol.summary.SummaryMessages.AskLags;
 import io.weft.protocol.summary.SummaryMessages.AskSummaries;
+import io.weft.protocol.summary.SummaryMessages.AskTopicCounts;
 import io.weft.protocol.summary.SummaryMessages.AskTopicLosses;
 import io.weft.protocol.summary.SummaryMessages.AskTopicTotals;
 import io.weft.protocol.summary.SummaryMessages.GivenUpTopics;
 import io.weft.protocol.summary.SummaryMessages.Lags;
-import io.weft.protocol.summary.SummaryMessages.NamedCount;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.summary.SummaryMessages.SetPartitions;
 import io.weft.protocol.summary.SummaryMessages.Summaries;
+import io.weft.protocol.summary.SummaryMessages.TopicCounts;
 import io.weft.protocol.summary.SummaryMessages.TopicLosses;
 import io.weft.protocol.summary.SummaryMessages.TopicTotals;
 import io.weft.protocol.wire.Done;
@@ -50,6 +51,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -96,7 +99,12 @@ public final class SummaryService {
         onQuestion(
                 AskTopicTotals.class,
                 (AskTopicTotals request, Reply<TopicTotals> reply) ->
-                        withMemory(FURTHER_RUNS_BYTES, reply, this::countTopics));
+                        countTopics(reply, counts -> new TopicTotals(counts.topics())));
+        onQuestion(AskTopicCounts.class, (AskTopicCounts request, Reply<TopicCounts> reply) -> {
+            if (hasFormat3(reply)) {
+                countTopics(reply, counts -> counts);
+            }
+        });
         onQuestion(AskTopicLosses.class, (AskTopicLosses request, Reply<TopicLosses> reply) -> {
             if (hasFormat3(reply)) {
                 withMemory(FURTHER_RUNS_BYTES, reply, this::listLosses);
@@ -213,14 +221,19 @@ public final class SummaryService {
         joined().lags.count(groups, request.byMember(), request.below(), reply);
     }
 
-    private void countTopics(Reply<TopicTotals> reply) {
-        joined().reader
-                .count(
-                        totals -> reply.send(new TopicTotals(totals.entrySet().stream()
-                                .filter(topic -> sender(reply).maySeeTopic(topic.getKey()))
-                                .map(topic -> new NamedCount(topic.getKey(), topic.getValue()))
-                                .toList())),
-                        reply::fail);
+    private <R> void countTopics(Reply<R> reply, Function<TopicCounts, R> toAnswer) {
+        Predicate<String> shown = sender(reply)::maySeeTopic;
+        withMemory(
+                FURTHER_RUNS_BYTES,
+                reply,
+                paid -> joined().reader
+                        .count(
+                                all -> paid.send(toAnswer.apply(new TopicCounts(
+                                        all.topics().stream()
+                                                .filter(topic -> shown.test(topic.name()))
+                                                .toList(),
+                                        all.inexact().stream().filter(shown).toList()))),
+                                paid::fail));
     }
 
     /** Otherwise it refuses the question. */

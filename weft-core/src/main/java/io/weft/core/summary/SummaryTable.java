@@ -12,14 +12,12 @@ import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.Retention;
 import io.weft.core.host.Setting;
 import io.weft.core.root.Leadership;
-import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.summary.TallyMessages.AddSummary;
 import io.weft.core.summary.TallyMessages.AskRoomForPartitions;
 import io.weft.core.summary.TallyMessages.AskStoredSummary;
-import io.weft.core.summary.TallyMessages.AskStoredTotals;
 import io.weft.core.summary.TallyMessages.AskUnnoted;
 import io.weft.core.summary.TallyMessages.FillSummary;
 import io.weft.core.summary.TallyMessages.NamedTrack;
@@ -27,13 +25,8 @@ import io.weft.core.summary.TallyMessages.NotePartitions;
 import io.weft.core.summary.TallyMessages.PartitionTopics;
 import io.weft.core.summary.TallyMessages.RoomForPartitions;
 import io.weft.core.summary.TallyMessages.StoredSummary;
-import io.weft.core.summary.TallyMessages.StoredTotals;
 import io.weft.core.summary.TallyMessages.Unnoted;
-import io.weft.protocol.summary.SummaryMessages.AskTopicLosses;
-import io.weft.protocol.summary.SummaryMessages.NamedCount;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
-import io.weft.protocol.summary.SummaryMessages.TopicLoss;
-import io.weft.protocol.summary.SummaryMessages.TopicLosses;
 import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import io.weft.protocol.summary.Track;
 import io.weft.protocol.wire.Done;
@@ -115,10 +108,9 @@ public final class SummaryTable implements RootPart {
         requests.command(NotePartitions.class, this::note);
         trims.register(requests);
         requests.query(AskRoomForPartitions.class, this::room);
-        requests.query(AskTopicLosses.class, query -> topicLosses());
         requests.query(AskUnnoted.class, this::unnoted);
         requests.query(AskStoredSummary.class, this::summarize);
-        requests.query(AskStoredTotals.class, query -> totals());
+        new TopicQueries(root, this, topics, holes, deleted).register(requests);
     }
 
     @Override
@@ -264,7 +256,12 @@ public final class SummaryTable implements RootPart {
             return new Done();
         }
         covered = command.to();
-        holes.dropBelow(root.view().start());
+        // A hole that reaches past the start may still be filled, so it cannot stand for those that were trimmed
+        // unread.
+        holes.dropBelow(
+                root.view().hasFormat(3)
+                        ? holes.startOf(root.view().start())
+                        : root.view().start());
         if (command.complete()) {
             addWholeTopics(command.from(), command.to(), command.tracks());
             addPartitions(command.tracks(), topic -> topic.partitioning <= command.partitioning());
@@ -283,13 +280,18 @@ public final class SummaryTable implements RootPart {
         noteEarlierLosses();
         long from = command.from();
         long to = command.to();
-        boolean wasHole = holes.fill(from, to);
+        // What was trimmed while it was read is left out, since nodes remember lags by how many messages a track has
+        // before them.
+        long keptFrom = root.view().hasFormat(3) ? root.view().start() : 0;
+        boolean wasHole = to > keptFrom && holes.fill(from, to);
         if (wasHole) {
             addWholeTopics(from, to, command.tracks());
         }
         Predicate<TopicTracks> wasTallied = topic -> topic.partitioning <= command.partitioning();
         addPartitions(
-                command.tracks(),
+                command.tracks().stream()
+                        .filter(named -> wasHole || named.track().end() > keptFrom)
+                        .toList(),
                 wasTallied.and(topic -> topic.unsortedEnd == to || (wasHole && topic.unsortedEnd <= from)));
         List<TopicTracks> sorted = topics.values().stream()
                 .filter(wasTallied.and(topic -> topic.unsortedEnd == to))
@@ -426,39 +428,6 @@ public final class SummaryTable implements RootPart {
             topic.forgottenEnd = deleted.doubtEnd(name);
         }
         return topic;
-    }
-
-    private StoredTotals totals() {
-        reading.onAsked();
-        if (summarizedEnd() < covered) {
-            throw new Refusal(SummaryReader.UNCOUNTED.code(), SummaryReader.UNCOUNTED.message());
-        }
-        List<NamedCount> totals = topics.entrySet().stream()
-                .filter(topic -> !topic.getKey().equals(WHOLE_LOG))
-                .map(topic ->
-                        new NamedCount(topic.getKey(), topic.getValue().whole.count()))
-                .toList();
-        return new StoredTotals(covered, root.end(), totals);
-    }
-
-    /** One past the last message that each topic has surely lost, deleted topics included, the highest first. */
-    private TopicLosses topicLosses() {
-        long start = root.view().start();
-        Map<String, Long> ends = new TreeMap<>();
-        deleted.losses().forEach(loss -> ends.put(loss.topic(), DeletedTopics.highest(loss.ends())));
-        topics.forEach((name, topic) -> ends.merge(
-                name,
-                topic.losses(1, start, topic.blindEnd(start, holes), topic.edge)
-                        .get(0)
-                        .earliest(),
-                Math::max));
-        return new TopicLosses(
-                start,
-                ends.entrySet().stream()
-                        .filter(topic -> topic.getValue() > 0 && !topic.getKey().equals(WHOLE_LOG))
-                        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
-                        .map(topic -> new TopicLoss(topic.getKey(), topic.getValue()))
-                        .toList());
     }
 
     private StoredSummary summarize(AskStoredSummary query) {

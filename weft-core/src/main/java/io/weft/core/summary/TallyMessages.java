@@ -113,6 +113,13 @@ final class TallyMessages {
 
     record StoredTotals(long covered, long end, List<NamedCount> topics) {}
 
+    /** From format 3 on. */
+    @Tag(0x4C68E3B5)
+    record AskStoredCounts() implements Request<StoredCounts> {}
+
+    /** The totals of the {@code inexact} topics may lack trimmed messages. */
+    record StoredCounts(StoredTotals totals, List<String> inexact) {}
+
     @Tag(0x3B99D4AA)
     record AskStoredSummary(List<Partitioned> topics) implements Request<StoredSummary> {}
 

@@ -1,5 +1,6 @@
 package io.weft.core.summary;
 
+import io.weft.core.catalog.DelayedPosition;
 import io.weft.core.catalog.Retention;
 import io.weft.core.cluster.Shortage;
 import io.weft.core.root.Leadership;
@@ -14,12 +15,14 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Carries out retention's trims while this node leads, once it is known what each partition will lose: the summaries have no
- * hole up to there, and the edge has been read. It does not wait for that while segments are lost.
+ * hole up to there, and the edge has been read. If only the topics' totals are at stake, it waits for 30 s at most. While
+ * segments are lost, it gives up once it has got nowhere for that long.
  *
  * <p>Before format 3 it runs only with Kafka topics, and waits for 30 s at most, and not at all if the brokers are out of room.
  */
 final class TrimPreparer {
     private static final long TICK_NS = 50_000_000;
+    private static final long GRACE_NS = TimeUnit.MILLISECONDS.toNanos(Retention.GRACE_MS);
 
     private final Leadership leadership;
     private final RootState root;
@@ -31,8 +34,13 @@ final class TrimPreparer {
     /** Publishers may be waiting for the room that each trim makes, so a long one is taken in steps. */
     private final StepSize stepSize = new StepSize(EdgeScan.FIRST_STEP);
 
+    private final DelayedPosition lateDue = new DelayedPosition(GRACE_NS, 0);
+
     /** When it last had no reason to wait for the summaries. */
     private long wholeNs;
+
+    /** When it last trimmed, had nothing to trim, or knew of no lost segment. */
+    private long hopefulNs;
 
     /** Where it last tried to trim. It keeps to that, since a new position would bring new doubts. */
     private long aim;
@@ -50,6 +58,7 @@ final class TrimPreparer {
         this.summaries = trims.summaries();
         this.retention = trims.retention();
         this.wholeNs = leadership.loop().nowNs();
+        this.hopefulNs = wholeNs;
     }
 
     void start() {
@@ -67,8 +76,13 @@ final class TrimPreparer {
             return;
         }
         long due = isInterim ? interimDue : retention.due();
-        if (due > root.view().start()) {
+        long late = lateDue.next(leadership.loop().nowNs(), due);
+        if (late > root.view().start() && trims.patience() == Retention.Wait.BRIEFLY) {
+            trim(late, false);
+        } else if (due > root.view().start()) {
             trimOnceKnown(due);
+        } else {
+            hopefulNs = leadership.loop().nowNs();
         }
     }
 
@@ -77,7 +91,7 @@ final class TrimPreparer {
         boolean isDue = due > root.view().start();
         boolean whole = !isDue || !summaries.hasKafkaTopics() || summaries.isWholeBelow(due);
         wholeNs = whole ? nowNs : wholeNs;
-        boolean late = nowNs - wholeNs > TimeUnit.MILLISECONDS.toNanos(Retention.GRACE_MS);
+        boolean late = nowNs - wholeNs > GRACE_NS;
         if (isDue && (late || Shortage.isIn(root.view()))) {
             trimming = true;
             submit(due, new TrimAtEdges(due, isInterim, List.of()));
@@ -89,7 +103,9 @@ final class TrimPreparer {
     private void trimOnceKnown(long due) {
         NextTrim next = trims.next(due);
         long start = root.view().start();
-        if (next.segmentsLost()) {
+        long nowNs = leadership.loop().nowNs();
+        hopefulNs = next.segmentsLost() ? hopefulNs : nowNs;
+        if (nowNs - hopefulNs >= GRACE_NS) {
             trim(next.position(), false);
             return;
         }
@@ -133,6 +149,7 @@ final class TrimPreparer {
                 trimmed -> {
                     trimming = false;
                     if (trimmed.start() > before) {
+                        hopefulNs = leadership.loop().nowNs();
                         step();
                     }
                 },

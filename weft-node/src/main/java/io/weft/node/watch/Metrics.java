@@ -102,11 +102,12 @@ public final class Metrics {
             Optional.ofNullable(consumption.lag(group))
                     .ifPresent(lag -> constant(registry, "weft.group.lag", tags, lag));
         }
-        consumption
-                .totals()
-                .topics()
-                .forEach((topic, messages) ->
-                        registry.counter("weft.topic.messages", "topic", topic).increment((double) messages));
+        consumption.totals().topics().forEach((topic, total) -> {
+            registry.counter("weft.topic.messages", "topic", topic).increment((double) total.messages());
+            if (!total.exact()) {
+                constant(registry, "weft.topic.inexact", Tags.of("topic", topic), 1);
+            }
+        });
         return registry.scrape();
     }
 

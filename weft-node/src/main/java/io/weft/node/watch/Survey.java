@@ -1,6 +1,7 @@
 package io.weft.node.watch;
 
 import io.weft.client.Lag;
+import io.weft.client.TopicTotal;
 import io.weft.client.Weft;
 import io.weft.core.group.GroupRoutes.AskReadScope;
 import io.weft.protocol.front.ListUnfitBrokers;
@@ -13,6 +14,7 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Sessions;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,7 +53,7 @@ final class Survey {
     record Sample(long atMs, List<Vitals> nodes) {}
 
     /** How many messages each topic had had at a time by this node's monotonic clock. */
-    record Totals(long atMs, Map<String, Long> topics) {}
+    record Totals(long atMs, Map<String, TopicTotal> topics) {}
 
     /** What one watcher may see. A group has no lag if it has committed nothing, or if that could not be counted in time. */
     record Consumption(List<WatchedGroup> groups, Map<String, Lag> lags, Totals totals) {
@@ -91,7 +93,7 @@ final class Survey {
         totals = new CachedAnswer<>(
                 () -> {
                     long atMs = loop.nowNs() / 1_000_000;
-                    return weft.log().topicTotalsAsync().thenApply(topics -> new Totals(atMs, topics));
+                    return weft.log().topicCountsAsync().thenApply(topics -> new Totals(atMs, topics));
                 },
                 new Totals(0, Map.of()));
         sample = new CachedAnswer<>(
@@ -128,10 +130,10 @@ final class Survey {
     }
 
     private static Totals shown(Totals all, Principal watcher) {
-        Map<String, Long> topics = new TreeMap<>();
+        Map<String, TopicTotal> topics = new TreeMap<>();
         all.topics.entrySet().stream()
                 .filter(topic -> watcher.maySeeTopic(topic.getKey()))
-                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .sorted(Comparator.comparingLong(topic -> -topic.getValue().messages()))
                 .limit(MAX_TOPICS)
                 .forEach(topic -> topics.put(topic.getKey(), topic.getValue()));
         return new Totals(all.atMs, topics);

@@ -165,7 +165,8 @@ function topicRows(totals, earlier) {
   const seconds = earlier?.atMs > 0 ? (totals.atMs - earlier.atMs) / 1000 : 0;
   const before = new Map(Object.entries(earlier?.topics ?? {}));
   return Object.entries(totals.topics).map(([topic, total]) => [
-    topic, seconds > 0 ? count(Math.max(0, total - (before.get(topic) ?? total)) / seconds) : NONE, total.toLocaleString('en'),
+    topic, seconds > 0 ? count(Math.max(0, total.messages - (before.get(topic) ?? total).messages) / seconds) : NONE,
+    (total.exact ? '' : 'at least ') + total.messages.toLocaleString('en'),
   ]);
 }
 

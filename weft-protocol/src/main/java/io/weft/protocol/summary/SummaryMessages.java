@@ -42,6 +42,18 @@ public final class SummaryMessages {
     /** By name. Trimmed messages count. While some that are kept have not been summarized, the question fails as unavailable. */
     public record TopicTotals(List<NamedCount> topics) {}
 
+    /** Like {@link AskTopicTotals}, whose answer cannot say that a total is too low. It is refused as invalid before format 3. */
+    @Tag(0x2A5FD174)
+    public record AskTopicCounts() implements Request<TopicCounts> {
+        @Override
+        public int release() {
+            return 3;
+        }
+    }
+
+    /** The {@code inexact} topics may have had more, in parts of the log that were trimmed before they were counted. */
+    public record TopicCounts(List<NamedCount> topics, List<String> inexact) {}
+
     public record NamedCount(String name, long messages) {}
 
     /** Asks what trims have taken from each topic that the sender may read. It is refused as invalid before format 3. */

@@ -72,6 +72,7 @@ class LateCopiesTest {
             "AskSummaries",
             "AskTopicLosses",
             "AskGivenUp",
+            "AskTopicCounts",
             "AskTopicTotals",
             "Describe",
             "DescribeGroup",

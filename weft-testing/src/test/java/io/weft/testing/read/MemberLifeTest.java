@@ -256,7 +256,8 @@ class MemberLifeTest {
     void aFormerStandbyIsNotFinishedByWhatItsGroupHadCommittedBeforeARewind() {
         scene.publish(300);
         App first = scene.app("first", builder -> builder.group("g"));
-        App second = scene.app("second", builder -> builder.group("g").untilEnd().sessionTimeout(ofSeconds(2)));
+        App second =
+                scene.app("second", builder -> builder.group("g").untilEnd().sessionTimeout(ofSeconds(2)));
         scene.awaitEnd(first);
         scene.cluster.await(first.reader.commitAsync());
         scene.runUntil("the standby has finished", second.reader::isFinished);
@@ -272,7 +273,9 @@ class MemberLifeTest {
         scene.run(5_000);
 
         assertThat(second.reader.isActive()).isFalse();
-        assertThat(second.reader.isFinished()).as("the group has committed nothing").isFalse();
+        assertThat(second.reader.isFinished())
+                .as("the group has committed nothing")
+                .isFalse();
     }
 
     @Test

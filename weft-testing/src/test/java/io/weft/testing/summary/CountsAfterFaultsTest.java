@@ -2,22 +2,28 @@ package io.weft.testing.summary;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.GroupInfo;
 import io.weft.client.Lag;
 import io.weft.client.PlannedRecovery;
 import io.weft.client.Publisher;
+import io.weft.client.Reader;
+import io.weft.client.TopicTotal;
 import io.weft.client.Weft;
+import io.weft.protocol.net.FrameType;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimDisk;
+import io.weft.testing.sim.SimNetwork.Verdict;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lags and topics' totals after brokers have lost their notes or their disks. */
 class CountsAfterFaultsTest {
@@ -64,7 +70,6 @@ class CountsAfterFaultsTest {
 
     /** Without Kafka, retention waits for 30 s at most. */
     @Test
-    @ExpectedToFail("readers-topic-totals-miss-holes")
     void aTopicsTotalKeepsWhatRetentionCouldNotWaitFor() {
         cluster.await(weft.admin().changeSettings(Map.of("retention.time", "100s")));
         publishAndKillBrokers();
@@ -73,6 +78,61 @@ class CountsAfterFaultsTest {
         cluster.world().run(ofSeconds(5));
 
         assertThat(cluster.await(weft.log().topicTotalsAsync())).containsEntry("orders", 1000L);
+    }
+
+    /** Without Kafka, a limit on the size does not wait once it is exceeded by an eighth. */
+    @Test
+    void aTotalThatLacksWhatRetentionTookUnreadSaysSo() {
+        Publisher publisher = cluster.await(weft.publisher().openAsync());
+        Stream.generate(() -> publisher.publish("orders", new byte[1000]))
+                .limit(1000)
+                .toList()
+                .forEach(cluster::await);
+        publishAndKillBrokers();
+        cluster.await(weft.admin().changeSettings(Map.of("retention.bytes", "64KiB")));
+        cluster.world().run(ofSeconds(5));
+        cluster.await(weft.admin().trim(2000));
+        publish(5);
+        cluster.await(publisher.publish("later", new byte[1]));
+
+        Map<String, TopicTotal> totals = cluster.await(weft.log().topicCountsAsync());
+        assertThat(totals.get("orders").messages()).isBetween(5L, 2004L);
+        assertThat(totals.get("orders").exact()).isFalse();
+        assertThat(totals).containsEntry("later", new TopicTotal(1, true));
+        assertThatThrownBy(() -> cluster.await(weft.log().topicTotalsAsync())).hasMessageContaining("'orders'");
+    }
+
+    /** The reading of a hole ends only after retention has taken it, and a lag has been counted. */
+    @ParameterizedTest
+    @ValueSource(longs = {1900, 2200})
+    void aRememberedLagOutlivesTheLateReadingOfATrimmedHole(long delayMs) {
+        cluster.await(weft.admin().changeSettings(Map.of("retention.time", "60s")));
+        Reader reader = cluster.await(weft.reader().group("g").topics("orders").openAsync());
+        cluster.await(reader.closeAsync());
+        publishAndKillBrokers();
+        delayReading(Duration.ofMillis(delayMs));
+        cluster.world().run(ofSeconds(60));
+        Publisher publisher = cluster.await(weft.publisher().openAsync());
+        IntStream.range(0, 6000)
+                .mapToObj(i -> publisher.publish(i % 3 == 0 ? "others" : "orders", new byte[1]))
+                .toList()
+                .forEach(cluster::await);
+        cluster.awaitStatus("the hole is trimmed", report -> report.start() == 1000);
+        delayReading(Duration.ZERO);
+
+        assertThat(lag(4003)).isEqualTo(new Lag(1998, true, Map.of()));
+        double scanned = cluster.metric("weft.summary.scanned");
+        cluster.world().run(ofSeconds(20));
+        assertThat(lag(4003)).isEqualTo(new Lag(1998, true, Map.of()));
+        assertThat(cluster.metric("weft.summary.scanned"))
+                .as("it was remembered")
+                .isEqualTo(scanned);
+    }
+
+    private void delayReading(Duration delay) {
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.type() == FrameType.BYTES ? Verdict.delay(delay) : Verdict.DELIVER);
     }
 
     @Test

@@ -88,6 +88,32 @@ class UntoldLossTest {
         assertThat(earliest()).isEqualTo(positions.get(3001) + 1);
     }
 
+    /** Brokers 7 and 8 lose later messages, while those that have the due ones are away for a moment. */
+    @Test
+    void retentionIsToldThoughOtherSegmentsAreLost() {
+        start();
+        cluster.await(weft.admin().changeSettings(Map.of("kafka.partitions", "4", "retention.time", "60s")));
+        List<Long> positions = publish();
+        cluster.world().run(Duration.ofSeconds(30));
+        BROKERS.forEach(id -> cluster.machine(id).kill());
+        List<Integer> later = List.of(cluster.addNode("broker"), cluster.addNode("broker"));
+        later.forEach(cluster::start);
+        cluster.world().run(Duration.ofSeconds(10));
+        cluster.await(cluster.await(weft.publisher().openAsync()).publish("later", new byte[1]));
+        for (int id : later) {
+            cluster.machine(id).kill();
+            cluster.machine(id).disk().wipe();
+        }
+        later.forEach(cluster::start);
+        cluster.awaitStatus("the loss is known", report -> report.waitingFor().contains("weft admin recover"));
+        cluster.world().run(Duration.ofSeconds(28));
+        BROKERS.forEach(cluster::start);
+        long end = positions.get(positions.size() - 1) + 1;
+        cluster.awaitStatus("they are trimmed", report -> report.start() >= end);
+
+        assertThat(losses(ORDERS.get(0))).containsExactlyElementsOf(onlyFirst(end, 4));
+    }
+
     /** The topic's messages have yet to be sorted into its partitions. */
     @Test
     void aTrimOfAFullLogIsTold() {
