@@ -9,7 +9,9 @@ import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.admin.AccessMessages.RevokeKey;
 import io.weft.protocol.front.AskPin;
 import io.weft.protocol.front.Describe;
+import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.front.Survival;
 import io.weft.protocol.net.netty.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -86,6 +88,11 @@ final class AdminCommand {
             if (!cancel && !noWait) {
                 await(weft.admin(), report -> leftOn(report, node));
                 System.err.println("Node " + node + " is drained. Stop it, then run `weft admin remove " + node + "`.");
+                Status.Report after = weft.admin().status().join();
+                String warning = Survival.of(after, UnfitBrokers.NONE).warning();
+                if (after.rootLeader() != 0 && !warning.isEmpty()) {
+                    System.err.println(warning);
+                }
             }
         }
     }

@@ -9,13 +9,15 @@ import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.protocol.admin.SettingsMessages.ListSettings;
 import io.weft.protocol.front.AskRetention;
 import io.weft.protocol.front.ListUnfitBrokers;
+import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.front.Survival;
 import io.weft.protocol.net.History;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -35,7 +37,7 @@ final class StatusCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Prints JSON.")
     private boolean json;
 
-    /** {@code history} is empty at a node that has not joined, and {@code survives} is -1 without a leader. */
+    /** {@code history} is empty at a node that has not joined, and {@code survives} is -1 if it is not known, as without a leader. */
     private record Shown(
             @JsonUnwrapped Status.Report report,
             int survives,
@@ -49,7 +51,7 @@ final class StatusCommand implements Callable<Integer> {
         Status.Report report;
         String history;
         List<ClusterSetting> settings;
-        List<Integer> unfit;
+        Optional<UnfitBrokers> disks;
         boolean behind;
         try (Caller caller = server.caller()) {
             report = caller.askAny(server.servers(), new Status(), TIMEOUT);
@@ -57,16 +59,17 @@ final class StatusCommand implements Callable<Integer> {
                     caller.history().isKnown() ? named(caller.history(), report).toString() : "";
             settings =
                     report.rootLeader() == 0 || caller.history().equals(History.UNNAMED) ? List.of() : settings(caller);
-            unfit = report.rootLeader() == 0 ? List.of() : unfitBrokers(caller);
+            disks = report.rootLeader() == 0 ? Optional.empty() : unfitBrokers(caller);
             behind = report.rootLeader() != 0 && isRetentionBehind(caller);
         }
+        List<Integer> unfit = disks.map(UnfitBrokers::nodes).orElse(List.of());
+        Optional<Survival> survival = disks.map(known -> Survival.of(report, known));
         if (json) {
             Map<String, String> values = new TreeMap<>();
             settings.forEach(setting -> values.put(setting.key(), setting.value()));
-            Output.json(new Shown(
-                    report, report.rootLeader() == 0 ? -1 : report.survives(), history, values, unfit, behind));
+            Output.json(new Shown(report, survival.map(Survival::failures).orElse(-1), history, values, unfit, behind));
         } else {
-            print(report, history, settings, unfit, behind);
+            print(report, survival.map(Survival::warning).orElse(""), history, settings, unfit, behind);
         }
         if (report.rootLeader() == 0) {
             throw new IOException("the root has no leader, so this is only what node " + report.answeredBy()
@@ -89,15 +92,14 @@ final class StatusCommand implements Callable<Integer> {
         }
     }
 
-    private List<Integer> unfitBrokers(Caller caller) {
+    private Optional<UnfitBrokers> unfitBrokers(Caller caller) {
         ListUnfitBrokers request = new ListUnfitBrokers();
         try {
-            return caller.isKnown(request)
-                    ? caller.askAny(server.servers(), request, TIMEOUT).nodes()
-                    : List.of();
+            return Optional.of(
+                    caller.isKnown(request) ? caller.askAny(server.servers(), request, TIMEOUT) : UnfitBrokers.NONE);
         } catch (IOException e) {
             System.err.println("weft: the state of the brokers' disks is not known: " + e.getMessage());
-            return List.of();
+            return Optional.empty();
         }
     }
 
@@ -131,21 +133,16 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static void print(
-            Status.Report report, String history, List<ClusterSetting> settings, List<Integer> unfit, boolean behind) {
+            Status.Report report,
+            String warning,
+            String history,
+            List<ClusterSetting> settings,
+            List<Integer> unfit,
+            boolean behind) {
         System.out.println("Cluster " + report.clusterId() + ", f = " + report.faults() + ": "
                 + (report.ready() ? "ready" : "not ready: " + report.waitingFor()));
-        if (report.rootLeader() != 0 && report.survives() < report.faults()) {
-            List<String> machines = report.nodes().stream()
-                    .filter(Status.Node::voter)
-                    .map(Status.Node::machine)
-                    .toList();
-            System.out.printf(
-                    "Failures that it survives: only %d. f = %d takes %d root voters on as many machines, and it has %d on %d%n",
-                    report.survives(),
-                    report.faults(),
-                    2 * report.faults() + 1,
-                    machines.size(),
-                    Set.copyOf(machines).size());
+        if (!warning.isEmpty()) {
+            System.out.println(warning);
         }
         if (report.rootLeader() != 0) {
             System.out.printf(

@@ -74,7 +74,7 @@ public final class Front implements FrontRoutes {
                 (Cluster joined, Describe request, Reply<Describe.Topology> reply) -> reply.send(describe()));
 
         changes.addRoute();
-        onRequest(ListUnfitBrokers.class, new RequestLimiter<>(4, Front::listUnfit));
+        onRequest(ListUnfitBrokers.class, new RequestLimiter<>(4, this::listUnfit));
         onRequest(
                 AskRetention.class,
                 (Cluster joined, AskRetention request, Reply<RetentionState> reply) -> reply.send(
@@ -130,12 +130,24 @@ public final class Front implements FrontRoutes {
         }
     }
 
-    private static void listUnfit(Cluster cluster, ListUnfitBrokers request, Reply<UnfitBrokers> reply) {
-        if (cluster.view().hasFormat(3)) {
-            cluster.askRoot(request, reply::send, reply::fail);
+    private void listUnfit(Cluster joined, ListUnfitBrokers request, Reply<UnfitBrokers> reply) {
+        if (joined.view().hasFormat(3)) {
+            joined.askRoot(request, unfit -> addBarred(joined, unfit.nodes(), reply), reply::fail);
         } else {
-            reply.send(new UnfitBrokers(List.of()));
+            addBarred(joined, List.of(), reply);
         }
+    }
+
+    /** It takes 2f+1 brokers with room to go on after f failures. */
+    private void addBarred(Cluster joined, List<Integer> unfit, Reply<UnfitBrokers> reply) {
+        List<Member> fit = joined.view().members().values().stream()
+                .filter(member -> !unfit.contains(member.id()))
+                .toList();
+        BrokerRoom.findShortage(
+                loop(),
+                fit,
+                2 * host.settings().get(NodeSettings.FAULTS) + 1,
+                barred -> reply.send(new UnfitBrokers(unfit, List.copyOf(barred.keySet()))));
     }
 
     /** The root decides, so that a refusal uses the ticket up. Before format 3 there are no tickets. */

@@ -93,10 +93,12 @@ final class Members implements RootPart {
         requests.command(DrainBeside.class, command -> drain(new Drain(command.node(), true), command.barred()));
         requests.query(
                 ListUnfitBrokers.class,
-                query -> new UnfitBrokers(machine.view().members().values().stream()
-                        .filter(member -> member.up() && member.has(Role.BROKER) && !canStore(member))
-                        .map(Member::id)
-                        .toList()));
+                query -> new UnfitBrokers(
+                        machine.view().members().values().stream()
+                                .filter(member -> member.up() && member.has(Role.BROKER) && !canStore(member))
+                                .map(Member::id)
+                                .toList(),
+                        List.of()));
         requests.command(Forget.class, this::forget);
         requests.command(Restored.class, this::restored);
         requests.command(FinishUpgrade.class, this::finishUpgrade);

@@ -14,7 +14,9 @@ import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.Health;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
+import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.front.Survival;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
@@ -148,14 +150,17 @@ public final class Site {
         CompletableFuture<Optional<Status.Report>> status = survey().status();
         CompletableFuture<Survey.Sample> sample = survey().sample();
         CompletableFuture<Survey.Consumption> seen = survey().consumption(watcher);
-        CompletableFuture<List<Integer>> unfit = survey().unfitBrokers();
+        CompletableFuture<UnfitBrokers> unfit = survey().unfitBrokers();
         return CompletableFuture.allOf(status, sample, seen, unfit)
                 .thenApplyAsync(
                         all -> asJson(new Overview(
                                 id,
                                 status.join().orElse(null),
-                                status.join().map(Status.Report::survives).orElse(0),
-                                unfit.join(),
+                                status.join()
+                                        .map(report -> Survival.of(report, unfit.join())
+                                                .failures())
+                                        .orElse(0),
+                                unfit.join().nodes(),
                                 sample.join(),
                                 Metrics.BUCKETS_MS,
                                 seen.join().groups().stream()

@@ -5,6 +5,7 @@ import io.weft.client.TopicTotal;
 import io.weft.client.Weft;
 import io.weft.core.group.GroupRoutes.AskReadScope;
 import io.weft.protocol.front.ListUnfitBrokers;
+import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
@@ -47,7 +48,7 @@ final class Survey {
     private final CachedAnswer<Map<String, Lag>> lags;
     private final CachedAnswer<Totals> totals;
     private final CachedAnswer<Sample> sample;
-    private final CachedAnswer<List<Integer>> unfitBrokers;
+    private final CachedAnswer<UnfitBrokers> unfitBrokers;
 
     /** The vitals of the nodes that answered, and when they were asked by this node's monotonic clock. */
     record Sample(long atMs, List<Vitals> nodes) {}
@@ -74,9 +75,8 @@ final class Survey {
         status = new CachedAnswer<>(() -> ask(ownAddress, new Status(), STATUS_NS), Optional.empty());
         unfitBrokers = new CachedAnswer<>(
                 () -> ask(ownAddress, new ListUnfitBrokers(), STATUS_NS)
-                        .thenApply(answer ->
-                                answer.map(ListUnfitBrokers.UnfitBrokers::nodes).orElse(List.of())),
-                List.of());
+                        .thenApply(answer -> answer.orElse(UnfitBrokers.NONE)),
+                UnfitBrokers.NONE);
         groups = new CachedAnswer<>(
                 () -> weft.groups().listAsync().thenCompose(names -> describe(names, 0, new ArrayList<>())), List.of());
         lags = new CachedAnswer<>(
@@ -105,7 +105,7 @@ final class Survey {
         return status.get();
     }
 
-    CompletableFuture<List<Integer>> unfitBrokers() {
+    CompletableFuture<UnfitBrokers> unfitBrokers() {
         return unfitBrokers.get();
     }
 

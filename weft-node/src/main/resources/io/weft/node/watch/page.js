@@ -146,8 +146,8 @@ function draw(overview, points) {
   else showState('good', 'healthy');
 
   const log = status.end < 0 ? '' : ` · ${(status.end - status.start).toLocaleString('en')} messages kept`;
-  const fewVoters = status.rootLeader && survives < status.faults ? `, but its voters survive only ${survives}` : '';
-  find('#cluster').textContent = `f = ${status.faults}${fewVoters}${log} · seen from node ${overview.servedBy} of ${status.clusterId}`;
+  const weak = status.rootLeader && survives < status.faults ? `, but it survives only ${survives} now` : '';
+  find('#cluster').textContent = `f = ${status.faults}${weak}${log} · seen from node ${overview.servedBy} of ${status.clusterId}`;
   find('#nodes-note').textContent =
       `${up} of ${status.nodes.length} up` + (short > 0 ? ` · segments short of copies: ${short}` : '');
   find('#groups-note').textContent = groups.length > 0 ? 'lag counts their own messages' : 'none to show';

@@ -2,10 +2,7 @@ package io.weft.protocol.front;
 
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /** Asks any node how the cluster is. It answers from the moment that it listens, also while there is no leader. */
 @Tag(0x9432BC12)
@@ -33,26 +30,6 @@ public record Status() implements Request<Status.Report> {
             int wantedShards,
             long underReplicatedSegments,
             List<Integer> absentVoters) {
-        /**
-         * How many failures the cluster survives when it is whole: {@code faults}, or fewer if it has too few voters or they share
-         * machines. A failure takes a whole machine, unless all nodes are on one.
-         */
-        public int survives() {
-            boolean oneMachine = nodes.stream().map(Node::machine).distinct().count() == 1;
-            Collection<Long> shares = nodes.stream()
-                    .filter(Node::voter)
-                    .collect(Collectors.groupingBy(
-                            node -> oneMachine ? String.valueOf(node.id) : node.machine, Collectors.counting()))
-                    .values();
-            long expendable = (shares.stream().mapToLong(Long::longValue).sum() - 1) / 2;
-            int survived = 0;
-            for (long share : shares.stream().sorted(Comparator.reverseOrder()).toList()) {
-                expendable -= share;
-                survived += expendable >= 0 ? 1 : 0;
-            }
-            return Math.min(faults, survived);
-        }
-
         public Report withAbsentVoters(List<Integer> absent) {
             return with(ready, waitingFor, absent);
         }

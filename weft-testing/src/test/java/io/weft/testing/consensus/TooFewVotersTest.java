@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.core.consensus.NewLog;
+import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.front.Survival;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.consensus.Group.Node;
 import java.time.Duration;
@@ -73,10 +75,10 @@ class TooFewVotersTest {
 
     @Test
     void statusSaysWhatTheVotersSurvive() {
-        assertThat(reportWithVoters(1).survives()).isZero();
-        assertThat(reportWithVoters(3).survives()).isEqualTo(1);
-        assertThat(reportWithVoters(5).survives()).isEqualTo(2);
-        assertThat(reportWithVoters(7).survives()).isEqualTo(2);
+        assertThat(Survival.of(reportWithVoters(1), UnfitBrokers.NONE).voters()).isZero();
+        assertThat(Survival.of(reportWithVoters(3), UnfitBrokers.NONE).voters()).isEqualTo(1);
+        assertThat(Survival.of(reportWithVoters(5), UnfitBrokers.NONE).voters()).isEqualTo(2);
+        assertThat(Survival.of(reportWithVoters(7), UnfitBrokers.NONE).voters()).isEqualTo(2);
     }
 
     private static Status.Report reportWithVoters(int voters) {

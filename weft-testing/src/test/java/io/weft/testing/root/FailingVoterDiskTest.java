@@ -5,7 +5,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
+import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.front.Survival;
 import io.weft.testing.cluster.SimCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -43,7 +45,8 @@ class FailingVoterDiskTest {
         cluster.awaitStatus(
                 "it is replaced", report -> report.ready() && !voters(report).contains(node));
 
-        assertThat(cluster.awaitHealthy().survives()).isOne();
+        assertThat(Survival.of(cluster.awaitHealthy(), UnfitBrokers.NONE).voters())
+                .isOne();
     }
 
     /** It would keep every entry in memory until its write ends. */

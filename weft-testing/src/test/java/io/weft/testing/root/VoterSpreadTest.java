@@ -3,7 +3,9 @@ package io.weft.testing.root;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.front.Survival;
 import io.weft.testing.cluster.SimCluster;
 import java.util.List;
 import java.util.function.Function;
@@ -29,7 +31,7 @@ class VoterSpreadTest {
         cluster.world().run(ofSeconds(5));
 
         assertThat(ofVoters(cluster, Status.Node::machine)).containsExactly("A", "B", "C");
-        assertThat(cluster.status().survives()).isEqualTo(1);
+        assertThat(Survival.of(cluster.status(), UnfitBrokers.NONE).failures()).isEqualTo(1);
     }
 
     @Test
@@ -51,7 +53,7 @@ class VoterSpreadTest {
         cluster.world().run(ofSeconds(5));
 
         assertThat(ofVoters(cluster, Status.Node::machine)).doesNotContain("C");
-        assertThat(cluster.status().survives()).isZero();
+        assertThat(Survival.of(cluster.status(), UnfitBrokers.NONE).failures()).isZero();
     }
 
     @Test
@@ -61,7 +63,7 @@ class VoterSpreadTest {
         cluster.world().run(ofSeconds(5));
 
         assertThat(ofVoters(cluster, Status.Node::id)).containsExactly(1, 2, 4);
-        assertThat(cluster.status().survives()).isEqualTo(1);
+        assertThat(Survival.of(cluster.status(), UnfitBrokers.NONE).failures()).isEqualTo(1);
     }
 
     private static SimCluster cluster(String key, String places) {

@@ -2,14 +2,6 @@ package io.weft.testing.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.core.cluster.OneCall;
-import io.weft.protocol.front.ListUnfitBrokers;
-import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
-import io.weft.protocol.net.Endpoint;
-import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.Service;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -41,24 +33,11 @@ class DrainBesideADeadDiskTest {
 
     @Test
     void itIsListedForTheStatusUntilItsDiskWorksAgain() {
-        assertThat(unfitBrokers()).containsExactly(4);
+        assertThat(filled.unfitBrokers().nodes()).containsExactly(4);
 
         filled.disk(4).failWhere((operation, path) -> false);
         filled.settle();
-        assertThat(unfitBrokers()).isEmpty();
-    }
-
-    private List<Integer> unfitBrokers() {
-        Loop loop = filled.cluster.clientMachine("operator").newLoop();
-        CompletableFuture<UnfitBrokers> answer = new CompletableFuture<>();
-        loop.execute(() -> OneCall.send(
-                loop,
-                new Endpoint("n5:7400", Service.FRONT),
-                new ListUnfitBrokers(),
-                1_000_000_000L,
-                answer::complete,
-                failure -> answer.completeExceptionally(new AssertionError(failure))));
-        return filled.cluster.await(answer).nodes();
+        assertThat(filled.unfitBrokers().nodes()).isEmpty();
     }
 
     private @Nullable Throwable refusalToDrain(int node) {

@@ -1,0 +1,81 @@
+package io.weft.protocol.front;
+
+import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * How many more failures, up to {@code faults}, each role takes before publishing stops. A failure takes a whole machine, unless
+ * all nodes are on one. Segments that are short of copies may be lost sooner.
+ */
+public record Survival(int faults, int voters, int brokers, int sequencers) {
+    /** The report must be a leader's. */
+    public static Survival of(Status.Report report, UnfitBrokers unfit) {
+        int faults = report.faults();
+        List<Long> brokers = shares(report, node -> takes(node, "broker") && !unfit.includes(node.id()));
+        List<Long> sequencers = shares(report, node -> takes(node, "sequencer"));
+        return new Survival(
+                faults,
+                Math.min(faults, ofVoters(report)),
+                Math.min(faults, Math.max(0, brokers.size() - (faults + 1))),
+                Math.min(faults, Math.max(0, sequencers.size() - 1)));
+    }
+
+    private static int ofVoters(Status.Report report) {
+        long majority = report.nodes().stream().filter(Status.Node::voter).count() / 2 + 1;
+        List<Long> shares = shares(
+                report,
+                node -> node.voter() && node.up() && !report.absentVoters().contains(node.id()));
+        long left = shares.stream().mapToLong(Long::longValue).sum();
+        int survived = 0;
+        for (long share : shares) {
+            left -= share;
+            survived += left >= majority ? 1 : 0;
+        }
+        return survived;
+    }
+
+    private static boolean takes(Status.Node node, String role) {
+        return node.up() && !node.draining() && node.roles().contains(role);
+    }
+
+    /** How many of the counted nodes each possible failure takes, the worst first. */
+    private static List<Long> shares(Status.Report report, Predicate<Status.Node> counts) {
+        boolean oneMachine =
+                report.nodes().stream().map(Status.Node::machine).distinct().count() == 1;
+        return report.nodes().stream()
+                .filter(counts)
+                .collect(Collectors.groupingBy(
+                        node -> oneMachine ? String.valueOf(node.id()) : node.machine(), Collectors.counting()))
+                .values()
+                .stream()
+                .sorted(Comparator.reverseOrder())
+                .toList();
+    }
+
+    /** Those that the cluster as a whole survives. */
+    public int failures() {
+        return Math.min(voters, Math.min(brokers, sequencers));
+    }
+
+    /** A line for operators on what is lacking, or nothing if the cluster survives {@code faults}. */
+    public String warning() {
+        List<String> lacking = new ArrayList<>();
+        if (voters < faults) {
+            lacking.add(2 * faults + 1 + " root voters");
+        }
+        if (brokers < faults) {
+            lacking.add(2 * faults + 1 + " brokers that can store");
+        }
+        if (sequencers < faults) {
+            lacking.add(faults + 1 + " sequencers");
+        }
+        return lacking.isEmpty()
+                ? ""
+                : "Failures that the cluster survives now: only %d. f = %d takes %s, up and on as many machines"
+                        .formatted(failures(), faults, String.join(" and ", lacking));
+    }
+}
