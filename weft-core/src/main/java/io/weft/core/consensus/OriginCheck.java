@@ -15,6 +15,7 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
@@ -55,6 +56,9 @@ final class OriginCheck {
     private final Supplier<@Nullable Image> image;
     private final Supplier<@Nullable Roster> roster;
     private final SortedSet<Integer> strangers = new TreeSet<>();
+    /** Where logs of this origin have answered. */
+    private final ArrayDeque<String> kin = new ArrayDeque<>();
+
     private @Nullable Summary examined;
     private @Nullable Descent own;
     private boolean halting;
@@ -118,6 +122,9 @@ final class OriginCheck {
 
     private Verdict judge(String address, Standing peer, @Nullable Descent theirs) {
         Descent mine = own();
+        if (mine != null && theirs != null && mine.origin().isSameAs(theirs.origin()) && !kin.contains(address)) {
+            kin.add(address);
+        }
         if (halting) {
             return Verdict.MISSING;
         } else if (mine == null || theirs == null) {
@@ -143,7 +150,7 @@ final class OriginCheck {
         }
         halting = true;
         if (sameOrigin && mine.goesOnFrom(theirs)) {
-            haltForRollback(peer.leads() ? address : null, mine.ifLost());
+            haltForRollback(mine.ifLost());
             return Verdict.MISSING;
         }
         host.halt("its root's log is of "
@@ -154,7 +161,8 @@ final class OriginCheck {
         return Verdict.MISSING;
     }
 
-    private void haltForRollback(@Nullable String leader, Rollback.@Nullable Report lost) {
+    /** Followers may have answered before their leader, or have yet to elect one, so each is told in turn. */
+    private void haltForRollback(Rollback.@Nullable Report lost) {
         int node = host.settings().get(NodeSettings.NODE_ID);
         String cause = "its root's log has entries that voters " + strangers + " lack, and they have gone on without"
                 + " them, so one side's disks were rolled back. The log is as it was. Stop all voters and give them"
@@ -162,7 +170,10 @@ final class OriginCheck {
         Rollback.report(
                 loop,
                 lost == null ? null : new Rollback.Report(lost.origin(), lost.historyNumber(), node),
-                () -> leader == null ? null : new Endpoint(leader, Service.ROOT),
+                () -> {
+                    kin.addFirst(kin.removeLast());
+                    return new Endpoint(kin.getFirst(), Service.ROOT);
+                },
                 () -> host.halt(cause));
     }
 

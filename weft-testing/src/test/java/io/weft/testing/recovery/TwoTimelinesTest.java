@@ -7,6 +7,7 @@ import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
+import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -229,6 +230,20 @@ class TwoTimelinesTest {
         site.killAll();
         startVotersOn(old);
         elect(4);
+        cluster.machine(SPARE).expectHalt();
+        cluster.start(SPARE);
+
+        assertThat(site.awaitHalt(SPARE)).contains("rolled back");
+
+        awaitStopped();
+    }
+
+    @Test
+    void alsoIfTheFollowersAnswerItFirst() {
+        site.killAll();
+        startVotersOn(old);
+        elect(4);
+        cluster.world().network().slow(cluster.machine(cluster.status().rootLeader()), Duration.ofMillis(20));
         cluster.machine(SPARE).expectHalt();
         cluster.start(SPARE);
 
