@@ -52,8 +52,7 @@ record Lane(
                         new Budget(loop, requests, 2 * options.threads()),
                         new OpenQueues(producers, producers.limitBytes() / 16 * 11 / options.threads()),
                         options.shared(),
-                        options.upgradeEndedMs(),
-                        control.contact::hasJustWoken),
+                        options.upgradeEndedMs()),
                 new Fetcher.Context(
                         loop,
                         log,

@@ -3,7 +3,7 @@ package io.weft.kafka.produce;
 import io.weft.kafka.topic.Discovery;
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -47,11 +47,8 @@ final class Append {
     /** Whether its connection is left open if it is refused as late. See {@link StaleLeaders#isMoving}. */
     boolean keepsConnection;
 
-    /** That of its whole request. */
-    Supplier<Acknowledgement> acknowledgement = () -> Acknowledgement.NONE;
-
-    /** That of the batch which its sequence had noted last, when this one arrived. */
-    Acknowledgement acknowledgedBefore = Acknowledgement.NONE;
+    /** Whether its request has been answered with an error that ends a send. It does not hold on to the request's bytes. */
+    BooleanSupplier hasFailedForGood = () -> false;
 
     /** Whether the partition's batch before it, on this connection, was refused for the moment and never queued. */
     boolean followsRefusal;

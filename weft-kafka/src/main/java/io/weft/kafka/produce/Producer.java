@@ -19,8 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -58,7 +58,6 @@ public final class Producer {
      *
      * @param unanswered the batches that have been published and have no outcome yet
      * @param upgradeEndedMs when the cluster's upgrade ended, or 0
-     * @param hasJustWoken whether a request that is read now may have waited out a pause
      */
     public record Context(
             Loop loop,
@@ -70,8 +69,7 @@ public final class Producer {
             Budget unanswered,
             OpenQueues open,
             Supplier<SharedSettings> shared,
-            LongSupplier upgradeEndedMs,
-            BooleanSupplier hasJustWoken) {}
+            LongSupplier upgradeEndedMs) {}
 
     private record Key(long producerId, String topic, int partition, boolean renumbered) {}
 
@@ -107,11 +105,9 @@ public final class Producer {
                         nowNs)
                 : StaleLeaders.Step.ANSWER;
         if (step == StaleLeaders.Step.ANSWER) {
-            boolean waited = context.hasJustWoken().getAsBoolean();
-            AtomicReference<Acknowledgement> given = new AtomicReference<>(Acknowledgement.NONE);
-            return store(caller, request, given::get).thenApply(response -> {
-                given.set(Acknowledgement.of(
-                        response, waited ? Long.MAX_VALUE : context.loop().nowNs() - nowNs));
+            AtomicBoolean failed = new AtomicBoolean();
+            return store(caller, request, failed::get).thenApply(response -> {
+                failed.set(endsSend(response));
                 return response;
             });
         }
@@ -119,10 +115,19 @@ public final class Producer {
         context.loop().schedule(staleLeaders.holdNs(nowNs), () -> held.complete(true));
         return (step == StaleLeaders.Step.REFUSE
                         ? held
-                        : store(caller, request, () -> Acknowledgement.NONE).thenCompose(stored -> held))
+                        : store(caller, request, () -> false).thenCompose(stored -> held))
                 .thenApply(waited -> {
                     throw Errors.REQUEST_TIMED_OUT.exception("the cluster has been upgraded: fetch metadata");
                 });
+    }
+
+    /** kafkajs goes by the first error of an answer. */
+    private static boolean endsSend(ProduceResponseData response) {
+        return response.responses().stream()
+                .flatMap(topic -> topic.partitionResponses().stream())
+                .filter(partition -> partition.errorCode() != 0)
+                .limit(1)
+                .anyMatch(first -> !(Errors.forCode(first.errorCode()).exception() instanceof RetriableException));
     }
 
     /** With acks=0 it would not hear of an error. */
@@ -139,7 +144,7 @@ public final class Producer {
     }
 
     private CompletableFuture<ProduceResponseData> store(
-            Caller caller, ProduceRequestData request, Supplier<Acknowledgement> acknowledgement) {
+            Caller caller, ProduceRequestData request, BooleanSupplier hasFailedForGood) {
         boolean moving = staleLeaders.isMoving(context.loop().nowNs());
         if (moving) {
             origin.renew();
@@ -166,7 +171,7 @@ public final class Producer {
                             origin, topic.name(), context.topics().partitions(topic.name()), data, answer, onAnswered);
                     append.follows = origin.follows(request.acks());
                     append.keepsConnection = moving;
-                    append.acknowledgement = acknowledgement;
+                    append.hasFailedForGood = hasFailedForGood;
                     append.isAwaited = request.acks() != 0;
                     context.topics().checkSize(topic.name(), append.batch.sizeInBytes());
                     Consumer<Append> queue =

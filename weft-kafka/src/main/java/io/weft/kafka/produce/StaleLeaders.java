@@ -49,8 +49,7 @@ final class StaleLeaders {
         if (!begun && Math.abs(sinceUpgradeMs) < WATCH_MS) {
             begun = true;
             boolean busy = sinceUpgradeMs < UNSETTLED_MS;
-            // After an error that is not retried, kafkajs reuses the batch's number, and equal records pass for a
-            // retry.
+            // A busy client soon gets the home's error, and needs no other.
             boolean spared = busy && !atHome;
             endNs = spared ? nowNs : nowNs + (busy ? BUSY_HOLD_NS : HOLD_NS) + FETCH_NS;
             roundsLeft = spared ? 0 : MORE_ROUNDS;

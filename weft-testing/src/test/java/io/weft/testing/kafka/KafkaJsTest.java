@@ -15,6 +15,8 @@ import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -60,9 +62,9 @@ class KafkaJsTest extends OnThreeListeners {
     void aRetryIsStoredOnceAtWhicheverListener() throws Exception {
         cluster.create("retried", 1);
         long id = newProducer();
-        long first = sendSurely(1, "retried", id, 0, "a", "b");
+        sendSurely(1, "retried", id, 0, "a", "b");
 
-        assertThat(sendSurely(2, "retried", id, 0, "a", "b")).isEqualTo(first);
+        assertThat(sendSurely(2, "retried", id, 0, "a", "b")).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
         sendSurely(3, "retried", id, 2, "c");
 
         assertThat(cluster.values("retried")).containsExactly("a", "b", "c");
@@ -94,11 +96,11 @@ class KafkaJsTest extends OnThreeListeners {
     void aSendThatOvertakesARetryIsStoredAndSoIsTheRetryOnce() throws Exception {
         cluster.create("overtaken", 1);
         long id = newProducer();
-        long first = sendSurely(1, "overtaken", id, 0, "a", "b");
+        Object first = sendSurely(1, "overtaken", id, 0, "a", "b");
 
         sendSurely(2, "overtaken", id, 0, "c");
-        assertThat(sendSurely(3, "overtaken", id, 1, "a", "b")).isEqualTo(first);
-        assertThat(sendSurely(1, "overtaken", id, 1, "a", "b")).isEqualTo(first);
+        assertThat(sendSurely(3, "overtaken", id, 1, "a", "b")).isIn(first, Errors.DUPLICATE_SEQUENCE_NUMBER);
+        assertThat(sendSurely(1, "overtaken", id, 1, "a", "b")).isIn(first, Errors.DUPLICATE_SEQUENCE_NUMBER);
         sendSurely(1, "overtaken", id, 3, "d");
 
         assertThat(cluster.values("overtaken")).containsExactly("a", "b", "c", "d");
@@ -131,7 +133,7 @@ class KafkaJsTest extends OnThreeListeners {
     /** A send that no listener saw took the number 1, and gave it back after the next had succeeded. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aNumberThatAnotherSendsFailureBringsBackIsNoRetry(boolean sameConnection) throws Exception {
+    void aNumberThatAnotherSendsFailureBringsBackIsNotAcknowledgedAsARetry(boolean sameConnection) throws Exception {
         String topic = cluster.create("unseen-" + sameConnection, 1).get(0).topic();
         long id = newProducer();
         try (Line line = line(1)) {
@@ -139,21 +141,41 @@ class KafkaJsTest extends OnThreeListeners {
             send(line, topic, 0, id, 2, "click");
 
             assertThat(sameConnection ? send(line, topic, 0, id, 2, "click") : sendSurely(2, topic, id, 2, "click"))
-                    .isInstanceOf(Long.class);
+                    .isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
         }
-        assertThat(cluster.values(topic)).containsExactly("first", "click", "click");
+        assertThat(cluster.values(topic)).containsExactly("first", "click");
     }
 
     @Test
-    void aRetryAfterATimeoutIsStoredOnceIfTheClientHasNeverMoved() throws Exception {
-        cluster.create("slow", 1);
+    void aRepeatThatWasRefusedIsStoredIfTheProgramSendsItAgain() throws Exception {
+        cluster.create("again", 1);
         long id = newProducer();
         try (Line line = line(1)) {
-            send(line, "slow", 0, id, 0, "a");
+            send(line, "again", 0, id, 0, "a");
 
-            assertThat(send(line, "slow", 0, id, 1, "b")).isEqualTo(send(line, "slow", 0, id, 1, "b"));
+            assertThat(send(line, "again", 0, id, 0, "a")).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+            assertThat(send(line, "again", 0, id, 0, "a")).isInstanceOf(Long.class);
         }
-        assertThat(cluster.values("slow")).containsExactly("a", "b");
+        assertThat(cluster.values("again")).containsExactly("a", "a");
+    }
+
+    @Test
+    void anEqualSendIsStoredAfterOneThatFailedForAnotherPartition() throws Exception {
+        cluster.create("plant", 2);
+        long id = newProducer();
+        try (Line line = line(1)) {
+            ProduceRequestData request = Line.produce("plant", batchOf(id, 0, "open"));
+            TopicProduceData topic = request.topicData().iterator().next();
+            topic.setPartitionData(List.of(
+                    topic.partitionData().get(0),
+                    new PartitionProduceData().setIndex(1).setRecords(batchOf(id, 0, "x".repeat(9 << 20)))));
+            line.send(request, 7);
+            assertThat(line.outcome()).isInstanceOf(Long.class);
+            sendSurely(1, "plant", newProducer(), 0, "shut");
+
+            assertThat(send(line, "plant", 0, id, 0, "open")).isInstanceOf(Long.class);
+        }
+        assertThat(cluster.values("plant")).containsExactly("open", "shut", "open");
     }
 
     @Test
@@ -213,12 +235,13 @@ class KafkaJsTest extends OnThreeListeners {
         }
     }
 
-    private static long sendSurely(int node, String topic, long id, int sequence, String... values) throws IOException {
+    /** Tries until the send would end, with an offset or an error. */
+    private static Object sendSurely(int node, String topic, long id, int sequence, String... values) throws IOException {
         while (true) {
             try (Line line = line(node)) {
                 Object outcome = send(line, topic, 0, id, sequence, values);
-                if (outcome instanceof Long offset) {
-                    return offset;
+                if (outcome instanceof Long || outcome == Errors.DUPLICATE_SEQUENCE_NUMBER) {
+                    return outcome;
                 }
                 assertThat(outcome).isIn(Errors.NOT_LEADER_OR_FOLLOWER, Errors.REQUEST_TIMED_OUT);
             }

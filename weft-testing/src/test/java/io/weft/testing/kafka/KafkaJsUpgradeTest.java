@@ -61,7 +61,7 @@ class KafkaJsUpgradeTest {
 
         assertThat(send(other.connect(Software.PERHAPS_KAFKAJS), 1, ID, 0, "b")).isEqualTo(Errors.REQUEST_TIMED_OUT);
         assertThat(home.values("t")).containsExactly("b");
-        assertThat(send(toHome, 1, ID, 0, "b")).isInstanceOf(Long.class);
+        assertThat(send(toHome, 1, ID, 0, "b")).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
         assertThat(toHome.retired).isFalse();
         assertThat(home.values("t")).containsExactly("b");
     }
