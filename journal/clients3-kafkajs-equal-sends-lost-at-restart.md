@@ -7,20 +7,22 @@
 **Cause.** The same records under the same number were taken for a retry. But kafkajs has a lock for each broker and a counter for each partition. While it moves, a batch that fails at the old
 listener sets the counter back to the number of one that the new listener has acknowledged.
 
-**Fix.** That takes batches under way at two listeners. A repeat is stored again if there is a sign of them:
+**Fix.** The guess is gone: a batch of kafkajs is acknowledged only by storing it, so none can be lost. A repeat of the last stored batch gets `DUPLICATE_SEQUENCE_NUMBER`, with which kafkajs fails the send.
+If it was a retry, its records are in the log once. If it was not, the program knows. [Once this connection has ended such a send](clients3-kafkajs-send-after-failed-send-dropped.md), the next is stored.
 
-- A number that a client with one batch under way cannot send: one after a gap, or after a batch that was not stored. The name's note keeps that for two minutes, for every listener.
-- This connection took over from another, and has promptly acknowledged the whole request of the batch. The other's last batch may have been stored and still fail in the client, which leaves no trace in the numbers.
+With 24 producers and eight kills, restarts and pauses, 18 of 129,000 records were lost before, and none of 311,000 since. Producers with one send under way had no record stored twice.
 
-A repeat of a batch that this connection has not acknowledged is always a retry. The rule only ever stores more than before, so it cannot lose a record.
+**Tried.**
 
-With 24 producers and eight kills, restarts and pauses, 18 of 129,000 records were lost before. In three runs since, none was lost, and no producer with one send under way had a record stored twice.
+| Rule | Result |
+| --- | --- |
+| Store a repeat only if the numbers show a gap, or this connection has promptly acknowledged it after a move | Three such runs had no loss, no failed send, and no duplicate with one send under way. But it rests on three times, and still takes a new send for the retry of one that ran out of retries |
+| Store every repeat (on paper) | A silent duplicate whenever an answer is lost |
+| Acknowledge each stored batch only once (on paper) | The mark must be stored before the answer, so about half of those duplicates stay |
 
-**Tried and failed.** Counting any acknowledgement stored 9 to 12 records of producers with one send under way twice: after a pause the client has timed out before the answer. So an answer that took over 2 s, or to a request that
-may have waited in the socket, does not count. On paper: acknowledging each stored batch only once never loses, but repeats a record whenever an answer is lost.
+**Open.** A true retry does not get its first offset, as it would from Kafka. It looks the same as a new send, with or without a fault.
 
-**Left**, from reading. If the old listener's batch was stored and fails in the client, and the next batch repeats the number on yet another connection, it looks like a retry. Kafka drops such a batch even if its records differ.
+**Test.** In `KafkaJsTest`: `aNumberThatAnotherSendsFailureBringsBackIsNotAcknowledgedAsARetry` and `aRetryIsStoredOnceAtWhicheverListener`. The latter used to expect the first offset,
+which `aRetryGetsItsFirstOffset` now does, and is expected to fail.
 
-**Test.** In `KafkaJsTest`: `aNumberThatAnotherSendsFailureBringsBackIsNoRetry` and `aRetryAfterATimeoutIsStoredOnceIfTheClientHasNeverMoved`. Also `KafkaJsPauseTest`.
-
-**Cost.** A client with several sends under way has a few more retries stored twice. So does one that has moved, if the network holds an answer up beyond its `requestTimeout` and the connection survives.
+**Cost.** A send whose answer was lost fails, although it is stored. In that run, 12 producers with one send under way had 17 such failures. So can the first send to several listeners after an upgrade.

@@ -6,7 +6,7 @@
 
 **Cause.** [The fix for kafkajs](clients-kafkajs-send-loses-records.md) took any batch with the records of an unanswered one for its retry, for two minutes.
 
-**Fix.** Only a repeat of the last batch, under its number, is a retry (`LastBatch`).
+**Fix.** Only a repeat of the last batch, under its number, is a retry (`LastBatch`). [A later fix](clients3-kafkajs-equal-sends-lost-at-restart.md) does not acknowledge that one either.
 
 **Test.** `KafkaJsTest.aNewSendIsStoredThoughOneThatFailedHadEqualRecords`.
 

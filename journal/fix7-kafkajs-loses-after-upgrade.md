@@ -31,4 +31,4 @@ and the home acknowledges the rest: a second `send()` that is made while the fet
 `KafkaJsTest.aSendThatGoesToEarlierLeadersIsStoredWhole`. That one used to write a single partition at three listeners within milliseconds, which the fence against late requests must refuse. It now gives each its own partitions.
 
 **Cost.** In those 30 minutes each kafkajs connection's first send takes one retry and about a second, or 4.5 s if it was busy at the end. With `retries: 0` it fails. Parts of that send can be stored twice,
-with idempotence only if the client was busy or has several under way. For 15 s, a request that the network holds up is not known as late.
+with idempotence only if the client was busy or has several under way. Otherwise an idempotent one [fails, though it is stored](clients3-kafkajs-equal-sends-lost-at-restart.md). For 15 s, a request that the network holds up is not known as late.

@@ -71,6 +71,15 @@ class KafkaJsTest extends OnThreeListeners {
     }
 
     @Test
+    @ExpectedToFail("clients3-kafkajs-equal-sends-lost-at-restart")
+    void aRetryGetsItsFirstOffset() throws Exception {
+        cluster.create("answered", 1);
+        long id = newProducer();
+
+        assertThat(sendSurely(1, "answered", id, 0, "a")).isEqualTo(sendSurely(2, "answered", id, 0, "a"));
+    }
+
+    @Test
     void aNewSendIsStoredThoughOneThatFailedHadEqualRecords() throws Exception {
         cluster.create("valve", 1);
         long id = newProducer();
@@ -236,7 +245,8 @@ class KafkaJsTest extends OnThreeListeners {
     }
 
     /** Tries until the send would end, with an offset or an error. */
-    private static Object sendSurely(int node, String topic, long id, int sequence, String... values) throws IOException {
+    private static Object sendSurely(int node, String topic, long id, int sequence, String... values)
+            throws IOException {
         while (true) {
             try (Line line = line(node)) {
                 Object outcome = send(line, topic, 0, id, sequence, values);

@@ -1,0 +1,13 @@
+# A new send of an idempotent kafkajs was dropped, if its last one had failed and had equal records
+
+**Found by** an independent test of the clients.
+
+**How it showed.** OPEN was stored, but its send failed for another partition's record. Another producer sent SHUT. The first then sent OPEN again, and was told the old offset. The log ended at SHUT.
+
+**Cause.** kafkajs took the number back, and the same records under the same number were taken for a retry.
+
+**Fix.** [No batch of kafkajs is acknowledged as a retry](clients3-kafkajs-equal-sends-lost-at-restart.md). A repeat is stored if this connection answered the last one with an error that kafkajs does not retry, and fails otherwise.
+
+**Test.** In `KafkaJsTest`: `anEqualSendIsStoredAfterOneThatFailedForAnotherPartition` and `aRepeatThatWasRefusedIsStoredIfTheProgramSendsItAgain`.
+
+**Cost.** If the client timed out before that error came, its retry is stored twice.
