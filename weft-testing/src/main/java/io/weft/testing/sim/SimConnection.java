@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Host;
+import io.weft.core.host.NodeSettings;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FileRange;
@@ -63,7 +64,11 @@ final class SimConnection implements Connection {
 
     static SimConnection open(SimWorld world, SimLoop loop, Endpoint endpoint, Receiver receiver) {
         SimConnection near = new SimConnection(world, loop.host().machine(), endpoint.service());
-        SimConnection far = new SimConnection(world, world.machine(endpoint.address()), endpoint.service());
+        // As in the real transport, a process serves its own advertised address, wherever that leads.
+        boolean own = !endpoint.alwaysDialed()
+                && endpoint.address().equals(loop.host().settings().get(NodeSettings.ADVERTISE));
+        SimConnection far =
+                new SimConnection(world, own ? near.machine : world.machine(endpoint.address()), endpoint.service());
         near.peer = far;
         far.peer = near;
         near.attach(loop, receiver);
