@@ -475,7 +475,7 @@ class Faults:
             "orders", max(self.status["start"], position - self.random.randrange(2000)))
         asked = time.monotonic_ns()
         self.recording.history.event("trim", position)
-        if (answer := self.admin("trim", position, again_on="still being read")).returncode == 0:
+        if (answer := self.admin("trim", position, again_on="read to learn what")).returncode == 0:
             self.recording.history.event("trim-done", position)
             warning = re.search(rf"Group {group} is at \d+, and loses (\w+)|cannot tell", answer.stderr)
             told = (warning[1] or "unknown") if warning else "none"
