@@ -23,11 +23,12 @@ class LaneSteeringTest {
         assertThat(overload(60_000, units -> 1, units -> units / 10)).isBetween(5.0, 15.0);
     }
 
+    /** The target is 3 ms: twice the disk's time, and 1 ms more. A limit that closes as far as it can holds 2 ms. */
     @Test
-    void aQueueThatGrowsATenthAsFastIsNoLonger() {
+    void soIsOneThatGrowsATenthAsFast() {
         limit.onStored(MS, 4);
 
-        assertThat(overload(60_000, units -> 1, units -> units / 100)).isLessThanOrEqualTo(15.0);
+        assertThat(overload(60_000, units -> 1, units -> units / 100)).isBetween(3.0, 15.0);
     }
 
     @Test

@@ -206,6 +206,7 @@ class LossRecoveryTest {
 
         RecoveryPlan plan = recover(cluster);
 
+        assertThat(plan.groups()).isEmpty();
         Weft weft = cluster.client("after");
         for (int i = 0; i < Ledger.GROUPS; i++) {
             assertThat(cluster.await(weft.groups().describeAsync(Ledger.group(i)))

@@ -87,18 +87,13 @@ final class Site {
         return Objects.requireNonNull(Objects.requireNonNull(machine.host()).haltReason());
     }
 
-    /** Starts a node, which must stop for a cause and keep its files. A voter that had no log may have copied one by then. */
+    /** Starts a node, which must stop for a cause and keep its files. */
     void assertRefused(int node, String cause) {
         List<String> before = keptFiles(node);
         cluster.machine(node).expectHalt();
         cluster.start(node);
         assertThat(awaitHalt(node)).contains(cause);
-        boolean hadLog = before.stream().anyMatch(path -> path.contains("/log-"));
-        assertThat(keptFiles(node).stream()
-                        .filter(path -> hadLog || !path.contains("/log-"))
-                        .toList())
-                .isNotEmpty()
-                .isEqualTo(before);
+        assertThat(keptFiles(node)).isNotEmpty().isEqualTo(before);
     }
 
     Snapshot backUp(String name) {
