@@ -32,8 +32,13 @@ final class DelayReports {
         this.noiseNs = noiseNs;
     }
 
+    /** No node measures itself. So a report on its witness came from another node, to which the witness's address now leads. */
     void add(long witness, Measured report) {
-        reports.put(witness, report);
+        if (report.windows().stream()
+                .flatMap(window -> window.delays().stream())
+                .noneMatch(delay -> delay.incarnation() == witness)) {
+            reports.put(witness, report);
+        }
     }
 
     /** Whether a majority found it slow in every window, which a single pause does not bring about. */

@@ -50,6 +50,23 @@ class AdvertisedAddressTest {
         assertThat(cluster.awaitHealthy().nodes()).allMatch(Status.Node::up);
     }
 
+    /** The restart ends the connections that still led to the right node. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aRunningVotersNameThatLeadsToAnotherVoterStopsNobody(int restarted) {
+        SimCluster cluster = new SimCluster(1, 1);
+        cluster.set(3, "advertise", "moved:7400").world().name("moved:7400", cluster.machine(3));
+        cluster.start().awaitHealthy();
+
+        cluster.world().name("moved:7400", cluster.machine(1));
+        cluster.machine(restarted).kill();
+        cluster.start(restarted);
+        cluster.world().run(Duration.ofSeconds(30));
+        cluster.world().name("moved:7400", cluster.machine(3));
+
+        assertThat(cluster.awaitHealthy().nodes()).allMatch(Status.Node::up);
+    }
+
     @Test
     void aNodeThatAdvertisesTheIpAddressOfAnotherNodeStops() {
         SimCluster cluster = new SimCluster(1, 1).start();
