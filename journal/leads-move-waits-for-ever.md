@@ -8,6 +8,6 @@
 
 **Fix.** While it waits, the command asks the root where the shard is wanted (`AskPin`), and fails with the cause if that is no longer its node.
 
-**Test.** `MoveCommandTest`. The paused command now fails as soon as it runs again.
+**Test.** `MoveCommandTest`, which fails without the fix. The paused command now fails as soon as it runs again.
 
 **Cost.** Two more small requests for each look. It needs format 3.

@@ -12,6 +12,8 @@ Bytes that go straight from a file are left out, since they are records.
 
 **Test.** `FlippedBitsTest` flips each bit of a whole exchange in turn, in each direction.
 
+An independent review checked that the first script still hits its target: its proxy turns the first position 12 into 8, and the reader asks again from 12 on a new connection.
+
 **Cost.** The protocol has changed: 8 bytes a frame, one more pass of CRC-32C at each end, and one more round trip for each new connection. Both ends must be of this release,
 or use TLS. A damaged length can leave a connection waiting for bytes that never come, until the caller's timeout ends it.
 

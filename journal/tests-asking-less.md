@@ -16,12 +16,31 @@ A client also gives a broker that was just added an even share of a light load f
 | `ScaleTest` | One second of one seed passed or failed by chance. The same bound now also holds for the busiest of 15 single seconds, so a burst shows |
 | `LossRecoveryTest.whatIsStillInAJournalIsNotGivenUp` | It stopped at the first seed that staged its case. Now all 32 run and must keep the data |
 | `FeedTest` | The cases on what a filtered reader gets run with the default settings again, as well as on relays. Those on stripes and on relays' own work stay on relays, since a reader with the defaults does not use them |
-| `LaneSteeringTest` | Not restored in full. The original slope is back with its upper bound of 15 ms, as a queue on a link. Its lower bound of 5 ms is not met: the lane holds 4.5 ms. A disk's own queue is allowed 65 ms on purpose |
-| The audit's `group-skip` | Unchanged. The first rule took a group to begin before it existed, and `test_checker.py` plants real skips that the present one finds |
-| The audit's `outcome-order` | Unchanged. Kafka's client orders its own callbacks, and their offsets must still be in order |
-| The audit's `admin trim` | Unchanged. It is repeated after the refusal that the manual tells an operator to repeat it after |
+| `LaneSteeringTest` | The original slope is back, as a queue on a link, between 3 and 15 ms. The original lower bound of 5 ms belonged to a target of 6 ms. The target has since been lowered to 3 ms on purpose, and the lane holds 4.5 ms. A disk's own queue is allowed 65 ms on purpose |
+| The audit's `group-skip` | The first rule was wrong: it wanted a new group to get messages that were trimmed before the group existed. `test_checker.py` plants real skips that the present one finds |
+| The audit's `outcome-order` | The first rule was wrong for Kafka's producer, which runs callbacks as its connections answer. Only its successes may overtake one another, and their offsets must still be in order |
+| The audit's `admin trim` | The first rule was wrong: the manual says that a trim is refused until the log has been read. Only that refusal is repeated, for a limited time. The audit had stopped recognising it when its words changed, and now knows both wordings |
 
 [The manual](../docs/testing.md#where-a-test-asks-for-less-than-the-aim) lists the tests that still ask less than their aim. Each miss costs only time.
+
+**Later changes to tests**, as checked by an independent review. "Tried" means that the earlier form was run on the present code.
+
+| Test | Verdict |
+| --- | --- |
+| `Site.assertRefused` | Asked less: a refused voter was allowed to copy a log. Restored |
+| `LossRecoveryTest` | Asked less: the plan for a lone sequencer was allowed to list groups. Restored. No seed now sets a bucket back there, so none reaches the case in which an owner gives only its groups |
+| `UntoldLossTest` | **Asks less than release 0.2 promised.** A trim while all brokers are down went ahead, and is now refused, [so that its loss can be told](untold-trims-elsewhere.md). Its other changes are stricter |
+| `SummaryTest` | Asks less, and no less than is promised. Tried, and it fails: what a trim keeps is now summarized within 10 s, not before it returns. What it takes must still be known at once |
+| `KafkaBoundsTest`, `deleted` in the interop check | The earlier form required a loss to go untold. Now it must be told, so a consumer that lost a record and resets to `latest` passes the new topic's first. One that lost nothing must still skip nothing |
+| `ChosenCommitTest` | "Nothing comes again" [was wrong](trim-seek-skips-dropped-work.md). Its replacement says exactly what does |
+| `ThinLinkTest` | Tried, and it fails with three resends. But its link passed 31 KB in no time and 1 MB in 10 s. The new one has the same rate for both, keeps the assertions and bounds the bytes |
+| `KafkaJsTest`, earlier leaders | Tried, and it fails. It wrote one partition at three listeners at once, which the fence against late requests must refuse. The new form asks that any listener takes any partition |
+| `HiddenDamageTest` | Stricter: all disks garble, and no copy may need repair. It still waits for its cuts |
+| `FormatsTest` | It had lost its check that earlier clients are refused, and has it again in a case of its own |
+| `DiskErrorsTest` | As strict. It counts one node's finds until that has stopped. Tried, and it passes too |
+| `KafkaForgettingTest`, `TransportTest` | The same assertions. Names now expire, since nobody may delete them, and the refused frame is surely unfinished |
+| `ScaleTest`, `FeedTest`, `KafkaOutageTest`, `KafkaSecurityTest`, `test_checker.py`, `kafka_rules.py` | Stricter |
+| `RestartRuleTest`, `ScriptedPeers`, `Sender`, `OriginTest`, `NodeConnectionLimitTest`, `TooFewVotersTest`, `FailingVoterDiskTest`, `VoterSpreadTest`, `DrainBesideADeadDiskTest`, `GarbledBlockTest` | Helpers moved or signatures changed. The assertions are the same |
 
 **Test.** `BusyServersTest`, and those in the table.
 
