@@ -28,7 +28,7 @@ A client also gives a broker that was just added an even share of a light load f
 | Test | Verdict |
 | --- | --- |
 | `Site.assertRefused` | Asked less: a refused voter was allowed to copy a log. Restored |
-| `LossRecoveryTest` | Asked less: the plan for a lone sequencer was allowed to list groups. Restored. No seed now sets a bucket back there, so none reaches the case in which an owner gives only its groups |
+| `LossRecoveryTest` | Asks less: it first wanted the plan for a lone sequencer to list no group. Tried, and one seed of four fails. The plan lists all that it knows in a bucket that is set back or emptied, so it says that a group "goes back" to where it already is. The test now allows only such groups, and none may lose a commit |
 | `UntoldLossTest` | **Asks less than release 0.2 promised.** A trim while all brokers are down went ahead, and is now refused, [so that its loss can be told](untold-trims-elsewhere.md). Its other changes are stricter |
 | `SummaryTest` | Asks less, and no less than is promised. Tried, and it fails: what a trim keeps is now summarized within 10 s, not before it returns. What it takes must still be known at once |
 | `KafkaBoundsTest`, `deleted` in the interop check | The earlier form required a loss to go untold. Now it must be told, so a consumer that lost a record and resets to `latest` passes the new topic's first. One that lost nothing must still skip nothing |

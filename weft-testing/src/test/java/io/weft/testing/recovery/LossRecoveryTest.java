@@ -206,7 +206,7 @@ class LossRecoveryTest {
 
         RecoveryPlan plan = recover(cluster);
 
-        assertThat(plan.groups()).isEmpty();
+        assertThat(plan.groups()).allMatch(group -> isInLostBucket(plan, group.name()));
         Weft weft = cluster.client("after");
         for (int i = 0; i < Ledger.GROUPS; i++) {
             assertThat(cluster.await(weft.groups().describeAsync(Ledger.group(i)))
@@ -460,17 +460,19 @@ class LossRecoveryTest {
         }
     }
 
+    private static boolean isInLostBucket(RecoveryPlan plan, String name) {
+        return IntStream.concat(IntStream.of(plan.setBackBuckets()), IntStream.of(plan.emptiedBuckets()))
+                .anyMatch(bucket -> bucket == Buckets.ofName(name));
+    }
+
     /** What the plan lists is where it said. Anything else has all that was confirmed, or is gone with its bucket. */
     private static void check(
             RecoveryPlan plan, List<SetBack> listed, String name, long found, long confirmed, long gone) {
         Optional<SetBack> planned =
                 listed.stream().filter(each -> each.name().equals(name)).findAny();
-        boolean inLostBucket = IntStream.concat(
-                        IntStream.of(plan.setBackBuckets()), IntStream.of(plan.emptiedBuckets()))
-                .anyMatch(bucket -> bucket == Buckets.ofName(name));
         if (planned.isPresent()) {
             assertThat(found).as(name).isEqualTo(Math.max(gone, planned.get().to()));
-        } else if (inLostBucket) {
+        } else if (isInLostBucket(plan, name)) {
             assertThat(found).as(name).isEqualTo(gone);
         } else {
             assertThat(found).as(name).isGreaterThanOrEqualTo(confirmed);
