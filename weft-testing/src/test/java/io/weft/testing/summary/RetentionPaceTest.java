@@ -124,10 +124,9 @@ class RetentionPaceTest {
         AtomicInteger fetches = new AtomicInteger();
         cluster.world().network().intercept(frame -> {
             // Only the reading of topics has a filter, which makes the frame longer.
-            boolean isFetch = frame.type() == FrameType.FETCH
-                    && frame.from() == leader
-                    && frame.body().readableBytes() > FetchMessages.FETCH_BYTES;
-            fetches.addAndGet(isFetch ? 1 : 0);
+            boolean isFetch =
+                    frame.type() == FrameType.FETCH && frame.body().readableBytes() > FetchMessages.FETCH_BYTES;
+            fetches.addAndGet(isFetch && frame.from() == leader ? 1 : 0);
             return isFetch ? Verdict.DROP : Verdict.DELIVER;
         });
         set("retention.time", "1s");
