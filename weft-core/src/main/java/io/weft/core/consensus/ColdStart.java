@@ -2,11 +2,14 @@ package io.weft.core.consensus;
 
 import io.weft.core.consensus.Image.Summary;
 import io.weft.core.consensus.Messages.Standing;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If that log lacks a committed entry, f+1 of its {@linkplain Members#witnesses witnesses} have acknowledged something that
  * it lacks. At most f have an old or empty disk, so one shows a better log, or a later roster if it has retired since.
+ *
+ * <p>Before a cluster has formed, each log is what one node's {@code seeds} made it. Logs with different seats have majorities that
+ * need not meet, so none starts while a witness shows another.
  */
 final class ColdStart {
     private final SortedMap<Integer, Standing> heard;
@@ -99,7 +105,7 @@ final class ColdStart {
 
     /** Whether enough voters have answered for an operator's consent to override the {@link #obstacle}. */
     boolean isRecoverable() {
-        return hasMajority(best) && hasMajority(latest);
+        return hasMajority(best) && hasMajority(latest) && firstLogs().size() <= 1;
     }
 
     private boolean hasMajority(Summary log) {
@@ -111,6 +117,10 @@ final class ColdStart {
 
     /** Says why these answers do not allow a cold start, or is empty. */
     String obstacle() {
+        Map<Members, List<Integer>> firstLogs = firstLogs();
+        if (firstLogs.size() > 1) {
+            return differentSeeds(firstLogs);
+        }
         List<Integer> missing = missing();
         if (!missing.isEmpty()) {
             return "root voters " + missing + ". Start them, if need be with empty folders"
@@ -126,6 +136,30 @@ final class ColdStart {
         return empty.size() > best.members().faults() ? lostLogs(empty) : "";
     }
 
+    /** The witnesses by the seats of their logs, if the cluster has yet to form. */
+    private Map<Members, List<Integer>> firstLogs() {
+        Map<Members, List<Integer>> holders = new LinkedHashMap<>();
+        for (Standing witness : answersOf(best)) {
+            Members seats = seatsOf(witness);
+            if (seats != null && !latest.isFormed()) {
+                holders.computeIfAbsent(seats, any -> new ArrayList<>()).add(witness.node());
+            }
+        }
+        return holders;
+    }
+
+    private static @Nullable Members seatsOf(Standing node) {
+        return node.log() == null ? null : node.log().members();
+    }
+
+    private static String differentSeeds(Map<Members, List<Integer>> firstLogs) {
+        List<String> lists = new ArrayList<>();
+        firstLogs.forEach((members, nodes) -> lists.add("nodes " + nodes + " have "
+                + members.seats().stream().map(Identity::address).collect(Collectors.joining(","))));
+        return "an operator: `weft init` was given different seeds, of which " + String.join(", and ", lists)
+                + ". Give all the same list, and run it again in empty folders";
+    }
+
     /** A spare that still has its roster has yet to store a log, so it has lost none. */
     private boolean hasLostItsLog(Standing witness) {
         Summary shown = witness.log();
@@ -138,11 +172,14 @@ final class ColdStart {
                 + " gone with them. Restore their folders, or run `weft admin recover` to go on with what is left";
     }
 
-    /** Whether every witness that has answered did so in the round before too, and has not restarted since. */
+    /**
+     * Whether every witness that has answered did so in the round before too, and has not restarted since. Nor may it have been given
+     * a first log since, so that what the answers say of those was true at one moment.
+     */
     boolean confirms(Map<Integer, Standing> before) {
         return answersOf(best).stream().allMatch(now -> {
             Standing earlier = before.get(now.node());
-            return earlier != null && earlier.boot() == now.boot();
+            return earlier != null && earlier.boot() == now.boot() && (best.isFormed() || Objects.equals(seatsOf(earlier), seatsOf(now)));
         });
     }
 
