@@ -11,7 +11,7 @@ final class StalledVoters {
     /** A follower may get an entry only with the next tick, however long that is. */
     private static final int LEAST_TICKS = 2 * RaftContext.TIMEOUT_TICKS;
 
-    /** An index that had committed at some time, and that a voter has yet to be seen with. */
+    /** An index that the leader had at some time, and that a voter has yet to be seen with. */
     private record Due(long index, long sinceNs) {}
 
     private final RaftContext context;
@@ -25,7 +25,7 @@ final class StalledVoters {
         this.instance = instance;
     }
 
-    /** The nodes that lack an entry which had committed at a call some seconds ago. */
+    /** The nodes that lack an entry which the leader had at a call some seconds ago. It may need them to commit. */
     List<Integer> find() {
         if (!syncing) {
             syncing = true;
@@ -44,7 +44,7 @@ final class StalledVoters {
         long nowNs = context.loop().nowNs();
         Due due = dues.get(node);
         if (due == null || storedBy(node) >= due.index) {
-            dues.put(node, new Due(instance.commitIndex(), nowNs));
+            dues.put(node, new Due(instance.lastIndex(), nowNs));
             return false;
         }
         return nowNs - due.sinceNs > Math.max(PATIENCE_NS, LEAST_TICKS * context.tickNs());

@@ -68,8 +68,9 @@ final class VoterReplacer {
         long nowNs = leadership.loop().nowNs();
         List<Integer> voters = consensus.voters().stream().map(Voter::node).toList();
         stalled = consensus.stalledVoters();
-        if (stalled.contains(consensus.leader())) {
+        if (stalled.contains(consensus.leader()) && voters.size() > 2 * stalled.size()) {
             // The followers commit without it, and all that it cannot write would pile up in its memory.
+            // If they are too few for that, they could not elect another either.
             consensus.handOver(node -> !stalled.contains(node), done -> {});
         }
         passedOverSinceNs.values().removeIf(sinceNs -> nowNs - sinceNs > PASSED_OVER_NS);

@@ -62,6 +62,43 @@ class FailingVoterDiskTest {
         cluster.awaitStatus("it is absent", report -> report.absentVoters().equals(List.of(leader)));
     }
 
+    @Test
+    void soDoesOneOfFiveWhileASecondVoterIsDown() {
+        SimCluster five = new SimCluster(1, 2).set("voter.replace.after", "1h");
+        five.ids().forEach(node -> five.set(node, "roles", "root"));
+        List.of("broker,sequencer", "broker,sequencer", "broker,sequencer").forEach(five::addNode);
+        int leader = five.start().awaitHealthy().rootLeader();
+        five.machine(leader % 5 + 1).kill();
+        five.world().run(ofSeconds(10));
+
+        five.machine(leader).disk().stall(ofHours(1));
+
+        five.awaitStatus("another leads", report -> report.ready() && report.rootLeader() != leader);
+    }
+
+    /** Nothing commits, and nobody else can be elected. */
+    @Test
+    void aLeaderOfThreeWhoseDiskHangsWhileASecondVoterIsDownIsAbsentAndStays() {
+        cluster.set("voter.replace.after", "1h");
+        start();
+        int leader = cluster.status().rootLeader();
+        int down = aFollower();
+        cluster.machine(down).kill();
+        cluster.world().run(ofSeconds(10));
+
+        cluster.machine(leader).disk().stall(ofSeconds(40));
+        cluster.client("publisher").publisher().openAsync();
+        cluster.world().run(ofSeconds(20));
+
+        Status.Report report = cluster.status();
+        assertThat(report.rootLeader()).isEqualTo(leader);
+        assertThat(report.ready()).isFalse();
+        assertThat(report.absentVoters()).containsExactlyInAnyOrder(leader, down);
+        cluster.awaitStatus(
+                "the disk is back",
+                later -> later.ready() && later.absentVoters().equals(List.of(down)));
+    }
+
     /** The leader hears only the follower that stores nothing, so it can neither commit nor hand over. */
     @Test
     void handOversThatFailLeaveNoSignOfARollback() {
