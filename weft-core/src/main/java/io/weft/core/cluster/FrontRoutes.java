@@ -33,11 +33,17 @@ public interface FrontRoutes {
         onChange(type, (Cluster cluster, Q request, PendingChange<R> change) -> change.submit(toRoot.apply(request)));
     }
 
-    /** For an admin's question to the root's leader. */
+    /** For an admin's question to the root's leader. One of an older release would drop the connection, with all that waits on it. */
     static <R, Q> Handler<Q, R> asAdmin(Function<Q, Request<R>> toRoot) {
         return (cluster, request, reply) -> {
-            if (isAdmin(reply)) {
-                cluster.askRoot(toRoot.apply(request), reply::send, reply::fail);
+            if (!isAdmin(reply)) {
+                return;
+            }
+            Request<R> question = toRoot.apply(request);
+            if (cluster.view().hasFormat(question.release())) {
+                cluster.askRoot(question, reply::send, reply::fail);
+            } else {
+                reply.fail(Request.TOO_NEW);
             }
         };
     }

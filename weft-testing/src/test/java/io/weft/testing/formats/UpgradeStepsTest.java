@@ -1,8 +1,17 @@
 package io.weft.testing.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.weft.core.host.Steps;
+import io.weft.core.recovery.Backup;
+import io.weft.core.recovery.BackupFolder;
+import io.weft.protocol.net.History;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.wire.Request;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +28,28 @@ class UpgradeStepsTest {
     @Test
     void aNewClusterHasItAtOnce() {
         assertThat(formats(new SimCluster(1, 1).start())).containsOnly(3);
+    }
+
+    /** Node 3 votes but never joins, so the leader might run 0.1, and take the request for a malformed frame. */
+    @Test
+    void aBackupIsNotPassedOnToALeaderOfFormat1() throws IOException {
+        SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0.1.0.zip")));
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.from() == cluster.machine(3) && frame.service() != Service.RAFT
+                        ? SimNetwork.Verdict.DROP
+                        : SimNetwork.Verdict.DELIVER);
+        cluster.ids().forEach(cluster::start);
+        cluster.world().run(Duration.ofSeconds(2));
+        cluster.machine(3).kill();
+        cluster.awaitStatus("the other two go on", report -> report.ready());
+        SimMachine vault = cluster.clientMachine("vault");
+        BackupFolder folder = new BackupFolder(vault.disk().folder("backup"));
+
+        Throwable thrown = catchThrowable(
+                () -> cluster.await(Backup.take(vault.newLoop(), List.of("n1:7400"), History.FIRST_MET, folder)));
+
+        assertThat(Steps.cause(thrown)).isEqualTo(Request.TOO_NEW);
     }
 
     @ParameterizedTest
