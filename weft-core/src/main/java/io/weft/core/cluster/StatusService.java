@@ -17,6 +17,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -63,7 +65,8 @@ final class StatusService {
                             report -> addAbsentVoters(report, next -> addBarredBrokers(next, onReport)),
                             failure -> {
                                 if (failure.code() == Failure.Code.FULL) {
-                                    onReport.accept(withoutLeader(failure.message()));
+                                    onReport.accept(new LeaderlessStatus(settings, cluster, new TreeMap<>())
+                                            .unasked(failure.message()));
                                 } else {
                                     askVoters(onReport);
                                 }
@@ -99,8 +102,7 @@ final class StatusService {
             return;
         }
         BrokerRoom.findShortage(
-                cluster.loop(),
-                cluster.view().members().values(),
+                cluster,
                 report.faults() + 1,
                 barred -> onReport.accept(barred.isEmpty() ? report : report.notReady(describe(barred))));
     }
@@ -115,7 +117,7 @@ final class StatusService {
         List<Member> brokers = cluster.view().members().values().stream()
                 .filter(member -> member.up() && member.has(Role.BROKER))
                 .toList();
-        BrokerRoom.findBarred(
+        BrokerRoom.findFailures(
                 cluster.loop(), brokers, StoreMessages.SYSTEM_LANE, new StoreMessages.AskReplayed(), barred -> {
                     barred.values().removeIf(failure -> failure.code() != Failure.Code.FULL);
                     onReport.accept(
@@ -139,6 +141,10 @@ final class StatusService {
 
     /** The addresses of the voters. If nobody can name them, they are taken to be where the search began. */
     void findVoters(Consumer<List<String>> onFound) {
+        search((found, addresses) -> onFound.accept(addresses));
+    }
+
+    private void search(BiConsumer<SortedMap<Integer, String>, List<String>> onFound) {
         Set<String> likely =
                 new LinkedHashSet<>(LeaderFinder.voters(cluster.leader(), settings.get(NodeSettings.SEEDS)));
         if (cluster.self().has(Role.ROOT)) {
@@ -149,49 +155,19 @@ final class StatusService {
                 likely,
                 VOTERS_NS,
                 found -> onFound.accept(
+                        found,
                         found.isEmpty()
                                 ? List.copyOf(likely)
                                 : found.values().stream().distinct().toList()));
     }
 
     private void askVoters(Consumer<Status.Report> onReport) {
-        findVoters(voters -> askVoters(voters, onReport));
-    }
-
-    private void askVoters(List<String> voters, Consumer<Status.Report> onReport) {
-        OneCall.sendToAll(cluster.loop(), voters, Service.ROOT, new AskWaiting(), VOTERS_NS, answers -> {
-            Set<String> reasons = new LinkedHashSet<>(List.of("a leader of the root"));
-            for (String voter : voters) {
-                Waiting said = answers.get(voter);
-                if (said == null) {
-                    reasons.add("the voter at " + voter + " does not answer");
-                } else if (!said.reason().isEmpty()
-                        && reasons.stream().noneMatch(told -> told.endsWith(said.reason()))) {
-                    reasons.add("node " + said.node() + " waits for " + said.reason());
-                }
-            }
-            onReport.accept(withoutLeader(String.join("; ", reasons)));
-        });
-    }
-
-    private Status.Report withoutLeader(String waitingFor) {
-        ClusterView view = cluster.view();
-        return new Status.Report(
-                settings.get(NodeSettings.CLUSTER_ID),
-                cluster.self().id(),
-                settings.get(NodeSettings.FAULTS),
-                0,
-                view.start(),
-                -1,
-                false,
-                waitingFor,
-                StatusViews.nodes(
-                        view.members().values().stream(),
-                        member -> cluster.leader().voters().contains(member.address()),
-                        member -> 0),
-                StatusViews.shards(view),
-                view.shards().size(),
-                0,
-                List.of());
+        search((found, addresses) -> OneCall.sendToAll(
+                cluster.loop(),
+                addresses,
+                Service.ROOT,
+                new AskWaiting(),
+                VOTERS_NS,
+                answers -> onReport.accept(new LeaderlessStatus(settings, cluster, found).of(addresses, answers))));
     }
 }

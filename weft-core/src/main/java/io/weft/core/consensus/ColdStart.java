@@ -179,7 +179,9 @@ final class ColdStart {
     boolean confirms(Map<Integer, Standing> before) {
         return answersOf(best).stream().allMatch(now -> {
             Standing earlier = before.get(now.node());
-            return earlier != null && earlier.boot() == now.boot() && (best.isFormed() || Objects.equals(seatsOf(earlier), seatsOf(now)));
+            return earlier != null
+                    && earlier.boot() == now.boot()
+                    && (best.isFormed() || Objects.equals(seatsOf(earlier), seatsOf(now)));
         });
     }
 

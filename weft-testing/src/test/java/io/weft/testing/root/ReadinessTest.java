@@ -49,6 +49,67 @@ class ReadinessTest {
         assertThat(assertIsTrue(cluster).ready()).isTrue();
     }
 
+    /** The broker's lane waits for the journal itself, so it does not even say that it cannot store. */
+    @Test
+    void norIsABrokerWhoseDiskHangsUnderALightLoad() {
+        SimCluster cluster = new SimCluster(2, 1);
+        cluster.ids().forEach(node -> cluster.set(node, "roles", "sequencer,root"));
+        List<Integer> brokers = List.of(cluster.addNode("broker"), cluster.addNode("broker"));
+        Publisher publisher =
+                cluster.await(cluster.start().client("light").publisher().openAsync());
+        for (int i = 0; i < 20; i++) {
+            cluster.await(publisher.publish("topic", new byte[1]));
+        }
+
+        cluster.machine(brokers.get(0)).disk().stall(ofSeconds(70));
+        publisher.publish("topic", new byte[1]);
+        cluster.world().run(ofSeconds(45));
+        assertThat(assertIsTrue(cluster).waitingFor()).contains("brokers [4], which can store nothing");
+
+        cluster.world().run(ofSeconds(30));
+        assertThat(assertIsTrue(cluster).ready()).isTrue();
+    }
+
+    @Test
+    void withoutALeaderNoFigureLooksGood() {
+        SimCluster cluster = new SimCluster(1, 1).start();
+        cluster.machine(2).kill();
+        cluster.machine(3).kill();
+
+        Status.Report report = cluster.awaitStatus("there is no leader", known -> known.rootLeader() == 0);
+        assertThat(report.absentVoters()).containsExactly(2, 3);
+        assertThat(report.underReplicatedSegments()).isEqualTo(-1);
+        assertThat(report.nodes()).extracting(Status.Node::up).containsExactly(true, false, false);
+    }
+
+    @Test
+    void aNodeThatHasNotJoinedListsTheVoters() {
+        SimCluster cluster = new SimCluster(1, 1).start();
+        cluster.machines().forEach(SimMachine::kill);
+        cluster.start(1);
+
+        Status.Report report = cluster.awaitStatus("it answers", known -> true);
+        assertThat(report.absentVoters()).containsExactly(1, 2, 3);
+        assertThat(report.nodes()).extracting(Status.Node::up).containsExactly(true, false, false);
+        assertThat(report.nodes()).allMatch(Status.Node::voter);
+    }
+
+    /** The node that is asked reaches every voter, and none of them waits for anything. */
+    @Test
+    void votersThatCannotReachEachOtherAreAllAbsent() {
+        SimCluster cluster = new SimCluster(1, 1);
+        int asked = cluster.addNode("broker");
+        cluster.start();
+        cluster.world().network().partition(List.of(cluster.machine(1)), List.of(cluster.machine(2)));
+        cluster.world()
+                .network()
+                .partition(List.of(cluster.machine(3)), List.of(cluster.machine(1), cluster.machine(2)));
+
+        Status.Report report = cluster.awaitStatus(
+                "there is no leader", known -> known.rootLeader() == 0 && known.answeredBy() == asked);
+        assertThat(report.absentVoters()).containsExactly(1, 2, 3);
+    }
+
     @Test
     void aClusterAtWorkIsAlwaysReady() {
         SimCluster cluster = new SimCluster(3, 1).start();
