@@ -8,8 +8,10 @@ listed no nodes. Each of these meets the manual's condition for stopping the nex
 **Cause.** What only a leader knows was filled with zeros.
 
 **Fix.** `under_replicated_segments` is -1, as `end` is. The voters are always among the nodes, and are up only if they have just answered. Those that are silent or wait are absent.
-If none is, as when they cannot reach each other, all are. No key changes its type, and null was not chosen, since many scripts take it for an empty list. The node does this, so older commands show it too.
+If none is, as when they cannot reach each other, all are. No key of 0.2 changes its type or becomes null, which many scripts take for an empty list. The node does this, so older commands show it too.
+The new keys `unfit_brokers` and `retention_behind` are null if they are not known.
 
 **Test.** `ReadinessTest`: `withoutALeaderNoFigureLooksGood`, `aNodeThatHasNotJoinedListsTheVoters` and `votersThatCannotReachEachOtherAreAllAbsent`.
+`AdminCommandsTest.statusWithoutALeaderShowsNothingUnknownAsGood`.
 
 **Cost.** All voters show as absent for the moment of an election. Other nodes' states are still those that the node last knew.

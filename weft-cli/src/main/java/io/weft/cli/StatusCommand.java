@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,14 +38,14 @@ final class StatusCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Prints JSON.")
     private boolean json;
 
-    /** {@code history} is empty at a node that has not joined, and {@code survives} is -1 if it is not known, as without a leader. */
+    /** {@code history} is empty at a node that has not joined, and what is not known, as without a leader, is -1 or null. */
     private record Shown(
             @JsonUnwrapped Status.Report report,
             int survives,
             String history,
             Map<String, String> settings,
-            List<Integer> unfitBrokers,
-            boolean retentionBehind) {}
+            @Nullable List<Integer> unfitBrokers,
+            @Nullable Boolean retentionBehind) {}
 
     @Override
     public Integer call() throws IOException {
@@ -52,7 +53,7 @@ final class StatusCommand implements Callable<Integer> {
         String history;
         List<ClusterSetting> settings;
         Optional<UnfitBrokers> disks;
-        boolean behind;
+        Optional<Boolean> behind;
         try (Caller caller = server.caller()) {
             report = caller.askAny(server.servers(), new Status(), TIMEOUT);
             history =
@@ -60,16 +61,16 @@ final class StatusCommand implements Callable<Integer> {
             settings =
                     report.rootLeader() == 0 || caller.history().equals(History.UNNAMED) ? List.of() : settings(caller);
             disks = report.rootLeader() == 0 ? Optional.empty() : unfitBrokers(caller);
-            behind = report.rootLeader() != 0 && isRetentionBehind(caller);
+            behind = report.rootLeader() == 0 ? Optional.empty() : isRetentionBehind(caller);
         }
-        List<Integer> unfit = disks.map(UnfitBrokers::nodes).orElse(List.of());
+        Optional<List<Integer>> unfit = disks.map(UnfitBrokers::nodes);
         Optional<Survival> survival = disks.map(known -> Survival.of(report, known));
         if (json) {
             Map<String, String> values = new TreeMap<>();
             settings.forEach(setting -> values.put(setting.key(), setting.value()));
-            Output.json(new Shown(report, survival.map(Survival::failures).orElse(-1), history, values, unfit, behind));
+            Output.json(new Shown(report, survival.map(Survival::failures).orElse(-1), history, values, unfit.orElse(null), behind.orElse(null)));
         } else {
-            print(report, survival.map(Survival::warning).orElse(""), history, settings, unfit, behind);
+            print(report, survival.map(Survival::warning).orElse(""), history, settings, unfit.orElse(List.of()), behind.orElse(false));
         }
         if (report.rootLeader() == 0) {
             throw new IOException("the root has no leader, so this is only what node " + report.answeredBy()
@@ -103,14 +104,14 @@ final class StatusCommand implements Callable<Integer> {
         }
     }
 
-    private boolean isRetentionBehind(Caller caller) {
+    private Optional<Boolean> isRetentionBehind(Caller caller) {
         AskRetention request = new AskRetention();
         try {
-            return caller.isKnown(request)
-                    && caller.askAny(server.servers(), request, TIMEOUT).behind();
+            return Optional.of(caller.isKnown(request)
+                    && caller.askAny(server.servers(), request, TIMEOUT).behind());
         } catch (IOException e) {
             System.err.println("weft: whether retention keeps up is not known: " + e.getMessage());
-            return false;
+            return Optional.empty();
         }
     }
 

@@ -9,7 +9,8 @@ import java.util.List;
 public record Status() implements Request<Status.Report> {
     /**
      * @param answeredBy the leader, or without one the node that was asked
-     * @param rootLeader 0 if no leader answered. Then the rest is what the node last knew, and {@code end} is -1
+     * @param rootLeader 0 if no leader answered. Then the rest is what the node last knew or the voters say, {@code end} and
+     *     {@code underReplicatedSegments} are -1, and some voter is absent
      * @param end the next position
      * @param ready whether there is a leader, every shard commits, and f+1 brokers are up and can store
      * @param waitingFor what the cluster waits for, if it is not ready

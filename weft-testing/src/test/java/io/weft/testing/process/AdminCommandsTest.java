@@ -87,6 +87,16 @@ class AdminCommandsTest {
     }
 
     @Test
+    void statusWithoutALeaderShowsNothingUnknownAsGood() throws IOException {
+        cluster.node(1).kill();
+        cluster.node(3).kill();
+
+        assertThat(weft.run("status --json").expect(1).out())
+                .contains("\"under_replicated_segments\":-1", "\"unfit_brokers\":null", "\"retention_behind\":null")
+                .containsPattern("\"absent_voters\":\\[1,(2,)?3]");
+    }
+
+    @Test
     void aTopicCanBeDeletedOnceItHoldsNoMessages() throws IOException {
         weft.feed(LINES, "publish --topic old").expect(0);
         weft.feed(LINES, "publish --topic new").expect(0);
