@@ -68,9 +68,21 @@ final class StatusCommand implements Callable<Integer> {
         if (json) {
             Map<String, String> values = new TreeMap<>();
             settings.forEach(setting -> values.put(setting.key(), setting.value()));
-            Output.json(new Shown(report, survival.map(Survival::failures).orElse(-1), history, values, unfit.orElse(null), behind.orElse(null)));
+            Output.json(new Shown(
+                    report,
+                    survival.map(Survival::failures).orElse(-1),
+                    history,
+                    values,
+                    unfit.orElse(null),
+                    behind.orElse(null)));
         } else {
-            print(report, survival.map(Survival::warning).orElse(""), history, settings, unfit.orElse(List.of()), behind.orElse(false));
+            print(
+                    report,
+                    survival.map(Survival::warning).orElse(""),
+                    history,
+                    settings,
+                    unfit.orElse(List.of()),
+                    behind.orElse(false));
         }
         if (report.rootLeader() == 0) {
             throw new IOException("the root has no leader, so this is only what node " + report.answeredBy()
