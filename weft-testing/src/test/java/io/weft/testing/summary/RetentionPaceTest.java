@@ -139,7 +139,8 @@ class RetentionPaceTest {
         cluster.world().run(ofSeconds(2));
         assertThat(cluster.machine(cluster.status().rootLeader())).isNotSameAs(leader);
         fetches.set(0);
-        cluster.world().run(ofSeconds(10));
+        // A fetch is repeated once its connection has been silent for 20 s.
+        cluster.world().run(ofSeconds(30));
         assertThat(fetches).hasValue(0);
     }
 
