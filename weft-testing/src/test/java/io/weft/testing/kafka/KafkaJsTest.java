@@ -169,6 +169,42 @@ class KafkaJsTest extends OnThreeListeners {
     }
 
     @Test
+    void triesThatWaitedOutAPauseAreStoredOnce() throws Exception {
+        try (Line line = line(1)) {
+            tryTwiceInAPause(line, "paused");
+        }
+        assertThat(cluster.values("paused")).containsExactly("a", "b");
+    }
+
+    /** The client had timed out, so it heard none of their answers. */
+    @Test
+    @ExpectedToFail("review-kafkajs-third-try-stored-twice")
+    void andSoIsATryThatFollowsThem() throws Exception {
+        try (Line line = line(1)) {
+            long id = tryTwiceInAPause(line, "woken");
+            send(line, "woken", 0, id, 1, "b");
+        }
+        assertThat(cluster.values("woken")).containsExactly("a", "b");
+    }
+
+    /** Returns the producer's id. */
+    private long tryTwiceInAPause(Line line, String topic) throws Exception {
+        cluster.create(topic, 1);
+        long id = newProducer();
+        assertThat(send(line, topic, 0, id, 0, "a")).isInstanceOf(Long.class);
+        cluster.nodes.node(1).pause();
+        try {
+            line.send(Line.produce(topic, batchOf(id, 1, "b")), 7);
+            line.send(Line.produce(topic, batchOf(id, 1, "b")), 7);
+        } finally {
+            cluster.nodes.node(1).resume();
+        }
+        line.outcome();
+        line.outcome();
+        return id;
+    }
+
+    @Test
     void anEqualSendIsStoredAfterOneThatFailedForAnotherPartition() throws Exception {
         cluster.create("plant", 2);
         long id = newProducer();
