@@ -35,7 +35,11 @@ final class SeenView {
     /** It blocks. */
     SeenView(Disk folder) throws IOException {
         this.folder = folder;
-        this.name = folder.list().stream()
+        this.name = find();
+    }
+
+    private @Nullable String find() throws IOException {
+        return folder.list().stream()
                 .filter(NAME.asMatchPredicate())
                 .findFirst()
                 .orElse(null);
@@ -78,16 +82,18 @@ final class SeenView {
                 },
                 failure -> {
                     LOG.debug("Cannot note the latest view in the folder of segments: {}", failure.toString());
+                    name = null;
                     writing = false;
                 });
     }
 
     private String write(History history, ClusterView view) throws IOException {
         String next = "seen.%s.%016x.%016x".formatted(history, view.leaderTerm(), view.version());
-        if (name == null) {
+        String last = name != null ? name : find();
+        if (last == null) {
             folder.open(next).close();
         } else {
-            folder.rename(name, next);
+            folder.rename(last, next);
         }
         return next;
     }

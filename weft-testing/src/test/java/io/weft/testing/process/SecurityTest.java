@@ -315,18 +315,18 @@ class SecurityTest {
 
     @Test
     void aResumeLooksUpLinesOnlyInATopicThatItsUserMayRead() throws IOException {
-        String token = token("till --publish orders.* --read orders.open");
+        String token = token("till --publish sales.* --read sales.open");
         try (Weft till = builder().token(ca, token).connect()) {
-            for (String name : List.of("orders.open", "orders.closed")) {
+            for (String name : List.of("sales.open", "sales.closed")) {
                 try (Publisher named = till.publisher().name(name).open()) {
                     named.publish(name, VALUE);
                 }
             }
         }
         Cli weft = Cli.at(cluster.servers()).with("WEFT_CA_FILE", ca).with("WEFT_TOKEN", token);
-        String closed = "publish --resume --name orders.closed --topic orders.closed";
+        String closed = "publish --resume --name sales.closed --topic sales.closed";
 
-        weft.feed("value\n", "publish --resume --name orders.open --topic orders.open")
+        weft.feed("value\n", "publish --resume --name sales.open --topic sales.open")
                 .expect(0);
         assertThat(weft.feed("value\n", closed).expect(1).err()).contains("--trust-input");
         weft.feed("value\n", closed + " --trust-input").expect(0);
