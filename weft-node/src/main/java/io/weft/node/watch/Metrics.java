@@ -104,9 +104,7 @@ public final class Metrics {
         }
         consumption.totals().topics().forEach((topic, total) -> {
             registry.counter("weft.topic.messages", "topic", topic).increment((double) total.messages());
-            if (!total.exact()) {
-                constant(registry, "weft.topic.inexact", Tags.of("topic", topic), 1);
-            }
+            constant(registry, "weft.topic.inexact", Tags.of("topic", topic), total.exact() ? 0 : 1);
         });
         return registry.scrape();
     }
