@@ -199,6 +199,14 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
                     Listener.notServed(greeting.service()).message());
             return;
         }
+        Arrivals arrivals = listener.arrivalsAt(target);
+        if (arrivals.isStuck(loop.nowNs())) {
+            turnAway(
+                    Failure.Code.UNAVAILABLE,
+                    "this node's " + greeting.service()
+                            + " service has taken no connection for seconds. Its disk may hang");
+            return;
+        }
         boolean client = principal != Principal.TRUSTED
                 || greeting.service().isOpenToClients() && greeting.clusterId().isEmpty();
         Failure refusal = client ? listener.options().clients().admit(channel) : admitNode(greeting);
@@ -209,6 +217,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
         listener.onGreeted(channel);
         timeout.cancel();
         lane = target;
+        arrivals.add(loop.nowNs());
         channel.deregister()
                 .addListener(left ->
                         loop.execute(() -> target.loop().execute(() -> arrive(target, principal, client))));
@@ -227,6 +236,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
     }
 
     private void arrive(Listener.Lane target, Principal principal, boolean client) {
+        listener.arrivalsAt(target).take();
         ByteBuf pipelined = early;
         early = null;
         if (!target.loop().eventLoop().register(channel).isSuccess() || !channel.isActive()) {

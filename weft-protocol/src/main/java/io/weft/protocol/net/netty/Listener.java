@@ -37,6 +37,7 @@ public final class Listener {
     private final Options options;
     private final Channel socket = Sockets.newServerSocket();
     private final Map<Service, List<Lane>> services = new ConcurrentHashMap<>();
+    private final Map<NettyLoop, Arrivals> arrivals = new ConcurrentHashMap<>();
     private final Lobby lobby;
     private volatile @Nullable Consumer<Channel> http;
 
@@ -121,6 +122,10 @@ public final class Listener {
     Lane lane(Service service, int lane) {
         List<Lane> lanes = services.get(service);
         return lanes == null ? null : lanes.get(lane % lanes.size());
+    }
+
+    Arrivals arrivalsAt(Lane lane) {
+        return arrivals.computeIfAbsent(lane.loop(), target -> new Arrivals());
     }
 
     /** A socket goes to its service. */

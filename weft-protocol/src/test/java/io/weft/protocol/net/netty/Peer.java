@@ -51,6 +51,10 @@ final class Peer implements Receiver {
         return frame;
     }
 
+    boolean isClosed() {
+        return closed.isDone();
+    }
+
     Failure failure() {
         return await(closed);
     }
