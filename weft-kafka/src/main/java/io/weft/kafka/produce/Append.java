@@ -3,7 +3,6 @@ package io.weft.kafka.produce;
 import io.weft.kafka.topic.Discovery;
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -47,8 +46,8 @@ final class Append {
     /** Whether its connection is left open if it is refused as late. See {@link StaleLeaders#isMoving}. */
     boolean keepsConnection;
 
-    /** Whether its request has been answered with an error that ends a send. It does not hold on to the request's bytes. */
-    BooleanSupplier hasFailedForGood = () -> false;
+    /** That of its whole request. */
+    Ending ending = new Ending(0);
 
     /** Whether the partition's batch before it, on this connection, was refused for the moment and never queued. */
     boolean followsRefusal;

@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -53,11 +52,14 @@ public final class Producer {
     /** Hashes of the partitions whose last batch was sent back for a retry before it reached its sequence. */
     private final Set<Integer> refused = new HashSet<>();
 
+    private int unansweredRequests;
+
     /**
      * What the connections of one loop share.
      *
      * @param unanswered the batches that have been published and have no outcome yet
      * @param upgradeEndedMs when the cluster's upgrade ended, or 0
+     * @param hasJustWoken whether a request that is read now may have waited out a pause
      */
     public record Context(
             Loop loop,
@@ -69,7 +71,8 @@ public final class Producer {
             Budget unanswered,
             OpenQueues open,
             Supplier<SharedSettings> shared,
-            LongSupplier upgradeEndedMs) {}
+            LongSupplier upgradeEndedMs,
+            BooleanSupplier hasJustWoken) {}
 
     private record Key(long producerId, String topic, int partition, boolean renumbered) {}
 
@@ -104,10 +107,11 @@ public final class Producer {
                         context.loop().wallMs() - context.upgradeEndedMs().getAsLong(),
                         nowNs)
                 : StaleLeaders.Step.ANSWER;
+        Ending ending = new Ending(nowNs);
         if (step == StaleLeaders.Step.ANSWER) {
-            AtomicBoolean failed = new AtomicBoolean();
-            return store(caller, request, failed::get).thenApply(response -> {
-                failed.set(endsSend(response));
+            boolean waited = mayBeHeldUp();
+            return store(caller, request, ending).thenApply(response -> {
+                ending.onAnswer(response, context.loop().nowNs(), waited || mayBeHeldUp());
                 return response;
             });
         }
@@ -115,19 +119,15 @@ public final class Producer {
         context.loop().schedule(staleLeaders.holdNs(nowNs), () -> held.complete(true));
         return (step == StaleLeaders.Step.REFUSE
                         ? held
-                        : store(caller, request, () -> false).thenCompose(stored -> held))
+                        : store(caller, request, ending).thenCompose(stored -> held))
                 .thenApply(waited -> {
                     throw Errors.REQUEST_TIMED_OUT.exception("the cluster has been upgraded: fetch metadata");
                 });
     }
 
-    /** kafkajs goes by the first error of an answer. */
-    private static boolean endsSend(ProduceResponseData response) {
-        return response.responses().stream()
-                .flatMap(topic -> topic.partitionResponses().stream())
-                .filter(partition -> partition.errorCode() != 0)
-                .limit(1)
-                .anyMatch(first -> !(Errors.forCode(first.errorCode()).exception() instanceof RetriableException));
+    /** An idempotent kafkajs has two requests under way on a connection only after a timeout. */
+    private boolean mayBeHeldUp() {
+        return unansweredRequests > 0 || context.hasJustWoken().getAsBoolean();
     }
 
     /** With acks=0 it would not hear of an error. */
@@ -144,7 +144,7 @@ public final class Producer {
     }
 
     private CompletableFuture<ProduceResponseData> store(
-            Caller caller, ProduceRequestData request, BooleanSupplier hasFailedForGood) {
+            Caller caller, ProduceRequestData request, Ending ending) {
         boolean moving = staleLeaders.isMoving(context.loop().nowNs());
         if (moving) {
             origin.renew();
@@ -155,7 +155,10 @@ public final class Producer {
         Runnable onAnswered = () -> {
             if (left.decrementAndGet() == 0) {
                 // The last answer may come from a writer on another loop.
-                context.loop().execute(() -> answered.complete(response));
+                context.loop().execute(() -> {
+                    unansweredRequests--;
+                    answered.complete(response);
+                });
             }
         };
         for (TopicProduceData topic : request.topicData()) {
@@ -171,7 +174,7 @@ public final class Producer {
                             origin, topic.name(), context.topics().partitions(topic.name()), data, answer, onAnswered);
                     append.follows = origin.follows(request.acks());
                     append.keepsConnection = moving;
-                    append.hasFailedForGood = hasFailedForGood;
+                    append.ending = ending;
                     append.isAwaited = request.acks() != 0;
                     context.topics().checkSize(topic.name(), append.batch.sizeInBytes());
                     Consumer<Append> queue =
@@ -188,6 +191,7 @@ public final class Producer {
                 }
             }
         }
+        unansweredRequests++;
         onAnswered.run();
         return answered;
     }

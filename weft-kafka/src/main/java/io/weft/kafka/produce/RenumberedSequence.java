@@ -2,8 +2,8 @@ package io.weft.kafka.produce;
 
 import io.weft.client.Publisher;
 import io.weft.kafka.common.Software;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A batch is acknowledged only by storing it.
  *   <li>It is in the name's note, {@link LastBatch}, before it is published.
- *   <li>A repeat of that one gets an error which ends its send, unless this connection has already ended a send of it.
+ *   <li>A repeat of that one gets an error which ends its send, unless this connection has already {@linkplain Ending ended} a send of it.
  *   <li>Numbers cannot show that a batch was given up, so its connection must be younger than any other's last write.
  * </ul>
  */
@@ -24,7 +24,9 @@ final class RenumberedSequence extends Sequence {
     /** The last batch that this connection has noted, or refused a repeat of. */
     private LastBatch ownLast = LastBatch.NONE;
     /** Of the request that it did so for. */
-    private BooleanSupplier hasFailedForGood = () -> false;
+    private Ending ending = new Ending(0);
+    /** When this connection first refused a repeat of that batch. */
+    private OptionalLong refusedNs = OptionalLong.empty();
 
     /** The batch that this open has noted last, until it has been dealt with. */
     private @Nullable Append numbered;
@@ -63,11 +65,14 @@ final class RenumberedSequence extends Sequence {
             return true;
         }
         LastBatch batch = new LastBatch(digest, append.batch.baseSequence(), (int) next);
-        boolean mayBeRetry = last.isRepeatedBy(batch) && !(last.equals(ownLast) && hasFailedForGood.getAsBoolean());
+        boolean mayBeRetry = last.isRepeatedBy(batch) && !(last.equals(ownLast) && ending.hasFailedForGood());
         last = mayBeRetry ? last : batch;
+        refusedNs = last.equals(ownLast) ? refusedNs : OptionalLong.empty();
         ownLast = last;
-        hasFailedForGood = append.hasFailedForGood;
+        ending = append.ending;
         if (mayBeRetry) {
+            refusedNs = OptionalLong.of(refusedNs.orElse(context.loop().nowNs()));
+            ending.onRefused(refusedNs.getAsLong());
             queue.remove().fail(Errors.DUPLICATE_SEQUENCE_NUMBER, "the last batch that was stored has these records");
             return true;
         }

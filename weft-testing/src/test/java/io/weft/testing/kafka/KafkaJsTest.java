@@ -156,16 +156,16 @@ class KafkaJsTest extends OnThreeListeners {
     }
 
     @Test
-    void aRepeatThatWasRefusedIsStoredIfTheProgramSendsItAgain() throws Exception {
-        cluster.create("again", 1);
+    void aRetryAfterATimeoutIsStoredOnceIfTheClientHasNeverMoved() throws Exception {
+        cluster.create("slow", 1);
         long id = newProducer();
         try (Line line = line(1)) {
-            send(line, "again", 0, id, 0, "a");
+            send(line, "slow", 0, id, 0, "a");
+            assertThat(send(line, "slow", 0, id, 1, "b")).isInstanceOf(Long.class);
 
-            assertThat(send(line, "again", 0, id, 0, "a")).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
-            assertThat(send(line, "again", 0, id, 0, "a")).isInstanceOf(Long.class);
+            assertThat(send(line, "slow", 0, id, 1, "b")).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
         }
-        assertThat(cluster.values("again")).containsExactly("a", "a");
+        assertThat(cluster.values("slow")).containsExactly("a", "b");
     }
 
     @Test
@@ -178,7 +178,6 @@ class KafkaJsTest extends OnThreeListeners {
 
     /** The client had timed out, so it heard none of their answers. */
     @Test
-    @ExpectedToFail("review-kafkajs-third-try-stored-twice")
     void andSoIsATryThatFollowsThem() throws Exception {
         try (Line line = line(1)) {
             long id = tryTwiceInAPause(line, "woken");

@@ -39,6 +39,7 @@ final class SimListener {
     final Listeners listeners;
     int format = 3;
     long upgradeEndedMs;
+    boolean hasJustWoken;
 
     private final SimCluster cluster;
     private final Loop loop;
@@ -66,7 +67,8 @@ final class SimListener {
                 new Budget(loop, share, 1),
                 new OpenQueues(share, 1 << 20),
                 () -> settings,
-                () -> upgradeEndedMs);
+                () -> upgradeEndedMs,
+                () -> hasJustWoken);
         writers = new PartitionWriters(List.of(context), share);
         cluster.world().run(ofSeconds(1));
     }
