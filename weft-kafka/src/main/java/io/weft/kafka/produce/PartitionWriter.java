@@ -40,10 +40,14 @@ final class PartitionWriter extends AppendQueue {
     /** The position after the last write that this writer cannot account for. */
     private long foreignEnd;
 
-    /** {@code clientId} is null for the writer that all clients without a home share. */
-    record Key(String topic, int partition, @Nullable String clientId) {
+    /**
+     * @param clientId null for the writer that all clients without a home share
+     * @param ofKafkaJs whether it is kafkajs's. Others with that client id may write at the leader meanwhile, so they have another
+     */
+    record Key(String topic, int partition, @Nullable String clientId, boolean ofKafkaJs) {
         String name() {
-            String clients = clientId == null ? "" : "@" + Integer.toHexString(clientId.hashCode()) + "/";
+            String kind = ofKafkaJs ? "@" : "@@";
+            String clients = clientId == null ? "" : kind + Integer.toHexString(clientId.hashCode()) + "/";
             return AppendQueue.name(OpenPublisher.RESERVED + "kafka/" + clients, topic, partition);
         }
     }

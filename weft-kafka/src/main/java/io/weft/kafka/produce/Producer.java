@@ -232,9 +232,10 @@ public final class Producer {
     private Consumer<Append> writer(Caller caller, Append append) {
         boolean apart =
                 KafkaJs.mayHaveHome(caller, append.batch) && context.listeners().knowKafkaJs();
-        append.goesAnywhere = apart && append.isAwaited && KafkaJs.sent(caller, append.batch);
+        boolean ofKafkaJs = apart && KafkaJs.sent(caller, append.batch);
+        append.goesAnywhere = ofKafkaJs && append.isAwaited;
         PartitionWriter.Key key =
-                new PartitionWriter.Key(append.topic, append.partition, apart ? caller.clientId() : null);
+                new PartitionWriter.Key(append.topic, append.partition, apart ? caller.clientId() : null, ofKafkaJs);
         return added -> writers.add(key, added);
     }
 

@@ -303,13 +303,17 @@ class KafkaJsTest extends OnThreeListeners {
 
     /** A batch has an epoch and a sequence even without a producer id, and each try has new timestamps. */
     static MemoryRecords batchOf(long id, int sequence, String... values) {
+        return batchOf(id, (short) 0, sequence, values);
+    }
+
+    static MemoryRecords batchOf(long id, short epoch, int sequence, String... values) {
         SimpleRecord[] records = Stream.of(values)
                 .map(value -> new SimpleRecord(System.currentTimeMillis(), value.getBytes(UTF_8)))
                 .toArray(SimpleRecord[]::new);
         MemoryRecords batch =
                 MemoryRecords.withIdempotentRecords(0, Compression.NONE, 0, (short) 0, sequence, 0, records);
         int checked = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
-        batch.buffer().putLong(PRODUCER_ID_OFFSET, id);
+        batch.buffer().putLong(PRODUCER_ID_OFFSET, id).putShort(PRODUCER_ID_OFFSET + Long.BYTES, epoch);
         batch.buffer().putInt(DefaultRecordBatch.CRC_OFFSET, (int)
                 Crc32C.compute(batch.buffer(), checked, batch.sizeInBytes() - checked));
         return batch;

@@ -1,0 +1,72 @@
+package io.weft.testing.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.GroupInfo.Offset;
+import io.weft.kafka.common.Software;
+import io.weft.kafka.topic.TopicTable;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.kafka.SimListener.Connection;
+import java.util.Map;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One client id without idempotence, at its home and at another listener. */
+class KafkaJsHomeTest {
+    private final SimCluster cluster = new SimCluster(1, 1)
+            .set(1, "kafka.port", "9092")
+            .set(2, "kafka.port", "9092")
+            .start();
+    private SimListener home;
+    private SimListener other;
+
+    @BeforeEach
+    void startListeners() {
+        Offset two = new Offset(2, "");
+        cluster.await(cluster.client("operator")
+                .groups()
+                .commitOffsetsAsync(TopicTable.GROUP, 1, Map.of("orders", two, "audit", two)));
+        SimListener first = new SimListener(cluster, 1);
+        SimListener second = new SimListener(cluster, 2);
+        home = first.listeners.isHomeOf("test") ? first : second;
+        other = home == first ? second : first;
+    }
+
+    /** sarama goes to the partition's leader, and its batches have the epoch -1. */
+    @Test
+    void saramaAndKafkaJsDoNotFenceEachOther() {
+        int partition = other.listeners.leads("orders", 0, 2) ? 0 : 1;
+        Connection sarama = other.connect(Software.PERHAPS_KAFKAJS);
+        Connection kafkaJs = home.connect(Software.PERHAPS_KAFKAJS);
+
+        for (int i = 0; i < 2; i++) {
+            assertThat(sarama.append("orders", partition, KafkaJsTest.batchOf(-1, (short) -1, 0, "go" + i)))
+                    .isInstanceOf(Long.class);
+            assertThat(kafkaJs.append("orders", partition, batchOf("js" + i))).isInstanceOf(Long.class);
+        }
+        assertThat(home.values("orders")).containsExactly("go0", "js0", "go1", "js1");
+    }
+
+    /**
+     * The home changed while a send of two topics was connecting, so each topic goes to another listener. kafkajs does not retry
+     * at one that has acknowledged a part, and reports the send as done.
+     */
+    @Test
+    @ExpectedToFail("fix12-kafkajs-sendbatch-split-between-homes")
+    void aSendThatIsSplitBetweenTwoHomesIsStoredWholeOrNotAcknowledged() {
+        Connection former = other.connect(Software.PERHAPS_KAFKAJS);
+        Connection next = home.connect(Software.PERHAPS_KAFKAJS);
+        next.append("orders", 0, batchOf("another send"));
+
+        boolean acknowledged = next.append("audit", 0, batchOf("split")) instanceof Long;
+        former.append("orders", 0, batchOf("split"));
+
+        assertThat(!acknowledged || home.values("orders").contains("split")).isTrue();
+    }
+
+    private static MemoryRecords batchOf(String value) {
+        return KafkaJsTest.batchOf(-1, 0, value);
+    }
+}
