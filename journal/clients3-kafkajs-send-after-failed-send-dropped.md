@@ -6,8 +6,8 @@
 
 **Cause.** kafkajs took the number back, and the same records under the same number were taken for a retry.
 
-**Fix.** [No batch of kafkajs is acknowledged as a retry](clients3-kafkajs-equal-sends-lost-at-restart.md). A repeat is stored if this connection answered the last one with an error that kafkajs does not retry, and fails otherwise.
+**Fix.** [No batch of kafkajs is acknowledged as a retry](clients3-kafkajs-equal-sends-lost-at-restart.md). A repeat is stored if this connection answered the last one with an error that kafkajs does not retry, [in time to be heard](review-kafkajs-third-try-stored-twice.md), and fails otherwise.
 
-**Test.** In `KafkaJsTest`: `anEqualSendIsStoredAfterOneThatFailedForAnotherPartition` and `aRepeatThatWasRefusedIsStoredIfTheProgramSendsItAgain`.
+**Test.** `KafkaJsTest.anEqualSendIsStoredAfterOneThatFailedForAnotherPartition`.
 
-**Cost.** If the client timed out before that error came, its retry is stored twice.
+**Cost.** If the client timed out before another partition's error came, its retry can be stored twice, and fails with that error.

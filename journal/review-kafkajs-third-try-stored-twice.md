@@ -1,14 +1,31 @@
-# An idempotent kafkajs stores a send twice if it has not heard that a retry was refused
+# An idempotent kafkajs stored a send twice if it had not heard that a retry was refused
 
 **Found by** an independent review of tests, after the test for a paused listener had been deleted.
 
 **How it showed.** On real processes, a producer with a `requestTimeout` of 1 s awaited each send, and its listener was paused for 4.5 s. The record was stored twice in three runs of three.
-Release 0.2 stored it once in two of two. So did this release with pauses of 12 s and 70 s, under timeouts of 2 s and 30 s, in one run each.
+Release 0.2 stored it once in two of two.
 
 **Cause.** The first try is stored, and the second gets `DUPLICATE_SEQUENCE_NUMBER`, for which the client no longer waits.
-The listener takes that send to have ended, so [it stores the next try](clients3-kafkajs-send-after-failed-send-dropped.md).
+The listener took that send to have ended, so [it stored the next try](clients3-kafkajs-send-after-failed-send-dropped.md).
 
-**Open.** That try looks the same as a new send of equal records by a program that has heard the error. Refusing both would be safe, but that program
-would then fail until it sent other records. This has not been tried.
+**Fix.** `Ending` counts no error if the listener has just woken, or has another produce request of that connection under way. A refusal must also be given within a second,
+to a request that came at least a second after the connection's first refusal of that batch. The record is now stored once in three runs of three.
 
-**Test.** `KafkaJsTest.andSoIsATryThatFollowsThem`, which is expected to fail.
+The tries that one stall holds up arrive together, so none of their refusals counts, and the next try is answered in time. One refusal that is heard is enough, since a repeat after it is a new send.
+The rule only chooses between an error and storing, so it cannot lose a record. It counts for all batches of the request, or two partitions could take turns at failing it.
+
+**Tried**, on paper.
+
+| Rule | Result |
+| --- | --- |
+| Count any refusal, unless the listener paused or requests overlap | Misses one try that the network alone has held up |
+| Wait until the client's retries have run out | An idempotent kafkajs retries without end by default |
+| Never store a repeat | A producer of equal records fails for ever |
+
+**Open.** No listener can see whether an answer was heard. A retry is still stored twice if its client misses the first refusal and a later one too, as when the network stalls twice during one send.
+
+**Test.** `KafkaJsTest.andSoIsATryThatFollowsThem` and `KafkaJsPauseTest`, whose `andOneThatFollowsTwoStallsOfTheNetwork` is expected to fail.
+`aRepeatThatWasRefusedIsStoredIfTheProgramSendsItAgain` asked that the try after a single refusal is stored, which is this bug as the listener sees it.
+`aRepeatThatWasRefusedIsStoredIfTheProgramGoesOnSendingIt` and `aProgramThatNeverWaitsIsNotRefusedForEver` replace it.
+
+**Cost.** After a lost answer, a program that sends only equal records has at least two sends fail, over at least a second, where it had one. They go on failing while every such answer takes over a second.

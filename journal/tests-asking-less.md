@@ -35,7 +35,7 @@ A client also gives a broker that was just added an even share of a light load f
 | `ChosenCommitTest` | "Nothing comes again" [was wrong](trim-seek-skips-dropped-work.md). Its replacement says exactly what does |
 | `ThinLinkTest` | Tried, and it fails with three resends. But its link passed 31 KB in no time and 1 MB in 10 s. The new one has the same rate for both, keeps the assertions and bounds the bytes |
 | `KafkaJsTest`, earlier leaders | Tried, and it fails. It wrote one partition at three listeners at once, which the fence against late requests must refuse. The new form asks that any listener takes any partition |
-| `KafkaJsTest` and `KafkaJsUpgradeTest`, retries | **Ask less than release 0.2 promised.** A retry gets an error in place of its first offset, and the earlier assertion is expected to fail. `KafkaJsPauseTest` was deleted. Its demand that a retry after a pause is stored once is back in `KafkaJsTest`, and [a further try is stored twice](review-kafkajs-third-try-stored-twice.md) |
+| `KafkaJsTest` and `KafkaJsUpgradeTest`, retries | **Ask less than release 0.2 promised.** A retry gets an error in place of its first offset, and the earlier assertion is expected to fail. `KafkaJsPauseTest` was deleted, and is back with its demand that a retry after a pause is stored once. Meanwhile [a further try was stored twice](review-kafkajs-third-try-stored-twice.md) |
 | `HiddenDamageTest`, `SimDisk.cutPowerInNextRewrite` | Stricter: all disks garble, and no copy may need repair. The cut now comes right after the rewrite, while the block is surely unsynced, and the test still waits for it |
 | `RetentionPaceTest` | Stricter: it drops every node's reading, and still counts the leader's |
 | `FormatsTest` | It had lost its check that earlier clients are refused, and has it again in a case of its own |

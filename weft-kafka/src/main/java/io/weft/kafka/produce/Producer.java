@@ -143,8 +143,7 @@ public final class Producer {
                                 .isPresent());
     }
 
-    private CompletableFuture<ProduceResponseData> store(
-            Caller caller, ProduceRequestData request, Ending ending) {
+    private CompletableFuture<ProduceResponseData> store(Caller caller, ProduceRequestData request, Ending ending) {
         boolean moving = staleLeaders.isMoving(context.loop().nowNs());
         if (moving) {
             origin.renew();
