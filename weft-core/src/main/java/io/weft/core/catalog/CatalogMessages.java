@@ -84,6 +84,12 @@ public final class CatalogMessages {
     @Tag(0xBD2768E4)
     public record CountCopies(int node) implements Request<Done>, Upgrade.Format3 {}
 
+    /** A root that has been rolled back answers with a leader term that a node's view never gets. It needs format 3. */
+    @Tag(0x4E17A6D9)
+    public record AskLeaderTerm() implements Request<PresentTerm> {}
+
+    public record PresentTerm(long leaderTerm) {}
+
     /** Asks leave to delete copies. */
     @Tag(0x8E0801C7)
     public record ShedCopies(Turn turn, long[] segments) implements Request<Surplus> {}

@@ -2,7 +2,9 @@ package io.weft.core.catalog;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.AskCopies;
+import io.weft.core.catalog.CatalogMessages.AskLeaderTerm;
 import io.weft.core.catalog.CatalogMessages.AskWanted;
+import io.weft.core.catalog.CatalogMessages.PresentTerm;
 import io.weft.core.catalog.CatalogMessages.CopiesMissing;
 import io.weft.core.catalog.CatalogMessages.CopyFound;
 import io.weft.core.catalog.CatalogMessages.CopyMade;
@@ -75,6 +77,7 @@ final class Copies {
         requests.command(CopiesMissing.class, this::onMissing);
         requests.command(CopyMade.class, this::onMade);
         requests.query(AskWanted.class, this::wanted);
+        requests.query(AskLeaderTerm.class, ask -> new PresentTerm(root.view().leaderTerm()));
         requests.command(CopyFound.class, this::onFound);
         requests.command(ShedCopies.class, this::shed);
     }

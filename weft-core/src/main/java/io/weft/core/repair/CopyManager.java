@@ -2,6 +2,7 @@ package io.weft.core.repair;
 
 import io.weft.core.catalog.CatalogMessages.AskCopies;
 import io.weft.core.catalog.CatalogMessages.AskFates;
+import io.weft.core.catalog.CatalogMessages.AskLeaderTerm;
 import io.weft.core.catalog.CatalogMessages.AskWanted;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CatalogMessages.CopiesMissing;
@@ -68,6 +69,7 @@ public final class CopyManager {
     /** The last segment that the inventory has covered. */
     private long inventoryAt;
 
+    private long[] floors = {};
     private boolean inventoried;
     private boolean busy;
     private boolean tending;
@@ -204,7 +206,9 @@ public final class CopyManager {
         if (!missing.isEmpty()) {
             reportMissing();
         } else if (!inventoried) {
-            ask(new AskCopies(self, inventoryAt), page -> onInventoryPage(page.copies()));
+            ask(
+                    new AskCopies(self, inventoryAt),
+                    page -> confirm(view, !page.copies().isEmpty(), () -> onInventoryPage(page.copies())));
         } else if (!unlisted.isEmpty()
                 && nowNs - nextShedNs >= 0
                 && !cluster.self().departing()) {
@@ -216,7 +220,12 @@ public final class CopyManager {
                     id -> id < view.nextSegment() && !view.unclosedSegments().containsKey(id));
             if (closed.length > 0 || (listed.hasSystemSegments() && nowNs - nextFloorsNs >= 0)) {
                 nextFloorsNs = nowNs + ASK_AGAIN_NS;
-                ask(new AskFates(self.node(), closed), this::onFates);
+                ask(
+                        new AskFates(self.node(), closed),
+                        fates -> confirm(
+                                view,
+                                closed.length > 0 || !Arrays.equals(fates.floors(), floors),
+                                () -> onFates(fates)));
             }
         }
     }
@@ -236,6 +245,7 @@ public final class CopyManager {
     }
 
     private void onFates(Fates fates) {
+        floors = fates.floors();
         LongArrayList gone = new LongArrayList(fates.gone());
         for (Kind kind : Kind.values()) {
             gone.addAll(LongArrayList.wrap(listed.takeBelow(kind, fates.floors()[kind.ordinal()])));
@@ -293,14 +303,38 @@ public final class CopyManager {
             busy = false;
         };
         busy = true;
+        ClusterView view = cluster.view();
         cluster.askRoot(
                 new ShedCopies(nextTurn(), asked),
                 // The disk loop takes jobs in order, so a repair that claims one of these later finds it deleted.
-                surplus -> {
-                    end.run();
-                    delete(surplus.segments(), () -> busy = false);
-                },
+                surplus -> confirm(
+                        view,
+                        surplus.segments().length > 0,
+                        () -> {
+                            end.run();
+                            delete(surplus.segments(), () -> busy = false);
+                        },
+                        end),
                 failure -> end.run());
+    }
+
+    private void confirm(ClusterView asked, boolean isNeeded, Runnable next) {
+        confirm(asked, isNeeded, next, () -> busy = false);
+    }
+
+    /**
+     * Comes between an answer and cutting or deleting by it. A root that was rolled back can answer before this node has
+     * found that out, so the root must still be in the leader term of the view in which it was asked.
+     */
+    private void confirm(ClusterView asked, boolean isNeeded, Runnable next, Runnable otherwise) {
+        if (!isNeeded || !asked.hasFormat(3)) {
+            next.run();
+            return;
+        }
+        cluster.askRoot(
+                new AskLeaderTerm(),
+                present -> (present.leaderTerm() == asked.leaderTerm() ? next : otherwise).run(),
+                failure -> otherwise.run());
     }
 
     private void seal(List<Closed> segments, Runnable next) {

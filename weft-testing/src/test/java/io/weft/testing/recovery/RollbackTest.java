@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.protocol.front.Status;
+import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimDisk;
+import io.weft.testing.sim.SimNetwork.Verdict;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All voters, which are brokers too, are put back to old copies of their disks. Broker 4 is not. */
 class RollbackTest {
@@ -105,6 +109,30 @@ class RollbackTest {
         cluster.set(3, "accept.root.loss", "true").start(3);
         cluster.awaitStatus("it goes on", Status.Report::ready);
         assertThat(site.history()).isNotEqualTo(history);
+    }
+
+    /** The scrub has its questions about copies waiting when the old root comes up, and news of its leader is slow. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aBrokerThatRanThroughItDeletesNothingBeforeItFindsOut(int lastLeader) {
+        for (int left = 10; left > 0 && cluster.status().rootLeader() != lastLeader; left--) {
+            int leader = cluster.status().rootLeader();
+            cluster.stop(leader);
+            cluster.start(leader);
+            cluster.awaitHealthy();
+        }
+        cluster.machine(WITNESS).expectHalt();
+        VOTERS.forEach(node -> cluster.machine(node).kill());
+        cluster.world().run(ofSeconds(25));
+        List<String> copies = site.keptFiles(WITNESS);
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.service() == Service.PEER && frame.to() == cluster.machine(WITNESS) ? Verdict.delay(ofSeconds(1)) : Verdict.DELIVER);
+
+        startVotersOn(old);
+
+        site.awaitHalt(WITNESS);
+        assertThat(site.keptFiles(WITNESS)).isNotEmpty().isEqualTo(copies);
     }
 
     @Test
