@@ -7,7 +7,7 @@ positions 600 to 719 were acknowledged again in the same history.
 
 **Cause.** A rollback showed only in the view's version and in segments' ids. Ordering messages changes neither while the same segments stay open, which can be ten minutes.
 
-**Fix.** The leader sets a fact, `NotedEnd`, in each second in which the log grew. A node that runs then has a view that the old disks lack, which it already knew to report. A broker also keeps the last such view
+**Fix.** The leader sets a fact, `NotedEpoch`, in each second in which the log grew. A node that runs then has a view that the old disks lack, which it already knew to report. A broker also keeps the last such view
 as the name of a file, so it can tell after a restart.
 
 **Test.** `RecentRollbackTest.brokersThatRanThroughItStopTheLog`, `brokersThatWereDownStopTheLogAndCutNothing` and `theLossCanBeAccepted`.

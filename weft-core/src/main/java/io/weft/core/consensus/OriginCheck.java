@@ -143,7 +143,8 @@ final class OriginCheck {
         if (!peer.leads() && outvoting < members.majority()) {
             return Verdict.MISSING;
         }
-        // A roster holds no messages, so one that a stopped root gave out is worth nothing once the latest disks are back.
+        // A roster holds no messages, so one that a stopped root gave out is worth nothing once the latest disks are
+        // back.
         boolean isGivenUp = mine.isOlderThan(theirs) || (roster.get() != null && mine.ifLost() == null);
         // A state machine cannot go back, so only a process that has applied nothing can take another log.
         if (sameOrigin && isGivenUp && live.applied() == Image.FIRST_INDEX) {

@@ -437,7 +437,9 @@ final class Restart {
             if (verdict == OriginCheck.Verdict.COMPARABLE) {
                 onAnswer(address, standing, descent);
             } else if (verdict == OriginCheck.Verdict.SUPERSEDED && !ended) {
-                LOG.warn("Node {} drops its root's log, which a later recovery or the voters' latest disks have replaced", self.node());
+                LOG.warn(
+                        "Node {} drops its root's log, which a later recovery or the voters' latest disks have replaced",
+                        self.node());
                 ended = true;
                 image = null;
                 roster = null;

@@ -136,7 +136,7 @@ public final class FolderCheck {
                     () -> host.halt("the root has forgotten "
                             + (forgotten.length > 0
                                     ? forgotten.length + " segments that this broker has"
-                                    : "messages that this broker saw it order")
+                                    : "messages or commits that this broker saw it order")
                             + ", so"
                             + " all its voters were restored from old copies. Stop them and bring back their latest"
                             + " disks, or start once with accept.root.loss=true to give those messages up"));

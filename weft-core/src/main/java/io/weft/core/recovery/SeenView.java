@@ -4,7 +4,7 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.LeaderTerms;
 import io.weft.core.cluster.Lineage;
-import io.weft.core.cluster.NotedEnd;
+import io.weft.core.cluster.NotedEpoch;
 import io.weft.core.cluster.Rollback;
 import io.weft.core.host.Disk;
 import io.weft.core.replica.DiskLoops;
@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The last view in which a broker saw the log grow. A root that lacks it has forgotten messages, and would have the broker cut
+ * The last view in which a broker saw messages or commits be stored. A root that lacks it has forgotten them, and would have the broker cut
  * them off its open segments. Like a {@link FolderMark}, it is the name of an empty file. It is never synced, since an older
  * name is true too.
  */
@@ -29,7 +29,7 @@ final class SeenView {
 
     private final Disk folder;
     private @Nullable String name;
-    private long notedEnd;
+    private long notedEpoch;
     private boolean writing;
 
     /** It blocks. */
@@ -61,18 +61,18 @@ final class SeenView {
 
     /** Keeps the name up to date from now on. */
     void follow(Cluster cluster, DiskLoops disk) {
-        notedEnd = NotedEnd.in(cluster.view());
+        notedEpoch = NotedEpoch.in(cluster.view());
         cluster.onChange(() -> onChange(cluster, disk));
     }
 
     private void onChange(Cluster cluster, DiskLoops disk) {
         ClusterView view = cluster.view();
         Lineage lineage = view.fact(Lineage.class);
-        if (writing || lineage == null || NotedEnd.in(view) == notedEnd || Rollback.in(view) != null) {
+        if (writing || lineage == null || NotedEpoch.in(view) == notedEpoch || Rollback.in(view) != null) {
             return;
         }
         writing = true;
-        notedEnd = NotedEnd.in(view);
+        notedEpoch = NotedEpoch.in(view);
         disk.submit(
                 () -> write(lineage.history(), view),
                 written -> {

@@ -3,7 +3,7 @@ package io.weft.core.root;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Lineage;
-import io.weft.core.cluster.NotedEnd;
+import io.weft.core.cluster.NotedEpoch;
 import io.weft.core.cluster.Origin;
 import io.weft.core.cluster.Rollback;
 import io.weft.core.cluster.ShardInfo;
@@ -11,6 +11,8 @@ import io.weft.core.cluster.SkippedSegments;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.epoch.Proposal;
+import io.weft.core.epoch.Propose;
+import io.weft.core.epoch.Slice;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.protocol.net.History;
 import io.weft.protocol.wire.Done;
@@ -22,24 +24,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a rollback of all voters be found, and stops the log once it has been. It keeps true that no leader term registers a
- * segment before it has skipped some ids, that the view has a {@link NotedEnd}, and that a history with a {@link Rollback} orders no more messages.
+ * segment before it has skipped some ids, that the view has a {@link NotedEpoch}, and that a history with a {@link Rollback} orders no more messages.
  */
 final class Rollbacks implements RootPart {
     /** A leader term skips this many ids or up to twice as many, which is more than an earlier one is likely to have used. */
     private static final long LEAST_SKIPPED = 1L << 26;
 
-    private static final long NOTE_END_NS = 1_000_000_000L;
+    private static final long NOTE_NS = 1_000_000_000L;
 
     @Tag(0x5A3E08F1)
     record SkipSegments(long count) implements Request<Done>, Upgrade.Format3 {}
 
     @Tag(0x68D1B52F)
-    record NoteEnd() implements Request<Done>, Upgrade.Format3 {}
+    record NoteEpoch() implements Request<Done>, Upgrade.Format3 {}
 
     private final RootState state;
     private final Histories histories;
     private ClusterView decoded = ClusterView.EMPTY;
     private @Nullable Rollback rollback;
+
+    /** The last that this process has seen with a slice that is not empty. It is no part of the root's state. */
+    private long lastFilledEpoch = -1;
 
     Rollbacks(RootState state, Histories histories) {
         this.histories = histories;
@@ -62,7 +67,7 @@ final class Rollbacks implements RootPart {
     @Override
     public void register(Requests requests) {
         requests.command(SkipSegments.class, this::skip);
-        requests.command(NoteEnd.class, this::noteEnd);
+        requests.command(NoteEpoch.class, this::noteEpoch);
         requests.command(Rollback.Report.class, this::onReport);
     }
 
@@ -79,15 +84,22 @@ final class Rollbacks implements RootPart {
         };
         skipOnce.run();
         leadership.onViewChange(skipOnce);
-        leadership.every(NOTE_END_NS, () -> {
-            if (state.view().hasFormat(3) && state.end() != NotedEnd.in(state.view())) {
-                leadership.submit(new NoteEnd());
+        leadership.every(NOTE_NS, () -> {
+            if (state.view().hasFormat(3) && lastFilledEpoch >= NotedEpoch.in(state.view())) {
+                leadership.submit(new NoteEpoch());
             }
         });
     }
 
-    private Done noteEnd(NoteEnd command) {
-        state.change(ViewChange.FactSet.of(new NotedEnd(state.end())));
+    @Override
+    public void onSliceGranted(ShardInfo shard, Proposal slice, Propose.Grant grant) {
+        if (slice.stored() != null || slice.bodyBytes() > Slice.HEADER_BYTES) {
+            lastFilledEpoch = state.nextEpoch();
+        }
+    }
+
+    private Done noteEpoch(NoteEpoch command) {
+        state.change(ViewChange.FactSet.of(new NotedEpoch(state.nextEpoch())));
         return new Done();
     }
 

@@ -79,6 +79,32 @@ class RecentRollbackTest {
     }
 
     @Test
+    void aRollbackOfOnlyAGroupsCommitIsFoundToo() {
+        cluster.world().run(ofSeconds(3));
+        old = copyVoters();
+        cluster.await(site.client().groups().resetAsync("billing", 20));
+        cluster.world().run(ofSeconds(2));
+        site.killAll();
+
+        startVotersOn(old);
+
+        BROKERS.forEach(this::assertRefuses);
+    }
+
+    @Test
+    void anIdleClusterNotesNothing() {
+        cluster.world().run(ofSeconds(3));
+        List<String> files = site.disk(4).paths();
+
+        cluster.world().run(ofSeconds(10));
+
+        assertThat(site.disk(4).paths())
+                .containsAll(
+                        files.stream().filter(path -> path.contains("/seen.")).toList())
+                .anyMatch(path -> path.contains("/seen."));
+    }
+
+    @Test
     void brokersThatWereDownStopTheLogAndCutNothing() {
         site.killAll();
         startVotersOn(old);

@@ -127,7 +127,9 @@ class RollbackTest {
         List<String> copies = site.keptFiles(WITNESS);
         cluster.world()
                 .network()
-                .intercept(frame -> frame.service() == Service.PEER && frame.to() == cluster.machine(WITNESS) ? Verdict.delay(ofSeconds(1)) : Verdict.DELIVER);
+                .intercept(frame -> frame.service() == Service.PEER && frame.to() == cluster.machine(WITNESS)
+                        ? Verdict.delay(ofSeconds(1))
+                        : Verdict.DELIVER);
 
         startVotersOn(old);
 
