@@ -1,0 +1,119 @@
+package io.weft.testing.recovery;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimDisk;
+import io.weft.testing.sim.SimMachine;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The voters' clocks go back with their disks, so their next leader term is lower than one that a running node knows. */
+class RollbackWithClocksTest {
+    private static final List<Integer> VOTERS = List.of(1, 2, 3);
+    private static final List<Integer> BROKERS = List.of(4, 5);
+    private static final int RELAY = 6;
+
+    private final SimCluster cluster = new SimCluster(35, 1).set("segment.bytes", "16MiB");
+    private final Site site = new Site(cluster);
+    private final SortedMap<Long, String> acknowledged = new TreeMap<>();
+    private List<SimDisk.Backup> old = List.of();
+
+    @BeforeEach
+    void publishAndCopyTheVoters() {
+        VOTERS.forEach(node -> cluster.set(node, "roles", "root,sequencer"));
+        BROKERS.forEach(node -> cluster.addNode("broker"));
+        cluster.addNode("relay");
+        cluster.start().awaitHealthy();
+        acknowledged.putAll(site.publish("early", 10));
+        cluster.world().run(ofSeconds(5));
+        old = copyVoters();
+    }
+
+    private void publishAndElect(int seconds) {
+        for (int i = 0; i < seconds; i++) {
+            acknowledged.putAll(site.publish("late" + i, 1));
+            cluster.world().run(ofSeconds(1));
+        }
+        int leader = cluster.status().rootLeader();
+        cluster.stop(leader);
+        cluster.start(leader);
+        cluster.awaitHealthy();
+        cluster.world().run(ofSeconds(2));
+    }
+
+    private List<SimDisk.Backup> copyVoters() {
+        return VOTERS.stream().map(node -> site.disk(node).backUp()).toList();
+    }
+
+    private void startVotersOn(List<SimDisk.Backup> disks, Duration clockStep) {
+        for (int node : VOTERS) {
+            cluster.machine(node).kill();
+            cluster.machine(node).stepClock(clockStep);
+            site.disk(node).restore(disks.get(node - 1));
+        }
+        VOTERS.forEach(cluster::start);
+    }
+
+    private void elect(int wanted) {
+        for (int i = 0; i < 50 && cluster.status().rootLeader() != wanted; i++) {
+            SimMachine leader = cluster.machine(cluster.status().rootLeader());
+            leader.pause();
+            cluster.world().run(ofSeconds(1));
+            leader.resume();
+            cluster.world().run(ofSeconds(2));
+        }
+        assertThat(cluster.status().rootLeader()).isEqualTo(wanted);
+    }
+
+    private void awaitStopped() {
+        cluster.awaitStatus("it names the cause", report -> report.waitingFor().contains("rolled back"));
+    }
+
+    @Test
+    @ExpectedToFail("fix11-rollback-unseen-when-clocks-go-back")
+    void nodesThatRanThroughItStopTheLog() {
+        publishAndElect(60);
+        elect(1);
+        cluster.machines().forEach(SimMachine::expectHalt);
+
+        startVotersOn(old, ofMinutes(-10));
+
+        assertThat(site.awaitHalt(RELAY)).contains("has lost changes");
+        awaitStopped();
+    }
+
+    @Test
+    @ExpectedToFail("fix11-rollback-unseen-when-clocks-go-back")
+    void theLatestDisksGoOnBesideANodeThatFollowedOldOnesWhoseClocksWereAhead() {
+        publishAndElect(1);
+        site.killAll();
+        List<SimDisk.Backup> latest = copyVoters();
+        startVotersOn(old, ofMinutes(5));
+        site.assertRefused(BROKERS.get(0), "forgotten");
+        awaitStopped();
+        // The view of the old disks becomes the longer one.
+        for (int i = 0; i < 12; i++) {
+            elect(cluster.status().rootLeader() % 3 + 1);
+        }
+        elect(1);
+        cluster.machine(RELAY).expectHalt();
+        cluster.start(RELAY);
+        cluster.world().run(ofSeconds(2));
+
+        startVotersOn(latest, ofMinutes(-5));
+
+        assertThat(site.awaitHalt(RELAY)).contains("has lost changes");
+        BROKERS.forEach(cluster::start);
+        cluster.start(RELAY);
+        cluster.awaitHealthy();
+        assertThat(site.read()).isEqualTo(acknowledged);
+    }
+}
