@@ -18,5 +18,12 @@ after a seek of all slots, and otherwise as `FENCED`.
 
 **Cost.** An application that drops its work at a trim must not commit that work's positions. It needs a new client.
 
-A position that was given both before and after slots began again still counts as the first, [since the two cannot be told apart](leads-idle-position-commit-skips.md). Failing such a commit was rejected:
+**Open.** A position that was given both before and after slots began again still counts as the first, [since the two cannot be told apart](leads-idle-position-commit-skips.md).
+Its commit succeeds and stores nothing for the slots that were gained in between. Messages come again, and none is skipped.
+
+A later recorded history showed it on real processes. A member was handed position 28,103, gained 42 slots, met a trim, dropped its work and was handed 28,103 again.
+It committed 28,104, which was stored for its earlier slots alone. Seven of the gained slots then moved, and their next owner got messages below that position again.
+
+`ChosenCommitTest.aCommitOfAPositionThatWasGivenTwiceStoresTheKeysGainedBetweenOrFails` is expected to fail. It makes the same calls as `aLateCommitAfterTheSeekThatFollowsATrimDoesNotCountForKeysGainedSince`,
+in which storing those slots would skip messages. So only a commit that names more than a position can store the right thing in both. Failing such a commit was rejected:
 a loop that commits each message would be thrown out of its poll's list, and its next commit would pass the rest.

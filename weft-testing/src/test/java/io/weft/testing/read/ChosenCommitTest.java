@@ -16,6 +16,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a chosen position stands for after keys have moved or the reader has sought, and what the advised seeks move. */
 class ChosenCommitTest {
@@ -64,6 +65,25 @@ class ChosenCommitTest {
                 .filter(position -> !own.contains(position))
                 .toList();
         assertThat(leftAfter(worker)).isEqualTo(others);
+    }
+
+    /** It makes the same calls as the member above, but has dropped its work at the trim and done all that came since. */
+    @Test
+    @ExpectedToFail("fix9-commit-after-trim-seek-stores-nothing")
+    void aCommitOfAPositionThatWasGivenTwiceStoresTheKeysGainedBetweenOrFails() {
+        App worker = besideALaggard();
+        List<Long> own = worker.positions();
+        long twice = own.get(own.size() - 1) + 1;
+        scene.cluster.await(scene.cluster.client("admin").admin().trim(10));
+        scene.run(1_000);
+        scene.cluster.await(laggard.close());
+        scene.runUntil("it meets the trim", () -> worker.failure instanceof TrimmedException);
+
+        worker.reader.seek(((TrimmedException) worker.failure).start());
+        scene.run(1_000);
+        boolean succeeded = scene.cluster.await(worker.reader.commitAsync(twice).handle((done, e) -> e == null));
+
+        assertThat(leftAfter(worker)).noneMatch(position -> succeeded && position < twice);
     }
 
     @Test
