@@ -44,6 +44,17 @@ A client also gives a broker that was just added an even share of a light load f
 | `ScaleTest`, `FeedTest`, `KafkaOutageTest`, `KafkaSecurityTest`, `test_checker.py`, `kafka_rules.py` | Stricter |
 | `RestartRuleTest`, `ScriptedPeers`, `Sender`, `OriginTest`, `NodeConnectionLimitTest`, `TooFewVotersTest`, `FailingVoterDiskTest`, `VoterSpreadTest`, `DrainBesideADeadDiskTest`, `GarbledBlockTest` | Helpers moved or signatures changed. The assertions are the same |
 
+These were checked by a second independent review.
+
+| Test | Verdict |
+| --- | --- |
+| `KafkaJsTest.aRepeatThatWasRefusedIsStoredIfTheProgramSendsItAgain` | It was wrong: the try after one refusal may be a retry, and [was stored twice](review-kafkajs-third-try-stored-twice.md). Its two successors in `KafkaJsPauseTest` are stricter on duplicates, and **ask less** of progress: two or more sends fail, not one. They also left out real processes and a client that never moved. `aRepeatThatWasRefusedIsStoredInTheEndIfTheProgramSendsItAgain` has those again |
+| `KafkaJsTest.andSoIsATryThatFollowsThem` | Stricter: it is no longer expected to fail |
+| `LaneSteeringTest` | The lower bound of 3 ms is below the original 5 ms, which the lane misses. It is as strict for the target, which went from 6 ms to 3 ms. The upper bound had not followed the target, and is now halved too, to 7.5 ms |
+| `LossRecoveryTest.whatALoneSequencerRemembersIsKept` | Stricter than the form without an assertion on the plan's groups, and **asks less** than the first, which allowed none. Seed 1 lists one group, at a position past its last confirmed commit. Every group must still keep its commits |
+| `SecurityTest` | As strict. One case has topics of its own, since another read them |
+| `SimListener`, `Peer`, `KafkaJsTest.batchOf` | Helpers gained options, and do the same without them |
+
 **Test.** `BusyServersTest`, and those in the table.
 
 **Cost.** A subscriber leaves a slow server about half a second later, and up to 10 s later if two others have just been as slow. It sends up to two more echoes at each probe meanwhile.

@@ -28,7 +28,7 @@ class LaneSteeringTest {
     void soIsOneThatGrowsATenthAsFast() {
         limit.onStored(MS, 4);
 
-        assertThat(overload(60_000, units -> 1, units -> units / 100)).isBetween(3.0, 15.0);
+        assertThat(overload(60_000, units -> 1, units -> units / 100)).isBetween(3.0, 7.5);
     }
 
     @Test

@@ -169,6 +169,21 @@ class KafkaJsTest extends OnThreeListeners {
     }
 
     @Test
+    void aRepeatThatWasRefusedIsStoredInTheEndIfTheProgramSendsItAgain() throws Exception {
+        cluster.create("again", 1);
+        long id = newProducer();
+        try (Line line = line(1)) {
+            send(line, "again", 0, id, 0, "a");
+
+            assertThat(send(line, "again", 0, id, 0, "a")).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+            for (int i = 0; i < 100 && send(line, "again", 0, id, 0, "a") == Errors.DUPLICATE_SEQUENCE_NUMBER; i++) {
+                Thread.sleep(200);
+            }
+        }
+        assertThat(cluster.values("again")).containsExactly("a", "a");
+    }
+
+    @Test
     void triesThatWaitedOutAPauseAreStoredOnce() throws Exception {
         try (Line line = line(1)) {
             tryTwiceInAPause(line, "paused");
