@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.weft.protocol.net.Loop;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The sockets of one port that have yet to say who they are. They take no client's place. A few are let in beyond the limit on
@@ -23,8 +24,10 @@ public final class Lobby {
     private final Channel port;
     private final ConnectionLimit clients;
 
-    /** Oldest first, with the times at which they were accepted. */
-    private final Map<Channel, Long> sockets = new LinkedHashMap<>();
+    private record Guest(long sinceNs, AtomicBoolean counted) {}
+
+    /** Oldest first. */
+    private final Map<Channel, Guest> sockets = new LinkedHashMap<>();
 
     private boolean crowded;
 
@@ -38,14 +41,26 @@ public final class Lobby {
 
     /** The socket must have been given its loop. It leaves when it closes. */
     public void enter(Channel socket) {
-        sockets.put(socket, loop.nowNs());
+        Guest guest = new Guest(loop.nowNs(), new AtomicBoolean(true));
+        sockets.put(socket, guest);
         clients.addGreeting(1);
-        socket.closeFuture().addListener(closed -> loop.execute(() -> leave(socket)));
+        socket.closeFuture().addListener(closed -> {
+            // Until then its descriptor would count as free twice, and clients would get one of the node's.
+            uncount(guest);
+            loop.execute(() -> leave(socket));
+        });
         check();
     }
 
     public void leave(Channel socket) {
-        if (sockets.remove(socket) != null) {
+        Guest guest = sockets.remove(socket);
+        if (guest != null) {
+            uncount(guest);
+        }
+    }
+
+    private void uncount(Guest guest) {
+        if (guest.counted.getAndSet(false)) {
             clients.addGreeting(-1);
         }
     }
@@ -58,8 +73,8 @@ public final class Lobby {
 
     private void makeRoom() {
         if (!hasRoom()) {
-            Map.Entry<Channel, Long> oldest = sockets.entrySet().iterator().next();
-            if (loop.nowNs() - oldest.getValue() > STAY_NS) {
+            Map.Entry<Channel, Guest> oldest = sockets.entrySet().iterator().next();
+            if (loop.nowNs() - oldest.getValue().sinceNs > STAY_NS) {
                 Channel socket = oldest.getKey();
                 leave(socket);
                 // TLS would wait to say goodbye.
