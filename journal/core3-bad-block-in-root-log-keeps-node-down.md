@@ -7,7 +7,7 @@
 **Cause.** The log and the roster were read in one call, whose error stopped the node. A log with a bad block became the next spare, and so was written again. The probe used one file for ever.
 
 **Fix.** The log and the roster are read as the journal is: a block that gives an error counts as zeros. So it is damage, a torn last record or nothing, exactly as if it had wrong bytes, and the rules for those hold.
-A log that could not be read in full, or that the scrub found damaged, is deleted once its successor has its name. A spare that fails is deleted, and the image is written to a new one. The probe deletes its file after a failure.
+A log that a start or [the scrub](fix13-mended-root-log-gives-up-its-spare.md) could not read in full is deleted once its successor has its name. A spare that fails is deleted, and the image is written to a new one. The probe deletes its file after a failure.
 
 An error in an append still stops the node, and its next start then finds the block. An error that would have passed now costs that voter its log, as one of the f, where it used to stop the node.
 

@@ -38,4 +38,4 @@ A test in `HiddenDamageTest` had f disks garble, and asked that something was re
 
 **Cost.** An append that the journal does not take has two syncs in a row, where it had one. That is every append under a heavy load, those of slices, checkpoints and the epoch log, and all during an upgrade.
 The main job still holds 500,000 messages a second, with the same cores. In three runs of 20 s in turn, its ack p50 was 17.6, 8.7 and 9.5 ms against 6.4, 7.4 and 9.3, and its p99 334, 36 and 50 ms against 14, 81 and 84. At 5,000 single messages a second nothing changed.
-A sync of the root's log takes at least 4 KiB of its file, so that file and its spare grow to about 40 MiB each where they had 8, if the disk has room. A repeated backup copies the segments that have grown once more, locally.
+A sync of the root's log takes at least 4 KiB of its file, so [snapshots come sooner](fix13-root-log-fill-keeps-small-disk-full.md). A repeated backup copies the segments that have grown once more, locally.

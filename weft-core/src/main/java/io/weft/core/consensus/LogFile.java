@@ -35,9 +35,6 @@ final class LogFile {
     private static final int GROWTH_BYTES = 256 << 10;
     private static final int LEAST_HEADROOM_BYTES = HEADROOM_BYTES / 4 * 3;
 
-    /** A start reads the whole file, so it may not grow far beyond what its entries take. */
-    private static final int MAX_FILL_BYTES = 32 << 20;
-
     private static final byte[] ZEROS = new byte[64 << 10];
 
     /**
@@ -82,6 +79,10 @@ final class LogFile {
     private final Records records = new Records();
     private final ByteBuf buffer = Unpooled.buffer();
     private final long imageEnd;
+
+    /** Files never shrink, so fill gets only the room that a new file has anyway. */
+    private final long mostFillBytes;
+
     private volatile long end;
     private volatile long size;
     private volatile long fillBytes;
@@ -97,6 +98,7 @@ final class LogFile {
         this.folder = folder;
         this.cluster = cluster;
         this.salt = salt;
+        this.mostFillBytes = Math.max(HEADROOM_BYTES, roomBytes - HEADROOM_BYTES);
         reclaimOlder(folder);
         this.file = folder.open(SPARE);
         try {
@@ -104,6 +106,7 @@ final class LogFile {
             end = writeHeader();
             writePages(image.changes());
             imageEnd = end;
+            fillBytes = 0;
             size = roomBytes == 0 ? file.size() : grow(file, stepAfter(end + roomBytes));
             file.sync();
         } catch (NoRoomException e) {
@@ -171,7 +174,7 @@ final class LogFile {
 
     /** Whether it has too much fill, or it cannot grow and appends have used half of the room that the image left. */
     boolean isSpent() {
-        return fillBytes >= MAX_FILL_BYTES || size - end < Math.min(HEADROOM_BYTES, end - imageEnd);
+        return fillBytes >= mostFillBytes || size - end < Math.min(HEADROOM_BYTES, end - imageEnd);
     }
 
     /** Lengthens the spare towards this log's size, and returns its own. No image may be on its way. */
@@ -203,6 +206,18 @@ final class LogFile {
                 run = StoredRecords.intactRun(stored, allocator, 0, salt, offset, length);
             }
             return run > 0;
+        }
+    }
+
+    /** Whether the medium gives an error for a block of the folder's log, which this must be. Wrong bytes are no error. */
+    boolean hasBadBlock() throws IOException {
+        List<String> logs = logs(folder);
+        if (logs.isEmpty()) {
+            return false;
+        }
+        try (Disk.Reader stored = folder.openUncached(last(logs))) {
+            int length = Math.toIntExact(size);
+            return !StoredRecords.readAroundBadBlocks(stored, last(logs), Unpooled.buffer(length), length);
         }
     }
 

@@ -266,24 +266,27 @@ final class LogStore {
     private void scrub() {
         LogFile log = current;
         if (log != null && log == aged && log != unfit && !rewriting) {
-            run(imager, () -> isDamaged(log), damaged -> {
-                if (damaged && log != unfit) {
+            run(imager, () -> check(log), condition -> {
+                if (condition != Condition.INTACT && log != unfit) {
                     LOG.warn("The root's log is damaged on the disk, and will be written again from memory");
                     host.metrics().counter("weft.root.damaged.logs").increment();
                     unfit = log;
-                    mayHaveBadBlock |= log == current;
+                    mayHaveBadBlock |= log == current && condition == Condition.UNREADABLE;
                 }
             });
         }
         aged = log;
     }
 
-    private boolean isDamaged(LogFile log) {
+    private Condition check(LogFile log) {
         try {
-            return !log.isIntact(imager.allocator());
+            if (log.isIntact(imager.allocator())) {
+                return Condition.INTACT;
+            }
+            return log.hasBadBlock() ? Condition.UNREADABLE : Condition.WRONG_BYTES;
         } catch (IOException e) {
             LOG.warn("Cannot open the root's log to check it: {}", e.getMessage());
-            return false;
+            return Condition.INTACT;
         }
     }
 
@@ -334,6 +337,12 @@ final class LogStore {
             nextWarningNs = loop.nowNs() + SCRUB_NS;
             LOG.warn("The root's log waits for disk space: {}", cause.getMessage());
         }
+    }
+
+    private enum Condition {
+        INTACT,
+        WRONG_BYTES,
+        UNREADABLE
     }
 
     private interface Work<T> {

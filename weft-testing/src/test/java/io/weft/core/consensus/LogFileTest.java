@@ -53,7 +53,8 @@ class LogFileTest {
         });
         world.runUntil("the appends have ended", Duration.ofSeconds(60), () -> size[0] > 0);
 
-        assertThat(size[0]).isBetween(32L << 20, 40L << 20);
+        assertThat(synced).isGreaterThan(1000);
+        assertThat(size[0]).isBetween(8L << 20, 9L << 20);
     }
 
     private LogFile create() throws IOException {

@@ -25,6 +25,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One copy on a disk that garbles every block that it was writing when it lost power. */
 class JournalReplayTest {
@@ -82,6 +83,27 @@ class JournalReplayTest {
         replica.assertWholeAfterPowerCut();
     }
 
+    @Test
+    @ExpectedToFail("stale-tail-file-replayed")
+    void damageThatSealingSavedIsNotReplayedIntoAMendedCopy() {
+        for (int seed = 0; seed < 20; seed++) {
+            Replica replica = new Replica(seed, false);
+            assertThat(replica.run(copies -> {
+                        CopyWriter writer = new CopyWriter(copies, SEGMENT, Use.BATCHES, true);
+                        replica.append(writer, 100);
+                        Copy copy = Objects.requireNonNull(copies.pin(SEGMENT));
+                        Disk.File file = copies.open(copy);
+                        file.write(SegmentFiles.HEADER_BYTES, Unpooled.wrappedBuffer(new byte[10_000]));
+                        copies.seal(copy, 100);
+                        copies.syncFolder();
+                        file.write(SegmentFiles.HEADER_BYTES, Unpooled.wrappedBuffer(BYTES, 0, 100));
+                        file.sync();
+                    }))
+                    .isTrue();
+            replica.assertWholeAfterPowerCut();
+        }
+    }
+
     private interface Work {
         void run(LocalCopies copies) throws IOException;
     }
@@ -93,10 +115,16 @@ class JournalReplayTest {
         private int confirmed;
 
         Replica(long seed) {
+            this(seed, true);
+        }
+
+        Replica(long seed, boolean garbles) {
             world = new SimWorld(seed);
             machine = world.machine("n1:1");
             disk = machine.disk();
-            disk.garbleTornBlocks();
+            if (garbles) {
+                disk.garbleTornBlocks();
+            }
         }
 
         /** Starts a process, which replays and then does the work. Returns whether the power lasted. */

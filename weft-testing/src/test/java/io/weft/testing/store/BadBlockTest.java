@@ -55,6 +55,21 @@ class BadBlockTest {
         }
     }
 
+    @Test
+    void aDamagedLogThatCanBeReadKeepsItsSpaceOnAFullDisk() {
+        SimCluster cluster =
+                new SimCluster(1, 1).set("root.snapshot.entries", "65536").start();
+        cluster.world().run(ofSeconds(2));
+        SimDisk disk = cluster.machine(3).disk();
+        disk.takeAllFreeSpace(true);
+        long ownedBytes = disk.usedBytes();
+        disk.paths().stream().filter(path -> path.startsWith("root/raft/log-")).forEach(path -> disk.flipBit(path, 20));
+        cluster.world().run(ofSeconds(22));
+
+        assertThat(cluster.metric("weft.root.damaged.logs")).isEqualTo(1);
+        assertThat(disk.usedBytes()).isGreaterThan(ownedBytes - (1 << 20));
+    }
+
     private static void spoil(SimDisk disk, String prefix, long offset) {
         List<String> paths =
                 disk.paths().stream().filter(path -> path.startsWith(prefix)).toList();
