@@ -145,6 +145,31 @@ public final class SettingsRegistry implements RootPart {
         return root.end() == 0 && root.view().hasFormat(3);
     }
 
+    /** Before format 3 every voter must apply a removal as release 0.2 does, which takes the others' value even if it is lower. */
+    @Override
+    public @Nullable Failure admitRemoval(int node) {
+        if (root.view().hasFormat(3) || root.end() == 0) {
+            return null;
+        }
+        for (Map.Entry<String, List<Vote>> key : votes().entrySet()) {
+            Value now = values.get(key.getKey());
+            List<Vote> others = key.getValue().stream()
+                    .filter(vote -> !vote.nodes.equals(Set.of(node)))
+                    .toList();
+            if (now != null
+                    && !setByAdmin.contains(now.key)
+                    && others.stream().map(vote -> vote.value.number).distinct().count() == 1
+                    && others.stream().allMatch(vote -> vote.stated && vote.value.number < now.number)) {
+                return new Failure(
+                        Failure.Code.INVALID,
+                        "without node " + node + ", the other nodes' files would lower " + now.key + " from " + now.text
+                                + " to " + others.get(0).value.text + ". Choose first, as with `weft admin settings "
+                                + now.key + "=" + now.text + "`");
+            }
+        }
+        return null;
+    }
+
     @Override
     public void onMemberRemoved(int node) {
         if (root.view().upgraded()) {
@@ -226,9 +251,10 @@ public final class SettingsRegistry implements RootPart {
     private boolean falls(Value next, List<Vote> votes) {
         Value common = values.getOrDefault(next.key, next);
         return root.view().hasFormat(3)
-                && votes.stream()
-                        .flatMap(vote -> vote.nodes.stream())
-                        .anyMatch(node -> valueFor(node, common).number > next.number);
+                && (common.number > next.number
+                        || votes.stream()
+                                .flatMap(vote -> vote.nodes.stream())
+                                .anyMatch(node -> valueFor(node, common).number > next.number));
     }
 
     /** Whether every first voter's file has the line. Then a node that joins without it changes nothing. */

@@ -95,6 +95,26 @@ class EarlyDeletionTest {
         assertThat(startAfter(cluster, 3)).isZero();
     }
 
+    @Test
+    void removingTheBrokerWithTheLargestDiskLeavesItsLimitToLaterOnes() {
+        SimCluster cluster = new SimCluster(6, 1).set("retention.bytes", "20MiB");
+        cluster.set(cluster.addNode("broker"), "retention.bytes", "1GiB");
+        cluster.start();
+        publish(cluster, 10);
+        Admin admin = cluster.client("operator").admin();
+        cluster.await(admin.drain(4));
+        cluster.world().run(ofSeconds(10));
+        cluster.stop(4);
+        cluster.world().run(ofSeconds(5));
+
+        cluster.await(admin.remove(4));
+
+        assertThat(cluster.await(admin.settings()))
+                .filteredOn(setting -> setting.key().equals("retention.bytes"))
+                .singleElement()
+                .satisfies(setting -> assertThat(setting.value()).isEqualTo("1GiB"));
+    }
+
     /** Broker 4's file gave the limit. Neither its removal nor a later node with the others' file is a decision to lower it. */
     @Test
     void removingTheNodeWithTheLargestLimitDeletesNothing() {
