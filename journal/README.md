@@ -104,17 +104,25 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | Id | What happened |
 | --- | --- |
 | [clients-kafka-producers-use-up-names](clients-kafka-producers-use-up-names.md) | Kafka producers that had gone used up the names that Weft's own publishers need |
+| [clients3-kafkajs-equal-sends-lost-at-restart](clients3-kafkajs-equal-sends-lost-at-restart.md) | An idempotent kafkajs lost an acknowledged record after a restart, if its records were equal |
+| [clients3-routing-no-longer-gives-partition](clients3-routing-no-longer-gives-partition.md) | A copy with a Kafka record's routing number can land in another partition |
 | [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` can still pass messages that were not handled |
-| [fix6-one-thin-broker-holds-publisher](fix6-one-thin-broker-holds-publisher.md) | A thin link to one broker holds a publisher for 15 s, and two lost its messages |
-| [fix7-kafkajs-loses-after-upgrade](fix7-kafkajs-loses-after-upgrade.md) | kafkajs loses sent records until it has fetched metadata after an upgrade |
-| [fix9-commit-after-trim-seek-stores-nothing](fix9-commit-after-trim-seek-stores-nothing.md) | Just after the seek that follows a trim, a commit of earlier work succeeds and stores nothing |
+| [fix11-rollback-unseen-when-clocks-go-back](fix11-rollback-unseen-when-clocks-go-back.md) | A rollback goes unseen if the voters' clocks go back with their disks |
+| [fix12-kafkajs-sendbatch-split-between-homes](fix12-kafkajs-sendbatch-split-between-homes.md) | kafkajs loses a topic of a `sendBatch()` if its home changes while it connects |
+| [fix7-kafkajs-loses-after-upgrade](fix7-kafkajs-loses-after-upgrade.md) | kafkajs lost sent records until it had fetched metadata after an upgrade |
+| [fix9-commit-after-trim-seek-stores-nothing](fix9-commit-after-trim-seek-stores-nothing.md) | Just after the seek that follows a trim, a commit of earlier work succeeded and stored nothing |
 | [kafkajs-overtaken-retry-stored-twice](kafkajs-overtaken-retry-stored-twice.md) | An idempotent kafkajs stores a retry twice if another send has overtaken it |
 | [kleads-held-request-lands-after-later-record](kleads-held-request-lands-after-later-record.md) | Without idempotence, a request that the network held landed after a later record |
 | [kleads-trimmed-before-kafka-skips-untold](kleads-trimmed-before-kafka-skips-untold.md) | Records that were trimmed before Kafka's clients used their topic are passed untold |
-| [last-block-rewritten](last-block-rewritten.md) | If more than f disks garble a torn block in one power cut, acknowledged messages in it are lost |
-| [readers-topic-totals-miss-holes](readers-topic-totals-miss-holes.md) | After a broker is killed, a topic's total can be too low |
-| [retention-outrun-by-partitioned-load](retention-outrun-by-partitioned-load.md) | With a Kafka listener, a heavy load can outrun retention |
-| [timelines-forgotten-after-many-elections](timelines-forgotten-after-many-elections.md) | Long after a rollback, a latest disk that comes back alone is not recognised |
+| [review-kafkajs-third-try-stored-twice](review-kafkajs-third-try-stored-twice.md) | An idempotent kafkajs stored a send twice if it had not heard that a retry was refused |
+| [stale-tail-file-replayed](stale-tail-file-replayed.md) | After a power cut, a tail file can put old damage back into a mended copy |
+
+### Kept as the cost of another fix
+
+| Id | What happened |
+| --- | --- |
+| [fix14-lower-value-never-adopted](fix14-lower-value-never-adopted.md) | A lower value that comes with replaced nodes is not taken |
+| [review-trim-of-stopped-log-refused](review-trim-of-stopped-log-refused.md) | A trim of a log whose brokers are all down is refused |
 
 ### Not reproduced
 
@@ -144,6 +152,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [audit-repair-starves](audit-repair-starves.md) | On a starved machine repair crawled, so f was not restored |
 | [backup-kafka-producer-not-fenced-by-second-restore](backup-kafka-producer-not-fenced-by-second-restore.md) | An idempotent Kafka producer carried on after the restore of a backup of an earlier history |
 | [backup-lag-counts-given-up-messages](backup-lag-counts-given-up-messages.md) | After a recovery, a group's lag counted the messages that were given up, and was called exact |
+| [backup-malformed-during-upgrade](backup-malformed-during-upgrade.md) | A backup failed with "malformed frame" while a node of 0.1 led the root |
 | [backup-recovery-plan-from-a-stale-spare](backup-recovery-plan-from-a-stale-spare.md) | A recovery's plan came from the old log of a node that was no longer a voter |
 | [backup-repeated-backup-keeps-damage](backup-repeated-backup-keeps-damage.md) | A repeated backup succeeded over a damaged file, and could not be restored |
 | [backup-restore-from-two-runs-splits-the-log](backup-restore-from-two-runs-splits-the-log.md) | Voters that were restored from two runs of one backup formed one cluster with two logs |
@@ -166,6 +175,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [clients2-slow-trim-fails-then-lands](clients2-slow-trim-fails-then-lands.md) | An admin's trim failed on a healthy cluster, and deleted the messages later |
 | [clients2-trim-of-02-forgotten](clients2-trim-of-02-forgotten.md) | What release 0.2 had trimmed was still forgotten after the upgrade |
 | [clients2-trim-untold-beyond-summaries](clients2-trim-untold-beyond-summaries.md) | Beyond the root's room for summaries, Kafka's consumers passed trimmed records untold |
+| [clients3-kafkajs-send-after-failed-send-dropped](clients3-kafkajs-send-after-failed-send-dropped.md) | A new send of an idempotent kafkajs was dropped, if its last one had failed and had equal records |
+| [closed-sockets-counted-twice](closed-sockets-counted-twice.md) | A flood of refused clients let some more in than the node had files to spare for |
 | [core-failed-publish-drops-or-blanks-others](core-failed-publish-drops-or-blanks-others.md) | An error while a batch was built damaged or dropped other messages |
 | [core-idle-publishers-refused-as-too-many](core-idle-publishers-refused-as-too-many.md) | Idle publishers lost messages as "too many publishers", below the limit |
 | [core-refused-topics-take-good-messages](core-refused-topics-take-good-messages.md) | Messages that were refused for their topics took the publisher's good ones with them |
@@ -177,16 +188,33 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [core2-leader-with-hung-disk-runs-out-of-memory](core2-leader-with-hung-disk-runs-out-of-memory.md) | A leader whose root disk hung kept the lead and ran out of memory |
 | [core2-one-bad-spare-blocks-replacement](core2-one-bad-spare-blocks-replacement.md) | One spare with a full disk blocked every replacement of a voter |
 | [core2-voter-with-hung-disk-counts](core2-voter-with-hung-disk-counts.md) | A voter whose disk hung counted as present for ever |
+| [core3-bad-block-in-root-log-keeps-node-down](core3-bad-block-in-root-log-keeps-node-down.md) | One unreadable block in a voter's root log keeps the node down, and after a full stop the whole cluster |
+| [core3-hung-disk-leaks-descriptors](core3-hung-disk-leaks-descriptors.md) | While a broker's disk hung, readiness probes used up its files, and the whole node stopped |
+| [core3-ready-while-needed-disk-hangs](core3-ready-while-needed-disk-hangs.md) | Status and `/ready` said ready while a needed broker's disk hung |
+| [core3-survives-ignores-brokers](core3-survives-ignores-brokers.md) | Status said that the cluster survives f failures when one stopped it, or took every copy |
 | [deletion-races](deletion-races.md) | A record can arrive while its Kafka topic is deleted, and a topic beyond topics.max can take a message |
+| [different-seeds-form-two-roots](different-seeds-form-two-roots.md) | First voters with different seeds formed two roots, which gave positions twice |
 | [drain-counts-dead-disk](drain-counts-dead-disk.md) | A drain counted a broker whose disk had failed, and stopped all publishing |
 | [drain-counts-full-disk](drain-counts-full-disk.md) | A drain counted a broker whose disk was full |
 | [far-client-starved](far-client-starved.md) | A client that was further away could never join a busy group, or make an admin's change |
 | [feed-heartbeats-pass-their-bound](feed-heartbeats-pass-their-bound.md) | A filtered reader on 256 relays got more frames than its test allows |
+| [fix10-failed-handover-fakes-rollback](fix10-failed-handover-fakes-rollback.md) | A leader whose hand-overs had failed reported a rollback that never happened, and the log stopped |
+| [fix10-latest-disks-of-later-era-destroyed](fix10-latest-disks-of-later-era-destroyed.md) | After a rollback to before a recovery, the voters' latest disks were overwritten |
+| [fix10-one-slow-name-starves-lookups](fix10-one-slow-name-starves-lookups.md) | One host name that got no answer held up the lookups of all others |
+| [fix11-rollback-of-commits-unseen](fix11-rollback-of-commits-unseen.md) | A rollback over a time in which only groups committed was not found |
+| [fix11-running-brokers-delete-for-rolled-back-root](fix11-running-brokers-delete-for-rolled-back-root.md) | Running brokers deleted the forgotten segments just before they found a rollback |
+| [fix11-spares-never-start-after-latest-disks](fix11-spares-never-start-after-latest-disks.md) | A spare that had started beside the old disks stopped at every start once the latest were back |
+| [fix13-mended-root-log-gives-up-its-spare](fix13-mended-root-log-gives-up-its-spare.md) | A voter on a full disk gives up its spare after its log was mended, and then cannot start |
+| [fix13-root-log-fill-keeps-small-disk-full](fix13-root-log-fill-keeps-small-disk-full.md) | The root's padded log takes the broker's room, and a small disk stays full |
+| [fix14-removal-in-upgrade-lowers-retention](fix14-removal-in-upgrade-lowers-retention.md) | Removing a dead node to end an upgrade lowered retention, and deleted the log |
+| [fix14-removal-lowers-common-retention-bytes](fix14-removal-lowers-common-retention-bytes.md) | Removing the largest broker lowered the limit for its replacements |
+| [fix6-one-thin-broker-holds-publisher](fix6-one-thin-broker-holds-publisher.md) | A thin link to one broker held a publisher for 15 s, and two lost its messages |
 | [fix7-kafkajs-equal-send-dropped](fix7-kafkajs-equal-send-dropped.md) | A new send of an idempotent kafkajs was dropped, if one that failed had equal records |
 | [fix7-kafkajs-sends-nothing-after-hang](fix7-kafkajs-sends-nothing-after-hang.md) | After a listener hung and died, kafkajs reported thousands of sends as done, and none was stored |
 | [fix7-neighbour-reorders-producer](fix7-neighbour-reorders-producer.md) | An innocent producer made another's records fail, come twice or come out of order |
 | [fixes-without-tests](fixes-without-tests.md) | Three fixes had no test |
 | [foreign-roster-trusted](foreign-roster-trusted.md) | A spare's roster of another cluster was trusted |
+| [hung-voter-unseen-beside-a-dead-one](hung-voter-unseen-beside-a-dead-one.md) | A voter whose disk hung was not listed as absent while a second was down |
 | [kafka-acks0-lost-long-after-move](kafka-acks0-lost-long-after-move.md) | With acks=0, records for the right leader were dropped at any time after their partition had moved |
 | [kafka-answers-that-end-clients](kafka-answers-that-end-clients.md) | Some answers to a passing failure ended a Kafka client, and a batch with acks=0 was lost at a close |
 | [kafka-late-commit-undoes-rewind](kafka-late-commit-undoes-rewind.md) | A late commit undid a member's rewind and its later commit |
@@ -194,11 +222,13 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [kafka-latest-below-earliest](kafka-latest-below-earliest.md) | After a trim and a crash, a partition's latest offset was below its earliest |
 | [kafka-librdkafka-fatal-after-pause](kafka-librdkafka-fatal-after-pause.md) | One paused node ended librdkafka's idempotent producers |
 | [kafka-librdkafka-fatal-unknown-producer](kafka-librdkafka-fatal-unknown-producer.md) | A failed listener and a refused first batch ended librdkafka's idempotent producer |
+| [kafka-producer-leads](kafka-producer-leads.md) | Four leads on Kafka's producers |
 | [kafka-queued-record-outlives-recovery](kafka-queued-record-outlives-recovery.md) | A Kafka record that waited in a listener was ordered after a recovery |
 | [kafka-reset-to-earliest-goes-to-end](kafka-reset-to-earliest-goes-to-end.md) | kafkajs's reset to the earliest offset sent a group to the end of the topic |
 | [kafka-static-member-fenced](kafka-static-member-fenced.md) | A static member was fenced when its coordinator failed, though it had no rival |
 | [kafka-trim-forgotten-later](kafka-trim-forgotten-later.md) | A partition's earliest offset fell after a trim, and consumers passed trimmed records untold |
 | [kafka-trim-untold-many-partitions](kafka-trim-untold-many-partitions.md) | Above 32,768 partitions, a trim left some topics' consumers untold |
+| [kafkajs-and-sarama-share-a-writer](kafkajs-and-sarama-share-a-writer.md) | kafkajs and sarama with one client id fenced each other |
 | [kleads-deleted-topic-skips-untold](kleads-deleted-topic-skips-untold.md) | After a topic is deleted and made again, a Kafka consumer passes its unread, trimmed records untold |
 | [kleads-describe-configs-stops-nodes](kleads-describe-configs-stops-nodes.md) | One Kafka request of legal size stopped the node that got it |
 | [kleads-header-name-changed](kleads-header-name-changed.md) | A header's name that was not UTF-8 was acknowledged and stored changed |
@@ -207,11 +237,13 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [kleads-raised-expiry-drops-offsets-early](kleads-raised-expiry-drops-offsets-early.md) | After `kafka.group.expiry` was raised, an idle group lost its offsets early |
 | [kleads-wide-group-cannot-commit](kleads-wide-group-cannot-commit.md) | A Kafka consumer of 9,000 partitions could not commit |
 | [large-cluster-does-not-form](large-cluster-does-not-form.md) | Connections between nodes had no bound, and clusters of 725 and 890 nodes did not form |
+| [last-block-rewritten](last-block-rewritten.md) | If more than f disks garble a torn block in one power cut, acknowledged messages in it are lost |
 | [late-fetches-hold-a-loop](late-fetches-hold-a-loop.md) | Fetches that waited for late brokers kept a reader from asking the others |
 | [late-open-revives-deleted-name](late-open-revives-deleted-name.md) | A late copy of an open brought a publisher's deleted name back |
 | [late-partitions-reset-summaries](late-partitions-reset-summaries.md) | A late `SetPartitions` gave a Kafka topic that had been created again the summaries of its old partitions |
 | [late-recover-forces-cold-start](late-recover-forces-cold-start.md) | A late copy of an operator's consent could force a later cold start |
 | [latest-disks-stop-themselves](latest-disks-stop-themselves.md) | After a rollback the voters' latest disks stopped themselves, or were overwritten |
+| [leaderless-status-looks-whole](leaderless-status-looks-whole.md) | Without a leader, status showed no absent voters and no segments short of copies |
 | [leaders-churn-when-starved](leaders-churn-when-starved.md) | When all voters were short of processors, the lead kept changing |
 | [leads-commit-waits-minutes](leads-commit-waits-minutes.md) | In an outage, `commit()` blocked for 15 s more for each `commitAsync` before it |
 | [leads-deleted-journal](leads-deleted-journal.md) | A deleted journal file was never made again |
@@ -225,17 +257,21 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [leads-last-copy-beyond-64-brokers](leads-last-copy-beyond-64-brokers.md) | Beyond 64 brokers, a disk that came back with the last copy was not found |
 | [leads-late-join-old-topics](leads-late-join-old-topics.md) | A paused node put a group's old topics back, and the group was then refused until it was reset |
 | [leads-late-revoke](leads-late-revoke.md) | A revocation that had succeeded took effect again later, and revoked the user's new token |
+| [leads-mac-address-warning](leads-mac-address-warning.md) | Every command warned on a host that has only loopback |
 | [leads-months-are-minutes](leads-months-are-minutes.md) | `retention.time=6M` was six minutes |
 | [leads-move-waits-for-ever](leads-move-waits-for-ever.md) | `weft admin move` waited for ever if its move was called off |
 | [leads-poll-out-of-memory-skips](leads-poll-out-of-memory-skips.md) | A poll that ran out of memory moved the reader past messages that it never returned |
 | [leads-recovery-forgets-owner](leads-recovery-forgets-owner.md) | A recovery gave up groups that their running sequencer still had |
 | [leads-recovery-in-upgrade](leads-recovery-in-upgrade.md) | A recovery of voters during an upgrade from 0.1 kept the history, and a publisher was acknowledged falsely |
+| [leads-refused-pings-look-dead](leads-refused-pings-look-dead.md) | A node that was short of file descriptors was declared dead again and again |
 | [leads-refused-trim-lands-later](leads-refused-trim-lands-later.md) | A trim that was refused took effect later, and deleted messages that were published after the refusal |
 | [leads-restart-hides-wiped-voters](leads-restart-hides-wiped-voters.md) | Restarting two wiped voters hid their loss, and positions were acknowledged twice in one history |
 | [leads-scrub-starts-from-lowest](leads-scrub-starts-from-lowest.md) | A broker that restarted often never scrubbed its later copies |
 | [leads-short-outage-trims-log](leads-short-outage-trims-log.md) | With `retention.bytes`, a short outage trimmed a quarter of the log |
 | [leads-small-publisher-faults](leads-small-publisher-faults.md) | Two names shared one count, and a long linger lost messages |
 | [leads-small-reader-faults](leads-small-reader-faults.md) | Two pieces of advice in the manual did not work |
+| [leads-spare-outlives-cancelled-drain](leads-spare-outlives-cancelled-drain.md) | A spare took a voter's seat after the drain was cancelled |
+| [leads-stale-name-stops-node](leads-stale-name-stops-node.md) | A name that still led to another node stopped a node, or a cold start for good |
 | [leads-stalled-frames](leads-stalled-frames.md) | A few paused publishers could shut out others' large frames |
 | [leads-trickle-fills-catalog](leads-trickle-fills-catalog.md) | A trickle of messages took one segment each |
 | [leads-young-messages-lost-in-outage](leads-young-messages-lost-in-outage.md) | In an outage, messages were given up as little as 0.1 s into their 30 s |
@@ -256,6 +292,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [ops2-second-process-never-stops](ops2-second-process-never-stops.md) | A second process at a node's advertised address never stopped |
 | [ops2-second-process-shares-seat](ops2-second-process-shares-seat.md) | Two processes held one voter's seat after a cold start, and acknowledged messages were lost |
 | [ops2-short-restart-in-upgrade-trims](ops2-short-restart-in-upgrade-trims.md) | A restart of 20 s in a rolling upgrade trimmed the log |
+| [ops3-backup-overwritten-after-rollback](ops3-backup-overwritten-after-rollback.md) | A backup of a cluster that had been rolled back destroyed the good backup |
+| [ops3-drain-leaves-one-machine-status-survives](ops3-drain-leaves-one-machine-status-survives.md) | A drain moved every copy onto one machine, and status still said that the cluster survives f failures |
+| [ops3-rollback-unseen-by-running-brokers](ops3-rollback-unseen-by-running-brokers.md) | A rollback of a few minutes was not found, and positions were given again |
+| [ops3-rolled-back-root-destroys-brokers-data](ops3-rolled-back-root-destroys-brokers-data.md) | While the log was stopped for a rollback, brokers cut and deleted acknowledged messages |
 | [order-callback-error-hangs-close](order-callback-error-hangs-close.md) | After a callback threw an Error, flush and close waited for ever |
 | [order-cold-start-forgets-seated-spare](order-cold-start-forgets-seated-spare.md) | A cold start passed over a spare that had just been seated, and lost acknowledged messages with one lost disk |
 | [order-leader-dies-during-drain](order-leader-dies-during-drain.md) | One kill during the drain of a healthy voter stopped the cluster until that node was back |
@@ -280,13 +320,20 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [readers-stale-join-undoes-delete](readers-stale-join-undoes-delete.md) | A paused node brought a deleted group back, and its next reader skipped messages |
 | [readers-subscribers-large-batch-oom](readers-subscribers-large-batch-oom.md) | One large batch stopped the node that gathers its topic for many clients |
 | [readers-taken-back-topic-skipped](readers-taken-back-topic-skipped.md) | A group that once read all topics took one back with no refusal, and skipped its messages |
+| [readers-topic-totals-miss-holes](readers-topic-totals-miss-holes.md) | After a broker is killed, a topic's total can be too low |
 | [record-refused-reset-takes-effect](record-refused-reset-takes-effect.md) | A group's reset or deletion was reported as refused, and had taken effect |
 | [record-woken-listener-stores-twice](record-woken-listener-stores-twice.md) | A listener that woke stored a batch which its successor had refused, so an idempotent producer stored it twice |
 | [recovery-passes-silently](recovery-passes-silently.md) | After a recovery, a name resumed past messages that had been given up |
+| [remembered-lag-after-trimmed-hole](remembered-lag-after-trimmed-hole.md) | A stopped group's lag could be too high, and called exact |
+| [removed-node-lowers-retention](removed-node-lowers-retention.md) | Removing the node with the largest retention deleted messages early |
+| [repeated-deletion-takes-reopened-name](repeated-deletion-takes-reopened-name.md) | A deletion whose answer was lost also deleted the name's next life |
 | [replays-overshoot-their-budget](replays-overshoot-their-budget.md) | Ten replays together raised publishers' tail by more than half |
 | [reports-token-file-with-byte-order-mark](reports-token-file-with-byte-order-mark.md) | A good token that was saved with a byte order mark was called unknown |
 | [restarted-seeds-never-join](restarted-seeds-never-join.md) | Seeds that no longer voted never joined after they restarted together |
+| [resume-matches-across-topics](resume-matches-across-topics.md) | A resume skipped lines for messages that the name had on another topic |
 | [resume-trusts-stale-note](resume-trusts-stale-note.md) | publish --resume skipped lines for messages that another program had published |
+| [retention-outrun-by-partitioned-load](retention-outrun-by-partitioned-load.md) | With a Kafka listener, a heavy load could outrun retention |
+| [review-leader-dies-when-name-leads-to-other-voter](review-leader-dies-when-name-leads-to-other-voter.md) | The root's leader died when a running voter's name led to another voter |
 | [revoked-still-works](revoked-still-works.md) | A node that was cut off honoured revoked tokens for as long as that lasted |
 | [rights-idle-kafka-sockets-lock-users-out](rights-idle-kafka-sockets-lock-users-out.md) | Silent sockets on the Kafka port locked every user out |
 | [rights-lag-counts-unreadable-topic](rights-lag-counts-unreadable-topic.md) | A user could count any topic by the lag of its own group |
@@ -299,10 +346,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [rights-record-with-many-headers-stops-nodes](rights-record-with-many-headers-stops-nodes.md) | One Kafka record with millions of headers stopped node after node |
 | [rights-revoked-certificate-stops-kafka-node](rights-revoked-certificate-stops-kafka-node.md) | A revoked certificate could stop a node through its Kafka port |
 | [rights-subscribe-and-cancel-exhausts-heap](rights-subscribe-and-cancel-exhausts-heap.md) | Opening and cancelling standing pulls ran a node out of memory |
+| [rollback-untold-if-followers-answer-first](rollback-untold-if-followers-answer-first.md) | A voter or spare that found a rollback stopped without telling the root |
 | [root-log-takes-trimmed-room](root-log-takes-trimmed-room.md) | The root's log took the room that a trim had freed |
 | [seating-waits-for-ticks](seating-waits-for-ticks.md) | With a long election timeout, a restarted voter was seated slowly |
 | [slow-leader-blames-a-peer](slow-leader-blames-a-peer.md) | A leader whose own link was capped blamed a healthy voter |
 | [spare-undoes-accepted-rollback](spare-undoes-accepted-rollback.md) | A spare that came back with its log undid an accepted rollback |
+| [standby-finished-after-rewind](standby-finished-after-rewind.md) | A reader with an end could say that it had finished, though its group had been set back |
 | [static-member-fenced-after-outage](static-member-fenced-after-outage.md) | A static member was fenced after an outage, though it had no rival |
 | [storage-bad-block-keeps-node-down](storage-bad-block-keeps-node-down.md) | One unreadable block kept a node from starting |
 | [storage-dead-disk-counts-as-copy](storage-dead-disk-counts-as-copy.md) | A broker whose disk had died still counted as a holder |
@@ -312,9 +361,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [storage-short-outage-leaves-cluster-full](storage-short-outage-leaves-cluster-full.md) | After a short outage, all publishes were refused as full |
 | [storage-trim-frees-nothing-after-start-on-full-disk](storage-trim-frees-nothing-after-start-on-full-disk.md) | A broker that started on a full disk could free nothing |
 | [stored-commit-called-refused](stored-commit-called-refused.md) | A member's commit, or the deletion of a name, was called refused after it had been stored |
+| [swapped-folder-is-marked](swapped-folder-is-marked.md) | A broker marks another cluster's folder as its own, if that is swapped in while it runs |
 | [tests-asking-less](tests-asking-less.md) | Some tests were changed or left out after they failed |
+| [timelines-forgotten-after-many-elections](timelines-forgotten-after-many-elections.md) | Long after a rollback, a latest disk that comes back alone is not recognised |
 | [trim-seek-skips-dropped-work](trim-seek-skips-dropped-work.md) | A member that dropped its work in hand at a trim never got it again |
 | [two-refused-topics-lose-good-messages](two-refused-topics-lose-good-messages.md) | Two refused topics in one batch made its good messages time out |
+| [unarchived-epochs-unreadable-on-full-disks](unarchived-epochs-unreadable-on-full-disks.md) | Messages from just before the disks filled could be neither read nor trimmed |
 | [untold-trims-elsewhere](untold-trims-elsewhere.md) | Kafka consumers pass trimmed records untold after a trim of a stopped or full log, and in two more cases |
 | [upgrade-never-repairs](upgrade-never-repairs.md) | A broker that was lost during an upgrade was never repaired, so the upgrade could not end |
 | [writers-move-after-a-loss](writers-move-after-a-loss.md) | Writers left more replicas after a loss than their test allows |

@@ -15,8 +15,7 @@ import org.junit.jupiter.api.Test;
 class RemovalInAnUpgradeTest {
     @Test
     void itIsNotRemovedUntilAnAdminHasChosenTheValue() throws IOException {
-        SimCluster cluster =
-            StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("a0de73b.zip")));
+        SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("a0de73b.zip")));
         int old = cluster.addNode("root");
         cluster.machine(old).speakRelease(2);
         cluster.machine(3).speakRelease(2);
@@ -34,7 +33,8 @@ class RemovalInAnUpgradeTest {
         cluster.world().run(ofSeconds(5));
         Admin admin = cluster.client("operator").admin();
 
-        assertThatThrownBy(() -> cluster.await(admin.remove(old))).hasMessageContaining("retention.time from 1h to 10s");
+        assertThatThrownBy(() -> cluster.await(admin.remove(old)))
+                .hasMessageContaining("retention.time from 1h to 10s");
 
         cluster.await(admin.changeSettings(Map.of("retention.time", "1h")));
         cluster.await(admin.remove(old));
