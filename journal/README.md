@@ -109,6 +109,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` can still pass messages that were not handled |
 | [fix11-rollback-unseen-when-clocks-go-back](fix11-rollback-unseen-when-clocks-go-back.md) | A rollback goes unseen if the voters' clocks go back with their disks |
 | [fix12-kafkajs-sendbatch-split-between-homes](fix12-kafkajs-sendbatch-split-between-homes.md) | kafkajs loses a topic of a `sendBatch()` if its home changes while it connects |
+| [fix12-large-messages-stop-all-publishers-in-retention](fix12-large-messages-stop-all-publishers-in-retention.md) | With large messages in the log, retention that was behind stopped every publisher |
 | [fix7-kafkajs-loses-after-upgrade](fix7-kafkajs-loses-after-upgrade.md) | kafkajs lost sent records until it had fetched metadata after an upgrade |
 | [fix9-commit-after-trim-seek-stores-nothing](fix9-commit-after-trim-seek-stores-nothing.md) | Just after the seek that follows a trim, a commit of earlier work succeeded and stored nothing |
 | [kafkajs-overtaken-retry-stored-twice](kafkajs-overtaken-retry-stored-twice.md) | An idempotent kafkajs stores a retry twice if another send has overtaken it |

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 final class EdgeScan {
     private static final long PATIENCE_NS = 5_000_000_000L;
     private static final long HURRIED_NS = 1_000_000_000;
-    static final long FIRST_STEP = 1 << 10;
+    private static final long FIRST_STEP = 1 << 10;
 
     private final Cluster cluster;
     private final SummaryReader reader;

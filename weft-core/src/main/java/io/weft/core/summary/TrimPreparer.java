@@ -24,6 +24,9 @@ final class TrimPreparer {
     private static final long TICK_NS = 50_000_000;
     private static final long GRACE_NS = TimeUnit.MILLISECONDS.toNanos(Retention.GRACE_MS);
 
+    /** Even messages of the largest size are then read in a moment. */
+    private static final long LEAST_STEP = 8;
+
     private final Leadership leadership;
     private final RootState root;
     private final SummaryTable summaries;
@@ -32,7 +35,7 @@ final class TrimPreparer {
     private final Retention retention;
 
     /** Publishers may be waiting for the room that each trim makes, so a long one is taken in steps. */
-    private final StepSize stepSize = new StepSize(EdgeScan.FIRST_STEP);
+    private final StepSize stepSize = new StepSize(LEAST_STEP);
 
     private final DelayedPosition lateDue = new DelayedPosition(GRACE_NS, 0);
 

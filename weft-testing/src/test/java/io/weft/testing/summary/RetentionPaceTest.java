@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One partition never gets a message, so the root's leader must read all that retention takes. */
 class RetentionPaceTest {
@@ -115,6 +116,41 @@ class RetentionPaceTest {
         BROKERS.forEach(cluster::start);
         cluster.awaitStatus("all is trimmed", report -> report.ready() && report.start() == 1000);
         publish(1, 1).forEach(cluster::await);
+    }
+
+    @Test
+    void aQuietPublisherGetsThroughWhileLargeMessagesAreReadOverThinLinks() {
+        Publisher quiet =
+                cluster.await(weft.publisher().deliveryTimeout(ofSeconds(5)).openAsync());
+        for (int round = 0; round < 8; round++) {
+            publish(100, 100_000).forEach(cluster::await);
+        }
+        cluster.machines().forEach(machine -> cluster.world().network().cap(machine, 2_000_000));
+        set("retention.time", "1s");
+
+        int roundsBehind = 0;
+        for (int round = 0; round < 75; round++) {
+            cluster.await(quiet.publish("plain", 0, 0, null, List.of(), new byte[100]));
+            cluster.world().run(ofMillis(200));
+            roundsBehind += isBehind() ? 1 : 0;
+        }
+        assertThat(roundsBehind).isGreaterThan(25);
+    }
+
+    @Test
+    @ExpectedToFail("fix12-large-messages-stop-all-publishers-in-retention")
+    void soItDoesHoweverLongOneStepTakes() {
+        Publisher quiet =
+                cluster.await(weft.publisher().deliveryTimeout(ofSeconds(3)).openAsync());
+        publish(100, 100_000).forEach(cluster::await);
+        cluster.world().network().intercept(frame -> frame.type() == FrameType.FETCH ? Verdict.DROP : Verdict.DELIVER);
+        set("retention.time", "1s");
+        cluster.world().run(ofSeconds(5));
+
+        for (int round = 0; round < 100; round++) {
+            cluster.await(quiet.publish("plain", 0, 0, null, List.of(), new byte[100]));
+            cluster.world().run(ofMillis(200));
+        }
     }
 
     @Test
