@@ -207,8 +207,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix11-spares-never-start-after-latest-disks](fix11-spares-never-start-after-latest-disks.md) | A spare that had started beside the old disks stopped at every start once the latest were back |
 | [fix13-mended-root-log-gives-up-its-spare](fix13-mended-root-log-gives-up-its-spare.md) | A voter on a full disk gives up its spare after its log was mended, and then cannot start |
 | [fix13-root-log-fill-keeps-small-disk-full](fix13-root-log-fill-keeps-small-disk-full.md) | The root's padded log takes the broker's room, and a small disk stays full |
+| [fix14-drain-warning-ignores-full-broker](fix14-drain-warning-ignores-full-broker.md) | A drain that took `survives` to 0 said nothing if another broker was full |
 | [fix14-removal-in-upgrade-lowers-retention](fix14-removal-in-upgrade-lowers-retention.md) | Removing a dead node to end an upgrade lowered retention, and deleted the log |
 | [fix14-removal-lowers-common-retention-bytes](fix14-removal-lowers-common-retention-bytes.md) | Removing the largest broker lowered the limit for its replacements |
+| [fix14-survives-all-clear-with-full-broker](fix14-survives-all-clear-with-full-broker.md) | During an upgrade, `survives` was 1 though a broker was full |
 | [fix6-one-thin-broker-holds-publisher](fix6-one-thin-broker-holds-publisher.md) | A thin link to one broker held a publisher for 15 s, and two lost its messages |
 | [fix7-kafkajs-equal-send-dropped](fix7-kafkajs-equal-send-dropped.md) | A new send of an idempotent kafkajs was dropped, if one that failed had equal records |
 | [fix7-kafkajs-sends-nothing-after-hang](fix7-kafkajs-sends-nothing-after-hang.md) | After a listener hung and died, kafkajs reported thousands of sends as done, and none was stored |

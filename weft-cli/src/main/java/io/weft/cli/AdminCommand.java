@@ -9,7 +9,6 @@ import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.admin.AccessMessages.RevokeKey;
 import io.weft.protocol.front.AskPin;
 import io.weft.protocol.front.Describe;
-import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.front.Survival;
 import io.weft.protocol.net.netty.Addresses;
@@ -32,6 +31,7 @@ import picocli.CommandLine.Parameters;
 final class AdminCommand {
     private static final long POLL_MS = 200;
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
     private static final String NO_WAIT = "Returns once the change has begun.";
 
     @Command(description = "Prints the settings of a new node. It joins when `weft node --config FILE` starts it.")
@@ -88,12 +88,26 @@ final class AdminCommand {
             if (!cancel && !noWait) {
                 await(weft.admin(), report -> leftOn(report, node));
                 System.err.println("Node " + node + " is drained. Stop it, then run `weft admin remove " + node + "`.");
-                Status.Report after = weft.admin().status().join();
-                String warning = Survival.of(after, UnfitBrokers.NONE).warning();
-                if (after.rootLeader() != 0 && !warning.isEmpty()) {
-                    System.err.println(warning);
-                }
+                warnOfSurvival(server);
             }
+        }
+    }
+
+    /** The drain is done, so nothing here fails the command. */
+    private static void warnOfSurvival(ServerOptions server) {
+        String unknown = "weft: how many failures the cluster survives now is not known: ";
+        try (Caller caller = server.caller()) {
+            Status.Report report = caller.askAny(server.servers(), new Status(), STATUS_TIMEOUT);
+            if (report.rootLeader() == 0) {
+                System.err.println(unknown + "the root has no leader");
+                return;
+            }
+            BrokerDisks.findUnfit(caller, server.servers())
+                    .map(unfit -> Survival.of(report, unfit).warning())
+                    .filter(warning -> !warning.isEmpty())
+                    .ifPresent(System.err::println);
+        } catch (IOException e) {
+            System.err.println(unknown + e.getMessage());
         }
     }
 

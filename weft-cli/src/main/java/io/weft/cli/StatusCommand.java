@@ -8,7 +8,6 @@ import io.weft.core.settings.SharedSetting;
 import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.protocol.admin.SettingsMessages.ListSettings;
 import io.weft.protocol.front.AskRetention;
-import io.weft.protocol.front.ListUnfitBrokers;
 import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.front.Survival;
@@ -60,7 +59,7 @@ final class StatusCommand implements Callable<Integer> {
                     caller.history().isKnown() ? named(caller.history(), report).toString() : "";
             settings =
                     report.rootLeader() == 0 || caller.history().equals(History.UNNAMED) ? List.of() : settings(caller);
-            disks = report.rootLeader() == 0 ? Optional.empty() : unfitBrokers(caller);
+            disks = report.rootLeader() == 0 ? Optional.empty() : BrokerDisks.findUnfit(caller, server.servers());
             behind = report.rootLeader() == 0 ? Optional.empty() : isRetentionBehind(caller);
         }
         Optional<List<Integer>> unfit = disks.map(UnfitBrokers::nodes);
@@ -102,17 +101,6 @@ final class StatusCommand implements Callable<Integer> {
         } catch (IOException e) {
             System.err.println("weft: the cluster's settings are not known. `weft admin settings` says why");
             return List.of();
-        }
-    }
-
-    private Optional<UnfitBrokers> unfitBrokers(Caller caller) {
-        ListUnfitBrokers request = new ListUnfitBrokers();
-        try {
-            return Optional.of(
-                    caller.isKnown(request) ? caller.askAny(server.servers(), request, TIMEOUT) : UnfitBrokers.NONE);
-        } catch (IOException e) {
-            System.err.println("weft: the state of the brokers' disks is not known: " + e.getMessage());
-            return Optional.empty();
         }
     }
 
