@@ -16,7 +16,6 @@ import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
-import io.weft.protocol.front.Survival;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
@@ -53,8 +52,7 @@ public final class Site {
     private record Overview(
             int servedBy,
             Status.@Nullable Report status,
-            int survives,
-            List<Integer> unfitBrokers,
+            Soundness soundness,
             Survey.Sample sample,
             List<Double> bucketsMs,
             List<GroupRow> groups,
@@ -150,17 +148,13 @@ public final class Site {
         CompletableFuture<Optional<Status.Report>> status = survey().status();
         CompletableFuture<Survey.Sample> sample = survey().sample();
         CompletableFuture<Survey.Consumption> seen = survey().consumption(watcher);
-        CompletableFuture<UnfitBrokers> unfit = survey().unfitBrokers();
+        CompletableFuture<Optional<UnfitBrokers>> unfit = survey().unfitBrokers();
         return CompletableFuture.allOf(status, sample, seen, unfit)
                 .thenApplyAsync(
                         all -> asJson(new Overview(
                                 id,
                                 status.join().orElse(null),
-                                status.join()
-                                        .map(report -> Survival.of(report, unfit.join())
-                                                .failures())
-                                        .orElse(0),
-                                unfit.join().nodes(),
+                                Soundness.of(status.join(), unfit.join()),
                                 sample.join(),
                                 Metrics.BUCKETS_MS,
                                 seen.join().groups().stream()

@@ -48,7 +48,7 @@ final class Survey {
     private final CachedAnswer<Map<String, Lag>> lags;
     private final CachedAnswer<Totals> totals;
     private final CachedAnswer<Sample> sample;
-    private final CachedAnswer<UnfitBrokers> unfitBrokers;
+    private final CachedAnswer<Optional<UnfitBrokers>> unfitBrokers;
 
     /** The vitals of the nodes that answered, and when they were asked by this node's monotonic clock. */
     record Sample(long atMs, List<Vitals> nodes) {}
@@ -73,10 +73,7 @@ final class Survey {
         sessions = new Sessions(loop, new Routes());
         weft = Weft.inNode(List.of(loop), ownAddress);
         status = new CachedAnswer<>(() -> ask(ownAddress, new Status(), STATUS_NS), Optional.empty());
-        unfitBrokers = new CachedAnswer<>(
-                () -> ask(ownAddress, new ListUnfitBrokers(), STATUS_NS)
-                        .thenApply(answer -> answer.orElse(UnfitBrokers.NONE)),
-                UnfitBrokers.NONE);
+        unfitBrokers = new CachedAnswer<>(() -> ask(ownAddress, new ListUnfitBrokers(), STATUS_NS), Optional.empty());
         groups = new CachedAnswer<>(
                 () -> weft.groups().listAsync().thenCompose(names -> describe(names, 0, new ArrayList<>())), List.of());
         lags = new CachedAnswer<>(
@@ -105,7 +102,8 @@ final class Survey {
         return status.get();
     }
 
-    CompletableFuture<UnfitBrokers> unfitBrokers() {
+    /** Empty if there was no answer. */
+    CompletableFuture<Optional<UnfitBrokers>> unfitBrokers() {
         return unfitBrokers.get();
     }
 

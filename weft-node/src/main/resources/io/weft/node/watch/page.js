@@ -114,11 +114,12 @@ function fillTable(id, rows) {
       ...rows.map((row) => html('tr', '', ...row.map((cell, i) => html('td', columns[i].className, cell)))));
 }
 
-function nodeRow(node, {status, sample, unfitBrokers}, rate) {
+function nodeRow(node, {status, sample, soundness}, rate) {
   const vitals = sample.nodes.find((some) => some.node === node.id);
   const broker = vitals && node.roles.includes('broker');
   const [tone, state] = !node.up ? ['bad', 'down']
-    : unfitBrokers.includes(node.id) ? ['bad', 'disk failed or being checked']
+    : soundness.unfit.includes(node.id) ? ['bad', 'disk failed or being checked']
+    : soundness.barred.includes(node.id) ? ['bad', 'cannot store']
     : node.draining ? ['warn', 'draining'] : ['good', 'up'];
   const vote = status.absentVoters.includes(node.id) ? 'absent voter' : 'voter';
   return [
@@ -138,15 +139,16 @@ function showState(tone, state, notice) {
 }
 
 function draw(overview, points) {
-  const {status, survives, groups} = overview;
+  const {status, soundness: {healthy, survives}, groups} = overview;
   const up = status.nodes.filter((node) => node.up).length;
   const short = status.underReplicatedSegments;
   if (!status.ready) showState('bad', 'waiting', `The cluster waits for ${status.waitingFor}.`);
-  else if (up < status.nodes.length || short > 0) showState('warn', 'degraded');
+  else if (survives === null) showState('warn', 'degraded', "The state of the brokers' disks is not known.");
+  else if (!healthy) showState('warn', 'degraded');
   else showState('good', 'healthy');
 
   const log = status.end < 0 ? '' : ` · ${(status.end - status.start).toLocaleString('en')} messages kept`;
-  const weak = status.rootLeader && survives < status.faults ? `, but it survives only ${survives} now` : '';
+  const weak = survives !== null && survives < status.faults ? `, but it survives only ${survives} now` : '';
   find('#cluster').textContent = `f = ${status.faults}${weak}${log} · seen from node ${overview.servedBy} of ${status.clusterId}`;
   find('#nodes-note').textContent =
       `${up} of ${status.nodes.length} up` + (short > 0 ? ` · segments short of copies: ${short}` : '');

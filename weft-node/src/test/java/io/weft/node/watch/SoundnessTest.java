@@ -1,0 +1,60 @@
+package io.weft.node.watch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
+import io.weft.protocol.front.Status;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SoundnessTest {
+    private static final Optional<UnfitBrokers> GOOD_DISKS = Optional.of(UnfitBrokers.NONE);
+
+    @Test
+    void aClusterThatLacksNothingIsHealthy() {
+        assertThat(Soundness.of(status(3, 1, List.of()), GOOD_DISKS))
+                .isEqualTo(new Soundness(true, 1, List.of(), List.of()));
+    }
+
+    @Test
+    void whatIsNotKnownDoesNotCountAsGood() {
+        assertThat(List.of(
+                        Soundness.of(status(3, 1, List.of()), Optional.empty()),
+                        Soundness.of(status(3, 0, List.of()), GOOD_DISKS),
+                        Soundness.of(Optional.empty(), GOOD_DISKS)))
+                .containsOnly(new Soundness(false, null, List.of(), List.of()));
+    }
+
+    @Test
+    void aClusterWhoseNodesAreAllUpIsNotHealthyIfOneCannotDoItsWork() {
+        Optional<UnfitBrokers> full = Optional.of(new UnfitBrokers(List.of(), List.of(2)));
+        Optional<UnfitBrokers> failed = Optional.of(new UnfitBrokers(List.of(4), List.of()));
+
+        assertThat(Soundness.of(status(3, 1, List.of()), full))
+                .isEqualTo(new Soundness(false, 0, List.of(), List.of(2)));
+        assertThat(Soundness.of(status(4, 1, List.of()), failed))
+                .isEqualTo(new Soundness(false, 1, List.of(4), List.of()));
+        assertThat(Soundness.of(status(3, 1, List.of(3)), GOOD_DISKS))
+                .isEqualTo(new Soundness(false, 0, List.of(), List.of()));
+    }
+
+    private static Optional<Status.Report> status(int size, int leader, List<Integer> absentVoters) {
+        List<Status.Node> nodes = IntStream.rangeClosed(1, size)
+                .mapToObj(id -> new Status.Node(
+                        id,
+                        true,
+                        "host" + id + ":7400",
+                        List.of("broker", "sequencer"),
+                        "host" + id,
+                        "",
+                        1,
+                        id <= 3,
+                        false,
+                        0))
+                .toList();
+        return Optional.of(
+                new Status.Report("test", 1, 1, leader, 0, 0, true, "", nodes, List.of(), 0, 0, absentVoters));
+    }
+}
