@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -75,7 +76,7 @@ final class StatusService {
     }
 
     /** A restarted node is up a little before it votes again, and only the voter itself knows when that is. The leader has
-     * listed those that store nothing. */
+     * listed those that store nothing or are no members. */
     private void addAbsentVoters(Status.Report report, Consumer<Status.Report> onReport) {
         List<Status.Node> voters =
                 report.nodes().stream().filter(Status.Node::voter).toList();
@@ -83,17 +84,14 @@ final class StatusService {
                 .filter(Status.Node::up)
                 .map(Status.Node::address)
                 .toList();
-        OneCall.sendToAll(
-                cluster.loop(),
-                asked,
-                Service.ROOT,
-                new AskWaiting(),
-                VOTERS_NS,
-                answers -> onReport.accept(report.withAbsentVoters(voters.stream()
-                        .filter(voter -> report.absentVoters().contains(voter.id())
-                                || !answers.containsValue(new Waiting(voter.id(), "")))
-                        .map(Status.Node::id)
-                        .toList())));
+        OneCall.sendToAll(cluster.loop(), asked, Service.ROOT, new AskWaiting(), VOTERS_NS, answers -> {
+            Set<Integer> absent = new TreeSet<>(report.absentVoters());
+            voters.stream()
+                    .map(Status.Node::id)
+                    .filter(voter -> !answers.containsValue(new Waiting(voter, "")))
+                    .forEach(absent::add);
+            onReport.accept(report.withAbsentVoters(List.copyOf(absent)));
+        });
     }
 
     private void addBarredBrokers(Status.Report report, Consumer<Status.Report> onReport) {

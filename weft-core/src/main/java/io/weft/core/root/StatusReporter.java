@@ -8,6 +8,7 @@ import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Failure;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -108,6 +109,15 @@ final class StatusReporter {
                 machine.parts().stream()
                         .mapToLong(RootPart::underReplicatedSegments)
                         .sum(),
-                consensus.stalledVoters());
+                absentVoters(view));
+    }
+
+    /** Those that store nothing, and those that are no members, as a first voter that has never joined. */
+    private List<Integer> absentVoters(ClusterView view) {
+        List<Integer> stalled = consensus.stalledVoters();
+        return consensus.voters().stream()
+                .map(Consensus.Voter::node)
+                .filter(voter -> stalled.contains(voter) || !view.members().containsKey(voter))
+                .toList();
     }
 }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * How many more failures, up to {@code faults}, each role takes before publishing stops. A failure takes a whole machine, unless
@@ -25,7 +26,10 @@ public record Survival(int faults, int voters, int brokers, int sequencers) {
     }
 
     private static int ofVoters(Status.Report report) {
-        long majority = report.nodes().stream().filter(Status.Node::voter).count() / 2 + 1;
+        Stream<Integer> listed =
+                report.nodes().stream().filter(Status.Node::voter).map(Status.Node::id);
+        long majority =
+                Stream.concat(listed, report.absentVoters().stream()).distinct().count() / 2 + 1;
         List<Long> shares = shares(
                 report,
                 node -> node.voter() && node.up() && !report.absentVoters().contains(node.id()));

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
+import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.front.Survival;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
 import io.weft.testing.sim.SimMachine;
@@ -94,6 +96,28 @@ class ReadinessTest {
         assertThat(report.nodes()).allMatch(Status.Node::voter);
     }
 
+    /** They take part in the first election, and die before they are members. */
+    @Test
+    void votersThatNeverJoinedAreAbsent() {
+        SimCluster cluster = new SimCluster(1, 2);
+        List<Integer> brokers = List.of(cluster.addNode("broker,sequencer"), cluster.addNode("broker,sequencer"));
+        cluster.init();
+        cluster.ids().forEach(cluster::start);
+        cluster.world().runUntil("a voter leads", ofSeconds(10), () -> cluster.metric("weft.root.leader") > 0);
+        List<Integer> dead = cluster.ids().stream()
+                .filter(id -> !brokers.contains(id) && !leads(cluster.machine(id)))
+                .limit(2)
+                .toList();
+        dead.forEach(id -> cluster.machine(id).kill());
+
+        Status.Report report = cluster.awaitStatus(
+                "the others have joined",
+                known -> known.ready() && known.nodes().size() >= 5);
+        assertThat(report.nodes()).extracting(Status.Node::id).doesNotContainAnyElementsOf(dead);
+        assertThat(report.absentVoters()).isEqualTo(dead);
+        assertThat(Survival.of(report, UnfitBrokers.NONE).voters()).isZero();
+    }
+
     /** The node that is asked reaches every voter, and none of them waits for anything. */
     @Test
     void votersThatCannotReachEachOtherAreAllAbsent() {
@@ -120,6 +144,11 @@ class ReadinessTest {
             cluster.world().run(ofSeconds(1).dividedBy(20));
         }
         load.finish();
+    }
+
+    private static boolean leads(SimMachine machine) {
+        return machine.host().metrics().find("weft.root.leader").gauges().stream()
+                .anyMatch(gauge -> gauge.value() > 0);
     }
 
     private static Status.Report assertIsTrue(SimCluster cluster) {
