@@ -147,7 +147,9 @@ final class BrokerLane {
             return;
         }
         boolean awaitsRoot = topics.awaitsRoot(batch);
-        if (awaitsRoot || growth.isReached() || !ring.admitsBatch(principal, publisher, sequence == confirmed, shard)) {
+        if (awaitsRoot
+                || !growth.admits(publisher, batchBytes, nowNs)
+                || !ring.admitsBatch(principal, publisher, sequence == confirmed, shard)) {
             metrics.pushedBack++;
             client.report(BrokerOutcomes.BUSY, publisher, sequence, awaitsRoot ? BrokerOutcomes.AWAITS_ROOT : 0);
             return;

@@ -286,17 +286,13 @@ public final class Catalog implements RootPart {
         closed.load(in);
     }
 
-    /** What all copies of the log's batches take. */
+    /** What the log's batches take. Each counts once, since a repair or a drain adds copies and no load. */
     private long batchBytes() {
         long open = root.view().unclosedSegments().values().stream()
                 .filter(segment -> segment.kind() == Kind.BATCHES)
-                .mapToLong(segment -> (long) unclosed.soFar(segment).length()
-                        * segment.replicas().size())
+                .mapToLong(segment -> unclosed.soFar(segment).length())
                 .sum();
-        return open
-                + root.view().members().keySet().stream()
-                        .mapToLong(closed::batchBytesOn)
-                        .sum();
+        return open + closed.distinctBatchBytes();
     }
 
     private void onClosed(SegmentInfo info, Closed segment) {

@@ -48,6 +48,7 @@ final class ClosedSegments {
     private final LongHeapPriorityQueue[] byMark = new LongHeapPriorityQueue[KINDS.length];
     private final Int2LongOpenHashMap batchBytes = new Int2LongOpenHashMap();
     private final Int2LongOpenHashMap uncountedBytes = new Int2LongOpenHashMap();
+    private long distinctBatchBytes;
     private int pagesWithBits;
 
     private static final class Page {
@@ -193,6 +194,11 @@ final class ClosedSegments {
         return nobody == null ? 0 : nobody.size();
     }
 
+    /** The bytes of all batches, however many copies they have. */
+    long distinctBatchBytes() {
+        return distinctBatchBytes;
+    }
+
     /** What {@code retention.bytes} counts. */
     long batchBytesOn(int node) {
         return batchBytes.get(node);
@@ -259,6 +265,7 @@ final class ClosedSegments {
         pages.clear();
         pagesWithBits = 0;
         groups.clear();
+        distinctBatchBytes = 0;
         batchBytes.clear();
         uncountedBytes.clear();
         for (LongHeapPriorityQueue heap : byMark) {
@@ -329,6 +336,7 @@ final class ClosedSegments {
     private void count(long segment, long sign) {
         Page page = page(segment);
         if (page.kinds[row(segment)] == Kind.BATCHES.ordinal()) {
+            distinctBatchBytes += sign * page.lengths[row(segment)];
             for (Holder holder : holdersInFull(segment)) {
                 (holder.uncounted() ? uncountedBytes : batchBytes)
                         .addTo(holder.node(), sign * page.lengths[row(segment)]);

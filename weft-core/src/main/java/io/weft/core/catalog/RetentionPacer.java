@@ -1,6 +1,7 @@
 package io.weft.core.catalog;
 
 import io.weft.core.cluster.RetentionLag;
+import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
 import java.util.concurrent.TimeUnit;
@@ -11,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The leader's guard against a load that outruns trims which must wait. Retention is behind while the log keeps something that
  * was an eighth beyond a limit two seconds ago. For that long the log may hold no more messages than when it fell behind, and
- * an eighth more bytes.
+ * an eighth more bytes. Beyond either, brokers take only a trickle, which slows as those bytes are used up.
  *
  * <p>So publishers go at the pace of the trims, and those that are slower than that hardly wait, however far a limit was lowered.
  */
@@ -49,10 +50,14 @@ final class RetentionPacer {
 
     /** For status. */
     String waitingFor() {
-        return leadership.loop().nowNs() - movedNs < STUCK_NS
-                ? ""
-                : "retention, which is behind and has yet to read what it must trim, so publishes wait."
-                        + " Start any brokers that are down, or raise the limit";
+        if (leadership.loop().nowNs() - movedNs < STUCK_NS) {
+            return "";
+        }
+        boolean brokerIsDown =
+                root.view().members().values().stream().anyMatch(member -> member.has(Role.BROKER) && !member.up());
+        return "retention, which is behind and has yet to read what it must trim, so fast publishers wait."
+                + (brokerIsDown ? " Start any brokers that are down" : " Wait for the root's leader to read it")
+                + ", or raise the limit";
     }
 
     private void tick() {
@@ -78,9 +83,11 @@ final class RetentionPacer {
     /** Bytes go by whole segments, so they get some slack. */
     private RetentionLag bounds(RetentionLag inForce) {
         long bytes = batchBytes.getAsLong();
-        return inForce.isBehind()
-                ? new RetentionLag(inForce.mostMessages(), inForce.mostBytes(), bytes > inForce.mostBytes())
-                : new RetentionLag(kept(), Retention.withGrace(bytes), false);
+        long mostBytes = inForce.isBehind() ? inForce.mostBytes() : Retention.withGrace(bytes);
+        return new RetentionLag(
+                inForce.isBehind() ? inForce.mostMessages() : kept(),
+                mostBytes,
+                Long.highestOneBit(Math.max(0, mostBytes - bytes)));
     }
 
     private long kept() {

@@ -26,13 +26,11 @@ final class Collector {
     /** One command has at most this many, so that epochs are not held up. A range with more is read in smaller steps. */
     static final int MAX_TRACKS = 1 << 15;
 
-    private static final long LEAST_STEP = 64;
-
     private final Leadership leadership;
     private final RootState root;
     private final SummaryTable summaries;
     private final SummaryReader.Runner runner;
-    private final StepSize step = new StepSize(LEAST_STEP);
+    private final StepSize step = new StepSize();
 
     /** The log's end a period ago. Brokers have heard of these positions. */
     private long settledEnd;
@@ -105,11 +103,12 @@ final class Collector {
                 rest(PERIOD_NS);
             }
         };
+        long timeoutNs = StepSize.mayBeGivenUp(to - from) ? StepSize.LONGEST_NS : RangeScan.PATIENT;
         Tally tally = new Tally(to - from, summaries.partitioned(), true);
         runner.execute(reader -> reader.scan(
                 from,
                 to,
-                RangeScan.PATIENT,
+                timeoutNs,
                 (position, topic, slot, number, latestMs) -> tally.add(position, topic, number, latestMs),
                 whole -> onRootLoop(Optional.of(tally).filter(any -> whole), onRead)));
     }

@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
  * the brokers are out of room, with whatever it has found.
  */
 final class EdgeScan {
-    private static final long PATIENCE_NS = 5_000_000_000L;
     private static final long HURRIED_NS = 1_000_000_000;
     private static final long FIRST_STEP = 1 << 10;
 
@@ -37,7 +36,7 @@ final class EdgeScan {
         this.lowest = doubts.from();
         this.to = to;
         this.patient = patient;
-        this.deadlineNs = cluster.loop().nowNs() + (Shortage.isIn(cluster.view()) ? HURRIED_NS : PATIENCE_NS);
+        this.deadlineNs = cluster.loop().nowNs() + (Shortage.isIn(cluster.view()) ? HURRIED_NS : StepSize.LONGEST_NS);
         doubts.topics().forEach(topic -> ends.put(topic.topic(), new long[topic.partitions()]));
     }
 

@@ -24,9 +24,6 @@ final class TrimPreparer {
     private static final long TICK_NS = 50_000_000;
     private static final long GRACE_NS = TimeUnit.MILLISECONDS.toNanos(Retention.GRACE_MS);
 
-    /** Even messages of the largest size are then read in a moment. */
-    private static final long LEAST_STEP = 8;
-
     private final Leadership leadership;
     private final RootState root;
     private final SummaryTable summaries;
@@ -35,7 +32,7 @@ final class TrimPreparer {
     private final Retention retention;
 
     /** Publishers may be waiting for the room that each trim makes, so a long one is taken in steps. */
-    private final StepSize stepSize = new StepSize(LEAST_STEP);
+    private final StepSize stepSize = new StepSize();
 
     private final DelayedPosition lateDue = new DelayedPosition(GRACE_NS, 0);
 
@@ -121,19 +118,20 @@ final class TrimPreparer {
         }
     }
 
-    private void trim(long position, boolean patient) {
+    private void trim(long position, boolean onlyIfKnown) {
         trimming = true;
         long taken = position - root.view().start();
         long beganNs = leadership.loop().nowNs();
+        boolean isStep = trims.patience() == Retention.Wait.UNTIL_KNOWN;
         finder.find(
                 position,
-                patient,
+                onlyIfKnown && !(isStep && StepSize.mayBeGivenUp(taken)),
                 leadership.loop(),
                 edges -> {
                     stepSize.onStep(taken, true, leadership.loop().nowNs() - beganNs);
                     submit(
                             position,
-                            patient
+                            onlyIfKnown
                                     ? new TrimIfKnown(position, isInterim, edges)
                                     : new TrimAtEdges(position, isInterim, edges));
                 },

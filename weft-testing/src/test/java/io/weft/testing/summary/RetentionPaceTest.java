@@ -28,7 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One partition never gets a message, so the root's leader must read all that retention takes. */
 class RetentionPaceTest {
@@ -138,7 +138,6 @@ class RetentionPaceTest {
     }
 
     @Test
-    @ExpectedToFail("fix12-large-messages-stop-all-publishers-in-retention")
     void soItDoesHoweverLongOneStepTakes() {
         Publisher quiet =
                 cluster.await(weft.publisher().deliveryTimeout(ofSeconds(3)).openAsync());
@@ -151,6 +150,108 @@ class RetentionPaceTest {
             cluster.await(quiet.publish("plain", 0, 0, null, List.of(), new byte[100]));
             cluster.world().run(ofMillis(200));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 20_000})
+    void andThoughALoudOneWantsAllTheRoom(int bytesOfLoudMessages) {
+        Publisher quiet =
+                cluster.await(weft.publisher().deliveryTimeout(ofSeconds(3)).openAsync());
+        fallBehindAndReadNothing();
+
+        for (int round = 0; round < 200; round++) {
+            publish(50_000 / bytesOfLoudMessages, bytesOfLoudMessages);
+            cluster.await(quiet.publish("plain", 0, 0, null, List.of(), new byte[100]));
+            cluster.world().run(ofMillis(200));
+        }
+        Status.Report report = cluster.status();
+        assertThat(report.start()).isZero();
+        assertThat((report.end() - 300) * bytesOfLoudMessages).as("of 10 MB").isLessThan(2_000_000);
+        assertThat(report.waitingFor()).startsWith("retention, which is behind").doesNotContain("Start");
+    }
+
+    @Test
+    void manyShortLivedPublishersCannotOutrunTheDisks() {
+        fallBehindAndReadNothing();
+
+        for (int round = 0; round < 200; round++) {
+            cluster.await(weft.publisher().openAsync()).publish("plain", new byte[50_000]);
+            cluster.world().run(ofMillis(200));
+        }
+        assertThat((cluster.status().end() - 100) * 50_000).as("of 10 MB").isLessThan(2_000_000);
+    }
+
+    /** The leader trims some 30 messages a second, and the publisher sends 500. */
+    @Test
+    void smallMessagesAreNotHeldToTheNumberOfLargeOnesThatGo() {
+        publishLarge();
+        cluster.machines().forEach(machine -> cluster.world().network().cap(machine, 2_000_000));
+        set("retention.time", "1s");
+        cluster.world().run(ofSeconds(4));
+
+        assertAllGetThrough(100, 100);
+        assertThat(isBehind()).isTrue();
+    }
+
+    /** Steps grow to thousands of positions, and then meet 80 MB in 800. */
+    @Test
+    void aStepThatHasGrownOnSmallMessagesIsCutShortAtLargeOnes() {
+        publish(8200, 10).forEach(cluster::await);
+        publishLarge();
+        cluster.world().run(ofSeconds(2));
+        cluster.machines().forEach(machine -> cluster.world().network().cap(machine, 2_000_000));
+        set("retention.time", "1s");
+
+        assertTrimsNeverPause();
+    }
+
+    /** The brokers' tallies are lost, which leaves a hole in the summaries that is read before the trim. */
+    @Test
+    void soIsAStepThroughAHole() {
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.service() == Service.SUMMARY ? Verdict.DROP : Verdict.DELIVER);
+        publish(8200, 10).forEach(cluster::await);
+        publishLarge();
+        cluster.world().run(ofSeconds(40));
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.type() == FrameType.FETCH ? Verdict.delay(ofMillis(120)) : Verdict.DELIVER);
+        set("retention.time", "1s");
+
+        assertTrimsNeverPause();
+    }
+
+    private void assertTrimsNeverPause() {
+        for (long start = 0; start < 8500; ) {
+            cluster.world().run(ofSeconds(10));
+            assertThat(cluster.status().start()).isGreaterThan(start);
+            start = cluster.status().start();
+        }
+    }
+
+    private void assertAllGetThrough(int messages, int bytes) {
+        publisher = cluster.await(weft.publisher().deliveryTimeout(ofSeconds(3)).openAsync());
+        List<CompletableFuture<Long>> all = new ArrayList<>();
+        for (int round = 0; round < 75; round++) {
+            all.addAll(publish(messages, bytes));
+            cluster.world().run(ofMillis(200));
+        }
+        all.forEach(cluster::await);
+    }
+
+    private void publishLarge() {
+        for (int round = 0; round < 8; round++) {
+            publish(100, 100_000).forEach(cluster::await);
+        }
+    }
+
+    private void fallBehindAndReadNothing() {
+        publish(100, 100_000).forEach(cluster::await);
+        cluster.world().network().intercept(frame -> frame.type() == FrameType.FETCH ? Verdict.DROP : Verdict.DELIVER);
+        set("retention.time", "1s");
+        cluster.world().run(ofSeconds(5));
+        assertThat(isBehind()).isTrue();
     }
 
     @Test
