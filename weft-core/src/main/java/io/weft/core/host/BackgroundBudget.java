@@ -1,8 +1,11 @@
 package io.weft.core.host;
 
 import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * The bytes a second that a node spends on work that can wait. They halve when appends take longer than they do without that
@@ -33,7 +36,6 @@ public final class BackgroundBudget {
     private double publishedBytesPerS;
     private long publishedBytes;
     private boolean started;
-    private boolean delayed;
     private long paidNs;
     private long intervalNs;
     private long appendedNs;
@@ -64,9 +66,14 @@ public final class BackgroundBudget {
     /** Zero if work may start now. Otherwise a short time after which to ask again. */
     public synchronized long waitNs(Work work, long nowNs) {
         advance(nowNs);
-        Account account = account(work);
-        long owedNs = (long) (account.owedBytes * 1e9 / account.bytesPerS);
-        return owedNs > STEP_NS ? Math.min(owedNs - STEP_NS / 2, INTERVAL_NS) : 0;
+        return account(work).waitNs();
+    }
+
+    /** Joins the queue of those that share a kind of work. Turns come in the order in which they were asked for. */
+    public synchronized Turn queue(Work work, long bytes) {
+        Turn turn = new Turn(account(work), bytes);
+        turn.account.turns.add(turn);
+        return turn;
     }
 
     /** Counts work of any size. Later work of its kind waits until it is paid for. */
@@ -90,14 +97,23 @@ public final class BackgroundBudget {
     }
 
     /** Returns whether background work is too little to explain a delay. The scrub never ends, so it counts as usual. */
-    private synchronized boolean onInterval(boolean overTarget, long bytes, long published, long tookNs, long nowNs) {
+    private synchronized boolean onInterval(
+            boolean overTarget, boolean recurring, long bytes, long published, long tookNs, long nowNs) {
         advance(nowNs);
         lullNs = nowNs + Math.max(lullNs - nowNs, Math.min(QUIET_NS, 2 * tookNs));
         appendedBytes += bytes;
         publishedBytes += published;
         appendedNs = nowNs;
-        delayed |= overTarget;
+        for (Account account : accounts.values()) {
+            account.delayed |= overTarget && !(recurring && account.hasReadersWaited());
+        }
         return accounts.values().stream().allMatch(Account::isBlameless);
+    }
+
+    /** A rate that is halved every few intervals stays below this, though it grows in between. */
+    private synchronized boolean areReadersHeldDown() {
+        Account readers = account(Work.CATCHING_UP);
+        return readers.usedBytesPerS < 3 * readers.floorBytesPerS();
     }
 
     private void advance(long nowNs) {
@@ -124,12 +140,44 @@ public final class BackgroundBudget {
             intervalNs = nowNs;
             appendedBytes = 0;
             publishedBytes = 0;
-            delayed = false;
+        }
+    }
+
+    /** A place in a queue. Its bytes are spent when it comes, so one that is not taken up holds up no other. */
+    public final class Turn {
+        private final Account account;
+        private final long bytes;
+
+        private Turn(Account account, long bytes) {
+            this.account = account;
+            this.bytes = bytes;
+        }
+
+        public long bytes() {
+            return bytes;
+        }
+
+        /** Zero once it has come. Otherwise a short time after which to ask again. */
+        public long waitNs(long nowNs) {
+            synchronized (BackgroundBudget.this) {
+                advance(nowNs);
+                account.grantTurns();
+                return account.turns.contains(this) ? account.waitNs() : 0;
+            }
+        }
+
+        public void cancel() {
+            synchronized (BackgroundBudget.this) {
+                account.turns.remove(this);
+            }
         }
     }
 
     private final class Account {
         final Work work;
+        /** Those that have yet to come, the next first. */
+        final Set<Turn> turns = new LinkedHashSet<>();
+
         double bytesPerS = MOST_BYTES_PER_S;
         double usedBytesPerS;
         double owedBytes;
@@ -137,8 +185,21 @@ public final class BackgroundBudget {
         /** Rises while there is work and falls while there is none, so short gaps between segments do not count. */
         long busyNs;
 
+        boolean delayed;
+
         Account(Work work) {
             this.work = work;
+        }
+
+        long waitNs() {
+            long owedNs = (long) (owedBytes * 1e9 / bytesPerS);
+            return owedNs > STEP_NS ? Math.min(owedNs - STEP_NS / 2, INTERVAL_NS) : 0;
+        }
+
+        void grantTurns() {
+            for (Iterator<Turn> next = turns.iterator(); next.hasNext() && waitNs() == 0; next.remove()) {
+                owedBytes += next.next().bytes;
+            }
         }
 
         /** Readers fetch from the broker that took a batch, and a quick one takes far more than a third of what it stores. */
@@ -151,6 +212,11 @@ public final class BackgroundBudget {
         boolean isBlameless() {
             Account measure = busyNs > PATIENCE_NS ? this : account(Work.REPAIR);
             return work == Work.SCRUB || usedBytesPerS < 1.5 * measure.floorBytesPerS();
+        }
+
+        /** The floor lets only one reader gain on the tail, so in the end readers must not yield to what they do not cause. */
+        boolean hasReadersWaited() {
+            return work == Work.CATCHING_UP && busyNs > PATIENCE_NS;
         }
 
         double urgentBytesPerS() {
@@ -181,6 +247,7 @@ public final class BackgroundBudget {
                     : Math.min(bytesPerS * growth + LEAST_BYTES_PER_S / 4.0, 3 * usedBytesPerS);
             double next = delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) / 2 : grown;
             bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(Math.max(floorBytesPerS(), urgentBytesPerS()), next);
+            delayed = false;
         }
     }
 
@@ -190,6 +257,7 @@ public final class BackgroundBudget {
         private static final long MEMORY_NS = 800_000_000;
         private static final long JITTER_NS = 250_000;
 
+        private final RecurringDelay noise = new RecurringDelay();
         private long usualNs;
         private long deviationNs;
         private long sinceNs;
@@ -215,10 +283,14 @@ public final class BackgroundBudget {
                 long errorNs = meanNs - usualNs;
                 boolean blameless = onInterval(
                         errorNs > Math.max(usualNs / 4, 2 * deviationNs) + JITTER_NS,
+                        noise.explains(errorNs, nowNs),
                         bytes,
                         published,
                         nowNs - sinceNs,
                         nowNs);
+                if (areReadersHeldDown()) {
+                    noise.add(errorNs, nowNs - sinceNs, nowNs);
+                }
                 // What background work adds becomes usual too, but slowly. So readers that need more than is spare get
                 // it.
                 double gain = Math.min(1, (double) (nowNs - sinceNs) / MEMORY_NS);

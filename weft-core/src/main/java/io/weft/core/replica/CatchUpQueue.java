@@ -7,8 +7,8 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back one session's fetches of old batches until the node's {@link BackgroundBudget} allows them. Short ones are always
- * served at the budget's least rate, so that every reader gets on. Other fetches pass them, and so do those of a repair.
+ * Holds back one session's fetches of old batches until the node's {@link BackgroundBudget} allows them. Sessions take
+ * turns at that. Short ones are always served at the budget's least rate too. Other fetches pass them, and so do those of a repair.
  */
 final class CatchUpQueue {
     /** A reader is behind once it reads a segment that was last written this long ago, which no failover takes. */
@@ -21,10 +21,16 @@ final class CatchUpQueue {
 
     private static final int SHORT_BYTES = 128 << 10;
 
+    /** A turn pays for one fetch, or for several up to this size. */
+    private static final int TURN_BYTES = 128 << 10;
+
     private final BackgroundBudget budget;
     private final Loop loop;
     private final Runnable onDue;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
+    private BackgroundBudget.@Nullable Turn turn;
+    private long heldBytes;
+    private long creditBytes;
     private boolean behind;
     private boolean waiting;
     private long owedNs;
@@ -54,6 +60,7 @@ final class CatchUpQueue {
 
     void add(Runnable fetch, int bytes) {
         held.add(new Held(fetch, bytes));
+        heldBytes += bytes;
     }
 
     /** The next fetch if it may start. If it has to wait, {@code onDue} runs later. */
@@ -63,17 +70,20 @@ final class CatchUpQueue {
             return null;
         }
         long nowNs = loop.nowNs();
-        long budgetNs = budget.waitNs(Work.CATCHING_UP, nowNs);
-        long waitNs = held.getFirst().bytes > SHORT_BYTES ? budgetNs : Math.min(budgetNs, owedNs - nowNs);
+        int bytes = held.getFirst().bytes;
+        long turnNs = awaitCredit(bytes, nowNs);
+        long waitNs = bytes > SHORT_BYTES ? turnNs : Math.min(turnNs, owedNs - nowNs);
         if (waitNs > 0) {
             waiting = true;
             loop.schedule(waitNs, onDue);
             return null;
         }
         Held next = held.removeFirst();
+        heldBytes -= bytes;
         // One that the budget did not allow is not charged, or many such would keep the long ones waiting for good.
-        if (budgetNs == 0) {
-            budget.spend(Work.CATCHING_UP, next.bytes, nowNs);
+        creditBytes -= turnNs == 0 ? bytes : 0;
+        if (held.isEmpty()) {
+            close();
         }
         owedNs = nowNs + next.bytes * 1_000_000_000L / BackgroundBudget.LEAST_BYTES_PER_S;
         return next.fetch;
@@ -81,5 +91,30 @@ final class CatchUpQueue {
 
     int size() {
         return held.size();
+    }
+
+    /** Gives up its place among the node's sessions. */
+    void close() {
+        if (turn != null) {
+            turn.cancel();
+            turn = null;
+        }
+    }
+
+    /** Zero if its turns have paid for so many bytes. Otherwise it is in the queue, and should ask again after this long. */
+    private long awaitCredit(int bytes, long nowNs) {
+        while (creditBytes < bytes) {
+            if (turn == null) {
+                long wanted = Math.max(bytes, Math.min(heldBytes, TURN_BYTES));
+                turn = budget.queue(Work.CATCHING_UP, wanted - creditBytes);
+            }
+            long waitNs = turn.waitNs(nowNs);
+            if (waitNs > 0) {
+                return waitNs;
+            }
+            creditBytes += turn.bytes();
+            turn = null;
+        }
+        return 0;
     }
 }

@@ -150,6 +150,7 @@ public final class FetchLane {
 
         void onClose() {
             filters.close();
+            catchingUp.close();
         }
 
         private void deny() {

@@ -47,6 +47,27 @@ class BackgroundBudgetTest {
     }
 
     @Test
+    void norReadersWhoStillYieldToTheDelayThatTheyCause() {
+        appendAloneForAWhile();
+        DoubleUnaryOperator noise = mbPerS -> mbPerS > 50 ? 300 : nowNs / (50 * MS) % 5 == 0 ? 100 : 1;
+        workedMbPerS(Work.CATCHING_UP, noise);
+        workedMbPerS(Work.CATCHING_UP, noise);
+        assertThat(workedMbPerS(Work.CATCHING_UP, noise)).isBetween(8.0, 50.0);
+    }
+
+    @Test
+    void aSingleStallIsNoNoiseAndNoiseIsForgotten() {
+        RecurringDelay noise = new RecurringDelay();
+        noise.add(MS, 500 * MS, 500 * MS);
+        noise.add(100 * MS, 500 * MS, 1_000 * MS);
+        assertThat(noise.explains(50 * MS, 1_000 * MS)).isFalse();
+
+        noise.add(100 * MS, 500 * MS, 1_500 * MS);
+        assertThat(noise.explains(50 * MS, 1_500 * MS)).isTrue();
+        assertThat(noise.explains(50 * MS, 6_500 * MS)).isFalse();
+    }
+
+    @Test
     void onlyReadersSpeedUpAsSoonAsAppendsStop() {
         appendAloneForAWhile();
         workWithoutAppendsFor(600);
@@ -77,13 +98,17 @@ class BackgroundBudgetTest {
         }
     }
 
-    /** Repairs all that it may for eight seconds, beside appends whose delay in ms follows the rate of repair. */
     private double repairedMbPerS(DoubleUnaryOperator delayMs) {
+        return workedMbPerS(Work.REPAIR, delayMs);
+    }
+
+    /** Does all that it may for eight seconds, beside appends whose delay in ms follows the rate of that work. */
+    private double workedMbPerS(Work work, DoubleUnaryOperator delayMs) {
         double recentMbPerS = 0;
         double totalMb = 0;
         for (int ms = 0; ms < 8000; ms++, nowNs += MS) {
-            long bytes = budget.waitNs(Work.REPAIR, nowNs) == 0 ? budget.stepBytes(Work.REPAIR, 0) : 0;
-            budget.spend(Work.REPAIR, bytes, nowNs);
+            long bytes = budget.waitNs(work, nowNs) == 0 ? budget.stepBytes(work, 0) : 0;
+            budget.spend(work, bytes, nowNs);
             recentMbPerS += (bytes / 1e3 - recentMbPerS) / 20;
             totalMb += bytes / 1e6;
             signal.onDelay((long) (delayMs.applyAsDouble(recentMbPerS) * MS), 0, nowNs);

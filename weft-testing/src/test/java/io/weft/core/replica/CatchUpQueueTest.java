@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.core.host.BackgroundBudget;
 import io.weft.protocol.net.Loop;
 import io.weft.testing.sim.SimWorld;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CatchUpQueueTest {
@@ -17,12 +20,7 @@ class CatchUpQueueTest {
 
     @Test
     void aLongFetchHasItsTurnAmongManyShortOnes() {
-        BackgroundBudget.Signal appends = budget.signal();
-        int[] ticks = {0};
-        // One interval in three is late, which holds the budget near its floor.
-        loop.execute(() ->
-                loop.every(MS, () -> appends.onDelay(++ticks[0] / 50 % 3 == 2 ? 100 * MS : MS, 0, loop.nowNs())));
-        world.run(ofSeconds(1));
+        delayAppends();
         for (int i = 0; i < 50; i++) {
             keepFetching(64 << 10);
         }
@@ -31,6 +29,46 @@ class CatchUpQueueTest {
         int[] served = keepFetching(256 << 10);
         world.run(ofSeconds(6));
         assertThat(served[0]).isPositive();
+    }
+
+    @Test
+    void sessionsTakeTurns() {
+        delayAppends();
+        List<int[]> sessions =
+                IntStream.range(0, 5).mapToObj(i -> keepFetching(256 << 10)).toList();
+
+        world.run(ofSeconds(8));
+
+        IntSummaryStatistics served =
+                sessions.stream().mapToInt(count -> count[0]).summaryStatistics();
+        assertThat(served.getMin()).isPositive().isGreaterThanOrEqualTo(served.getMax() - 1);
+    }
+
+    @Test
+    void sessionsThatHaveClosedHoldUpNoOther() {
+        delayAppends();
+        loop.execute(() -> {
+            budget.spend(BackgroundBudget.Work.CATCHING_UP, 256 << 10, loop.nowNs());
+            for (int i = 0; i < 50; i++) {
+                CatchUpQueue queue = new CatchUpQueue(budget, loop, () -> {});
+                queue.add(() -> {}, 1 << 20);
+                assertThat(queue.poll()).isNull();
+                queue.close();
+            }
+        });
+        int[] served = keepFetching(256 << 10);
+
+        world.run(ofSeconds(2));
+        assertThat(served[0]).isPositive();
+    }
+
+    private void delayAppends() {
+        BackgroundBudget.Signal appends = budget.signal();
+        int[] ticks = {0};
+        // One interval in three is late, which holds the budget near its floor.
+        loop.execute(() ->
+                loop.every(MS, () -> appends.onDelay(++ticks[0] / 50 % 3 == 2 ? 100 * MS : MS, 0, loop.nowNs())));
+        world.run(ofSeconds(1));
     }
 
     /** A session that always has one fetch waiting. Returns how many it has been served. */
