@@ -17,15 +17,23 @@ import org.jspecify.annotations.Nullable;
  * Requests, replies and notices in both directions over one connection. A closed session stays closed.
  *
  * <p>Every call ends in exactly one of its two callbacks, on the loop, and never from within {@link #call}.
+ *
+ * <p>A connection can go silent without closing, as when a firewall forgets it, and TCP takes a quarter of an hour to give it
+ * up. So a session closes itself if nothing has arrived during a call that timed out, nor for a while after.
  */
 public final class Session implements Receiver {
     static final int USUAL_BYTES = 128;
+
+    /** It also lets a process that was paused read what has arrived meanwhile. */
+    private static final long LAST_CHANCE_NS = 4_000_000_000L;
 
     private final Loop loop;
     private final Routes routes;
     private final Connection connection;
     private final Map<Integer, Call<?>> calls = new LinkedHashMap<>();
     private int nextId;
+    private long arrivals;
+    private long doubtedAtArrivals = -1;
     private @Nullable Failure closedBy;
     private @Nullable Object attachment;
     private History peerHistory = History.NONE;
@@ -75,16 +83,29 @@ public final class Session implements Receiver {
             return;
         }
         int id = nextId++;
+        long arrivalsBefore = arrivals;
         Loop.Timer timer = loop.schedule(timeoutNs, () -> {
             if (calls.remove(id) != null) {
                 String name = request.getClass().getSimpleName();
                 onFailure.accept(new Failure(Failure.Code.UNREACHABLE, "no answer to " + name + " in time"));
+                closeIfNothingArrives(arrivalsBefore);
             }
         });
         calls.put(id, new Call<>(Wire.replyType(request), timer, onReply, onFailure));
         ByteBuf frame = connection.frame(FrameType.REQUEST, USUAL_BYTES);
         Wire.write(frame.writeInt(Wire.tag(request.getClass())).writeInt(id), request.getClass(), request);
         connection.send(frame);
+    }
+
+    private void closeIfNothingArrives(long since) {
+        if (isOpen() && arrivals == since && doubtedAtArrivals != since) {
+            doubtedAtArrivals = since;
+            loop.schedule(LAST_CHANCE_NS, () -> {
+                if (arrivals == since) {
+                    close();
+                }
+            });
+        }
     }
 
     /** Sends a record that expects no reply. */
@@ -106,6 +127,7 @@ public final class Session implements Receiver {
 
     @Override
     public void onFrame(FrameType type, ByteBuf body) {
+        arrivals++;
         if (type != FrameType.REPLY && type != FrameType.FAILURE) {
             routes.dispatch(this, type, body);
             return;
@@ -128,6 +150,7 @@ public final class Session implements Receiver {
 
     @Override
     public void onArriving() {
+        arrivals++;
         routes.arriving(this);
     }
 

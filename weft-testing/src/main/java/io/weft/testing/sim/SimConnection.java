@@ -55,6 +55,7 @@ final class SimConnection implements Connection {
     private boolean pumping;
     private boolean reading = true;
     private boolean closed;
+    private boolean silent;
 
     private SimConnection(SimWorld world, SimMachine machine, Service service) {
         this.world = world;
@@ -237,7 +238,7 @@ final class SimConnection implements Connection {
     }
 
     private void arrive() {
-        if (closed) {
+        if (closed || silent) {
             return;
         }
         if (world.network().carries(peer().machine, machine)) {
@@ -332,6 +333,12 @@ final class SimConnection implements Connection {
         dropAfter(Long.MIN_VALUE);
         peer().post(0, FrameType.GOODBYE, new byte[0], RESET);
         post(0, FrameType.GOODBYE, new byte[0], RESET);
+    }
+
+    /** Nothing more arrives at either end, and neither is told. */
+    void silence() {
+        silent = peer().machine != machine;
+        peer().silent = silent;
     }
 
     /** The process has ended, so what it would have sent after waiting for its disk was never sent. */

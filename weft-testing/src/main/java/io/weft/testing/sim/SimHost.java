@@ -137,6 +137,11 @@ public final class SimHost implements Host {
         List.copyOf(connections).forEach(SimConnection::reset);
     }
 
+    /** Has every connection to another machine go silent for good, as when a firewall forgets it. New ones work. */
+    public void silenceConnections() {
+        connections.forEach(SimConnection::silence);
+    }
+
     long monotonicOriginNs() {
         return monotonicOriginNs;
     }
