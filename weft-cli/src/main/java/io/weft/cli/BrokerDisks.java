@@ -20,7 +20,11 @@ final class BrokerDisks {
             return unknown("the node runs an earlier release. Give --server an upgraded one");
         }
         try {
-            return Optional.of(caller.askAny(servers, request, TIMEOUT));
+            UnfitBrokers unfit = caller.askAny(servers, request, TIMEOUT);
+            if (!unfit.nodesKnown()) {
+                System.err.println("weft: which disks have failed is not known until every node is upgraded");
+            }
+            return Optional.of(unfit);
         } catch (IOException e) {
             return unknown(String.valueOf(e.getMessage()));
         }

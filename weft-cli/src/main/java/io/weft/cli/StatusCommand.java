@@ -62,7 +62,7 @@ final class StatusCommand implements Callable<Integer> {
             disks = report.rootLeader() == 0 ? Optional.empty() : BrokerDisks.findUnfit(caller, server.servers());
             behind = report.rootLeader() == 0 ? Optional.empty() : isRetentionBehind(caller);
         }
-        Optional<List<Integer>> unfit = disks.map(UnfitBrokers::nodes);
+        Optional<List<Integer>> unfit = disks.filter(UnfitBrokers::nodesKnown).map(UnfitBrokers::nodes);
         Optional<Survival> survival = disks.map(known -> Survival.of(report, known));
         if (json) {
             Map<String, String> values = new TreeMap<>();

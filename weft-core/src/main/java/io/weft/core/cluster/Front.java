@@ -132,22 +132,23 @@ public final class Front implements FrontRoutes {
 
     private void listUnfit(Cluster joined, ListUnfitBrokers request, Reply<UnfitBrokers> reply) {
         if (joined.view().hasFormat(3)) {
-            joined.askRoot(request, unfit -> addBarred(joined, unfit.nodes(), reply), reply::fail);
+            joined.askRoot(request, unfit -> addBarred(joined, unfit, reply), reply::fail);
         } else {
-            addBarred(joined, List.of(), reply);
+            addBarred(joined, new UnfitBrokers(List.of(), List.of(), false), reply);
         }
     }
 
     /** It takes 2f+1 brokers with room to go on after f failures. */
-    private void addBarred(Cluster joined, List<Integer> unfit, Reply<UnfitBrokers> reply) {
+    private void addBarred(Cluster joined, UnfitBrokers unfit, Reply<UnfitBrokers> reply) {
         List<Member> fit = joined.view().members().values().stream()
-                .filter(member -> !unfit.contains(member.id()))
+                .filter(member -> !unfit.includes(member.id()))
                 .toList();
         BrokerRoom.findShortage(
                 loop(),
                 fit,
                 2 * host.settings().get(NodeSettings.FAULTS) + 1,
-                barred -> reply.send(new UnfitBrokers(unfit, List.copyOf(barred.keySet()))));
+                barred ->
+                        reply.send(new UnfitBrokers(unfit.nodes(), List.copyOf(barred.keySet()), unfit.nodesKnown())));
     }
 
     /** The root decides, so that a refusal uses the ticket up. Before format 3 there are no tickets. */

@@ -98,7 +98,8 @@ final class Members implements RootPart {
                                 .filter(member -> member.up() && member.has(Role.BROKER) && !canStore(member))
                                 .map(Member::id)
                                 .toList(),
-                        List.of()));
+                        List.of(),
+                        true));
         requests.command(Forget.class, this::forget);
         requests.command(Restored.class, this::restored);
         requests.command(FinishUpgrade.class, this::finishUpgrade);

@@ -22,6 +22,8 @@ class SoundnessTest {
     void whatIsNotKnownDoesNotCountAsGood() {
         assertThat(List.of(
                         Soundness.of(status(3, 1, List.of()), Optional.empty()),
+                        Soundness.of(
+                                status(3, 1, List.of()), Optional.of(new UnfitBrokers(List.of(), List.of(), false))),
                         Soundness.of(status(3, 0, List.of()), GOOD_DISKS),
                         Soundness.of(Optional.empty(), GOOD_DISKS)))
                 .containsOnly(new Soundness(false, null, List.of(), List.of()));
@@ -29,8 +31,8 @@ class SoundnessTest {
 
     @Test
     void aClusterWhoseNodesAreAllUpIsNotHealthyIfOneCannotDoItsWork() {
-        Optional<UnfitBrokers> full = Optional.of(new UnfitBrokers(List.of(), List.of(2)));
-        Optional<UnfitBrokers> failed = Optional.of(new UnfitBrokers(List.of(4), List.of()));
+        Optional<UnfitBrokers> full = Optional.of(new UnfitBrokers(List.of(), List.of(2), true));
+        Optional<UnfitBrokers> failed = Optional.of(new UnfitBrokers(List.of(4), List.of(), true));
 
         assertThat(Soundness.of(status(3, 1, List.of()), full))
                 .isEqualTo(new Soundness(false, 0, List.of(), List.of(2)));

@@ -6,13 +6,16 @@ import java.util.List;
 
 /**
  * Asks any node for the brokers that are up but whose copies do not count, because their disk has failed or is still being
- * checked. It completes the {@link Status}, so any client may. Only barred ones are listed until the cluster has format 3.
+ * checked. It completes the {@link Status}, so any client may.
  */
 @Tag(0x4D7A19C3)
 public record ListUnfitBrokers() implements Request<ListUnfitBrokers.UnfitBrokers> {
-    /** @param barred other brokers that can store nothing, as on a full disk. They are listed only if fewer than 2f+1 can */
-    public record UnfitBrokers(List<Integer> nodes, List<Integer> barred) {
-        public static final UnfitBrokers NONE = new UnfitBrokers(List.of(), List.of());
+    /**
+     * @param barred other brokers that can store nothing, as on a full disk. They are listed only if fewer than 2f+1 can
+     * @param nodesKnown false until the cluster has format 3, since the root does not hear of failed disks before
+     */
+    public record UnfitBrokers(List<Integer> nodes, List<Integer> barred, boolean nodesKnown) {
+        public static final UnfitBrokers NONE = new UnfitBrokers(List.of(), List.of(), true);
 
         public boolean includes(int node) {
             return nodes.contains(node) || barred.contains(node);

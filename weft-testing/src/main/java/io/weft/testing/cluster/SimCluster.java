@@ -10,6 +10,9 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Wire;
 import io.weft.testing.sim.SimHost;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimWorld;
@@ -167,7 +170,7 @@ public final class SimCluster {
         long endNs = world.nowNs() + PATIENCE.toNanos();
         Object last = "none";
         for (int turn = 0; world.nowNs() < endNs; turn++) {
-            last = askStatus(turn % ownSettings.size() + 1);
+            last = outcomeOf(turn % ownSettings.size() + 1, new Status());
             if (last instanceof Status.Report report && condition.test(report)) {
                 return report;
             }
@@ -203,12 +206,21 @@ public final class SimCluster {
         return report.nodes().stream().filter(node -> node.up()).count() == ownSettings.size();
     }
 
-    private Object askStatus(int id) {
+    /** Asks one node a client's question, which it must answer. */
+    public <R> R ask(int id, Request<R> request) {
+        Object outcome = outcomeOf(id, request);
+        if (outcome instanceof Failure failure) {
+            throw new AssertionError(failure);
+        }
+        return Wire.replyType(request).cast(outcome);
+    }
+
+    private Object outcomeOf(int id, Request<?> request) {
         CompletableFuture<Object> answer = new CompletableFuture<>();
         observer.execute(() -> {
             Session session = Session.connect(observer, new Endpoint(address(id), Service.FRONT), new Routes());
             answer.thenRun(session::close);
-            session.call(new Status(), Duration.ofSeconds(2).toNanos(), answer::complete, answer::complete);
+            session.call(request, Duration.ofSeconds(2).toNanos(), answer::complete, answer::complete);
         });
         return await(answer);
     }

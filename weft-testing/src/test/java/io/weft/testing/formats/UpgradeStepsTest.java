@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.weft.core.host.Steps;
 import io.weft.core.recovery.Backup;
 import io.weft.core.recovery.BackupFolder;
+import io.weft.protocol.front.ListUnfitBrokers;
+import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Request;
@@ -28,6 +30,22 @@ class UpgradeStepsTest {
     @Test
     void aNewClusterHasItAtOnce() {
         assertThat(formats(new SimCluster(1, 1).start())).containsOnly(3);
+    }
+
+    @Test
+    void whichDisksHaveFailedIsNotKnownUntilThen() throws IOException {
+        SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("a0de73b.zip")));
+        cluster.machine(3).speakRelease(2);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        assertThat(cluster.ask(1, new ListUnfitBrokers()).nodesKnown()).isFalse();
+
+        cluster.stop(3);
+        cluster.machine(3).speakRelease(3);
+        cluster.start(3);
+        cluster.world().run(Duration.ofSeconds(5));
+
+        assertThat(cluster.ask(1, new ListUnfitBrokers())).isEqualTo(UnfitBrokers.NONE);
     }
 
     /** Node 3 votes but never joins, so the leader might run 0.1, and take the request for a malformed frame. */

@@ -63,7 +63,11 @@ class SilentConnectionsTest {
     private void askQuestions() {
         long acknowledged = load.acknowledged();
         long delivered = load.delivered();
-        cluster.world().runUntil("publishers and readers go on", LIMIT, () -> load.acknowledged() > acknowledged + 300 && load.delivered() > delivered + 300);
+        cluster.world()
+                .runUntil(
+                        "publishers and readers go on",
+                        LIMIT,
+                        () -> load.acknowledged() > acknowledged + 300 && load.delivered() > delivered + 300);
         // A question that is slow goes to every index server in turn.
         cluster.world().network().slow(cluster.clientMachine("operator"), Duration.ofMillis(200));
         succeeds("bounds", weft.log()::boundsAsync);
@@ -91,9 +95,11 @@ class SilentConnectionsTest {
 
     /** The first call may fail, as the one that finds its connection silent. */
     private void succeeds(String what, Supplier<CompletableFuture<?>> call) {
-        inTime(what, () -> cluster.await(call.get()
-                .thenRun(() -> {})
-                .exceptionallyCompose(failure -> call.get().thenRun(() -> {}))));
+        inTime(
+                what,
+                () -> cluster.await(call.get()
+                        .thenRun(() -> {})
+                        .exceptionallyCompose(failure -> call.get().thenRun(() -> {}))));
     }
 
     private void inTime(String what, Runnable work) {

@@ -7,19 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
-import io.weft.core.cluster.OneCall;
 import io.weft.protocol.front.ListUnfitBrokers;
 import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
-import io.weft.protocol.net.Endpoint;
-import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 
 /** A running cluster that a test fills with messages, and whose brokers' files it then looks at. */
 final class FilledCluster {
@@ -80,16 +75,7 @@ final class FilledCluster {
 
     /** As node 5 lists them. */
     UnfitBrokers unfitBrokers() {
-        Loop loop = cluster.clientMachine("operator").newLoop();
-        CompletableFuture<UnfitBrokers> answer = new CompletableFuture<>();
-        loop.execute(() -> OneCall.send(
-                loop,
-                new Endpoint("n5:7400", Service.FRONT),
-                new ListUnfitBrokers(),
-                1_000_000_000L,
-                answer::complete,
-                failure -> answer.completeExceptionally(new AssertionError(failure))));
-        return cluster.await(answer);
+        return cluster.ask(5, new ListUnfitBrokers());
     }
 
     SimDisk disk(int node) {
