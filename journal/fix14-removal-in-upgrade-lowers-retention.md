@@ -6,7 +6,7 @@
 
 **Cause.** The rule that a removal lowers nothing waits for format 3, since all voters must apply a command alike. The removal that lets format 3 begin is applied before it.
 
-**Fix.** Before format 3 the leader refuses such a removal, and names the command that chooses the value. A leader of 0.2 cannot know this.
+**Fix.** Before format 3 the leader refuses such a removal, and names the command that chooses the value. Under a leader of 0.2, [an upgraded node does](fix15-removal-in-upgrade-still-lowers-retention.md).
 
 **Test.** `RemovalInAnUpgradeTest`.
 

@@ -11,7 +11,6 @@ import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
 import io.weft.protocol.admin.AdminMessages.Recover;
 import io.weft.protocol.admin.AdminMessages.RecoverAt;
-import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
 import io.weft.protocol.admin.RecoveryMessages.RootRemains;
@@ -81,7 +80,6 @@ public final class Front implements FrontRoutes {
                         new RetentionState(RetentionLag.in(joined.view()).isBehind())));
         onRequest(AskPin.class, new RequestLimiter<>(4, Front::askPin));
         onChange(Drain.class, this::drain);
-        forwardAdmin(Remove.class, request -> request);
         forwardAdmin(Reshard.class, request -> request);
         forwardAdmin(MoveShard.class, request -> request);
     }

@@ -56,7 +56,7 @@ public final class OneCall {
     }
 
     /** The same for the releases that the nodes run. The request must be one that all of them know. */
-    static void findReleases(
+    public static void findReleases(
             Loop loop,
             List<String> addresses,
             Service service,

@@ -16,6 +16,7 @@ import io.weft.core.settings.SettingsRegistry.FileValue;
 import io.weft.core.settings.SettingsRegistry.ReportFile;
 import io.weft.core.settings.SettingsRegistry.SetValues;
 import io.weft.core.settings.SettingsRegistry.Value;
+import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.SettingsMessages.ChangeSettings;
 import io.weft.protocol.admin.SettingsMessages.ListSettings;
 import io.weft.protocol.admin.SettingsMessages.SettingText;
@@ -42,11 +43,15 @@ public final class SettingsAgent {
     private boolean reporting;
     private boolean reported;
 
+    /** Whether the report waits for format 3, since the node no longer has a say in a value that its earlier file may hold up. */
+    private boolean waits;
+
     public SettingsAgent(Settings own, Agent agent, FrontRoutes front) {
         this.own = own;
         this.inForce = own;
         front.onRequest(ListSettings.class, new RequestLimiter<>(4, SettingsAgent::list));
         front.onChange(ChangeSettings.class, SettingsAgent::change);
+        front.onChange(Remove.class, LeavingFile::remove);
         agent.onJoined(front.loop(), cluster -> {
             SettingsInForce.follow(cluster, own, this::onChange);
             cluster.onChange(() -> report(cluster));
@@ -109,11 +114,35 @@ public final class SettingsAgent {
     }
 
     private void report(Cluster cluster) {
-        Member self = cluster.self();
-        if (reported || reporting || !self.up() || !cluster.view().upgraded()) {
+        if (reported || reporting || !cluster.self().up() || !cluster.view().upgraded()) {
             return;
         }
-        reporting = true;
+        if (!LeavingFile.canLower(cluster.view())) {
+            reporting = true;
+            send(cluster);
+        } else if (!waits) {
+            reporting = true;
+            cluster.askRoot(new ListSettings(), list -> sendIfHarmless(cluster, list), failure -> retry(cluster));
+        }
+    }
+
+    private void sendIfHarmless(Cluster cluster, SettingsList list) {
+        List<String> keys = new LeavingFile(cluster.self().id(), cluster.view(), list)
+                .atRisk().stream()
+                        .filter(shared -> !shared.usedBy().test(cluster.self()))
+                        .map(SharedSetting::key)
+                        .toList();
+        if (keys.isEmpty()) {
+            send(cluster);
+        } else {
+            LOG.info("This node's file counts only once the upgrade has ended, so that {} cannot fall", keys);
+            waits = true;
+            retry(cluster);
+        }
+    }
+
+    private void send(Cluster cluster) {
+        Member self = cluster.self();
         List<FileValue> file = SharedSetting.ALL.stream()
                 .filter(shared -> shared.usedBy().test(self))
                 .map(SharedSetting::setting)
@@ -128,10 +157,14 @@ public final class SettingsAgent {
         cluster.askRoot(
                 new ReportFile(self.id(), self.incarnation(), founder, file),
                 done -> reported = true,
-                failure -> cluster.loop().schedule(RETRY_NS, () -> {
-                    reporting = false;
-                    report(cluster);
-                }));
+                failure -> retry(cluster));
+    }
+
+    private void retry(Cluster cluster) {
+        cluster.loop().schedule(RETRY_NS, () -> {
+            reporting = false;
+            report(cluster);
+        });
     }
 
     /** A broker's own limit takes the place of that of all. */

@@ -163,8 +163,8 @@ public final class SettingsRegistry implements RootPart {
                 return new Failure(
                         Failure.Code.INVALID,
                         "without node " + node + ", the other nodes' files would lower " + now.key + " from " + now.text
-                                + " to " + others.get(0).value.text + ". Choose first, as with `weft admin settings "
-                                + now.key + "=" + now.text + "`");
+                                + " to " + others.get(0).value.text + ". "
+                                + new LeavingFile(node, root.view(), list()).advice(now.key));
             }
         }
         return null;
