@@ -8,6 +8,6 @@
 
 **Fix.** Connections to a name share the lookup that is under way, and each name that is being looked up has a thread to itself.
 
-**Test.** `ResolverTest.namesThatGetNoAnswerHoldUpNoOther`.
+**Test.** `ResolverTest.namesThatGetNoAnswerHoldUpNoOther`. It fails with a lookup for each connection, on four threads or on any number.
 
 **Cost.** A thread for each name that is being looked up.
