@@ -17,4 +17,8 @@ So a copy, which has only the number, keeps one of the two. Release 0.2 gave up 
 
 **Tried and failed.** On paper, `routing()` returned the number of the partition. A copy then goes to another member of a key-sharing group than its original, which release 0.2 did not do either, and `Message` needs another component.
 
-The same review suspected `Splitter` of dropping the mark. It cannot: only Kafka's listener pins, and its batches are never divisible.
+A second review looked for a way to carry the mark in the number. Every number from 0 up already has a promised slot and partition, so none is free to mean "pinned". A signature of the key in its high bits would move
+some programs' own numbers to other partitions. A negative number is free, but `routing()` is never negative: `routing() % n` would break, and so would a publisher of 0.2 that is given it.
+Undoing the pin brings back one key at two members, which takes no copy at all.
+
+The first review suspected `Splitter` of dropping the mark. It cannot: only Kafka's listener pins, and its batches are never divisible.

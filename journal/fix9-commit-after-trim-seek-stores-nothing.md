@@ -14,9 +14,15 @@ the seek, the application says that the work is done. If it is from after it, al
 A slot that was sought, or has come back, is left out of a commit until some pass since then has reached the position. If that leaves no slot, the commit fails as in release 0.2: with `IllegalArgumentException`
 after a seek of all slots, and otherwise as `FENCED`.
 
-**Test.** `ChosenCommitTest.aCommitJustAfterThatSeekCountsForKeysHeldAllAlong`, and the four tests after it.
+Two cases remained in which a commit succeeded and counted for no slot at all. Release 0.2 stores the position in both.
 
-**Cost.** An application that drops its work at a trim must not commit that work's positions. It needs a new client.
+- **After a rewind below where the member began**, a position that both passes gave stored the rewind. It now counts (`Share.committed`). That is right for either pass: all from where the group stands up to that position has been dealt with,
+  and all from the rewind on has been handed over again. A late commit can so end a replay that is in hand, as it can after any other rewind.
+- **After all slots were lost with work in hand**, it cannot count, since that work may have been dropped. The commit now fails as `FENCED` if it names the last message that was handed over, or a later position.
+
+**Test.** `ChosenCommitTest.aCommitJustAfterThatSeekCountsForKeysHeldAllAlong`, and the nine tests after it.
+
+**Cost.** An application that drops its work at a trim must not commit that work's positions. One that commits only chosen positions can get `FENCED` after its keys have come back, until a new message arrives or it calls `commit()`. It needs a new client.
 
 **Open.** A position that was given both before and after slots began again still counts as the first, [since the two cannot be told apart](leads-idle-position-commit-skips.md).
 Its commit succeeds and stores nothing for the slots that were gained in between. Messages come again, and none is skipped.
@@ -25,5 +31,12 @@ A later recorded history showed it on real processes. A member was handed positi
 It committed 28,104, which was stored for its earlier slots alone. Seven of the gained slots then moved, and their next owner got messages below that position again.
 
 `ChosenCommitTest.aCommitOfAPositionThatWasGivenTwiceStoresTheKeysGainedBetweenOrFails` is expected to fail. It makes the same calls as `aLateCommitAfterTheSeekThatFollowsATrimDoesNotCountForKeysGainedSince`,
-in which storing those slots would skip messages. So only a commit that names more than a position can store the right thing in both. Failing such a commit was rejected:
-a loop that commits each message would be thrown out of its poll's list, and its next commit would pass the rest.
+in which storing those slots would skip messages. So a commit that names only a position has three possible outcomes, and each breaks a promise.
+
+| Outcome | What it does |
+| --- | --- |
+| Store it for the gained slots | The member whose work is late skips messages |
+| Fail | That member's commit must count "for the keys that the reader had then", and the manual of 0.2 says that the first time counts. And a loop that commits each message is thrown out of its list. If it polls again, as that manual says for `FENCED`, its next commit passes the rest: a repeat becomes a skip. A handler would get the same message for good |
+| Store it for the earlier slots | The member that dropped its work has messages repeated, if it stops or loses the slots before it commits a newer position |
+
+The client takes the third, which alone can skip nothing. It fails only where no slot counts and no loop can be cut short.

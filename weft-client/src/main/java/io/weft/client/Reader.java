@@ -276,7 +276,8 @@ public final class Reader implements AutoCloseable {
      * No key's position moves back, which takes a seek.
      *
      * @throws IllegalArgumentException if the reader has not got that far, or not since a seek back
-     * @throws WeftException as {@link #commit()} does, and as {@code FENCED} if none of the keys that it had then is left
+     * @throws WeftException as {@link #commit()} does, and as {@code FENCED} if none of the keys that it had then is left,
+     *     or all have begun again
      */
     public void commit(long position) {
         weft.await(commitAsync(position));
@@ -284,12 +285,14 @@ public final class Reader implements AutoCloseable {
 
     public CompletableFuture<Void> commitAsync(long position) {
         checkInGroup();
-        List<Progress> progress = share.finishUpTo(checkPosition(position), cursor.position());
+        boolean inHandler = polling && !announcer.isCalling();
+        List<Progress> progress = share.finishUpTo(checkPosition(position), cursor.position(), inHandler);
         return progress.isEmpty()
                 ? CompletableFuture.failedFuture(new WeftException(
                         Failure.Code.FENCED,
                         "the keys that this reader had at position " + position
-                                + " have gone to another member, or have begun again: drop the work on them"))
+                                + " have gone to another member, or have begun again, so nothing was stored:"
+                                + " drop the work from then, and call commit() once the rest is done"))
                 : store(progress);
     }
 

@@ -19,6 +19,8 @@ public final class Share {
     private final long[] floors = new long[Slots.COUNT];
     /** Below these, the application has said that all is dealt with, or the slot was another's. */
     private final long[] done = new long[Slots.COUNT];
+    /** Where the group stands by this reader's last commit, or stood when the slot came. A seek leaves it alone. */
+    private final long[] committed = new long[Slots.COUNT];
     /** For each slot, the pass since which it has been held without a break, and not been sought. */
     private final long[] readSince = new long[Slots.COUNT];
 
@@ -30,6 +32,7 @@ public final class Share {
     private long firstOfPoll = -1;
 
     private long passOfPoll;
+    private long lastHanded = -1;
     private Slots slots;
     private Slots lost = Slots.NONE;
     private @Nullable Assignment assignment;
@@ -62,6 +65,7 @@ public final class Share {
             passOfPoll = passes.current().number;
             System.arraycopy(floors, 0, floorsBeforePoll, 0, Slots.COUNT);
         }
+        lastHanded = position;
         passes.current().hand(position + 1);
     }
 
@@ -124,7 +128,10 @@ public final class Share {
         if (changed) {
             abandon(slots.without(kept));
             kept.stream().forEach(slot -> floors[slot] = Math.max(floors[slot], position));
-            Slots.ALL.without(kept).stream().forEach(slot -> begin(slot, next.positions()[slot]));
+            Slots.ALL.without(kept).stream().forEach(slot -> {
+                committed[slot] = next.positions()[slot];
+                begin(slot, committed[slot]);
+            });
             slots = next.slots();
             passes.begin(position, slots, floors, lowest());
         }
@@ -146,7 +153,7 @@ public final class Share {
     public List<Progress> finishAll(long position) {
         passes.finishUpTo(passes.current(), position);
         slots.stream().forEach(slot -> done[slot] = Math.max(done[slot], Math.max(floors[slot], position)));
-        return progress(slots.without(lost));
+        return commit(slots.without(lost));
     }
 
     /** The same without the last poll's messages, except for those that have been committed or that a seek has passed. */
@@ -157,27 +164,29 @@ public final class Share {
         slots.stream()
                 .filter(slot -> readSince[slot] <= passOfPoll)
                 .forEach(slot -> done[slot] = Math.max(done[slot], Math.max(floorsBeforePoll[slot], firstOfPoll)));
-        return progress(slots.without(lost));
+        return commit(slots.without(lost));
     }
 
     /**
      * What to commit when all that was returned before a position was passed has been dealt with. It is empty if each slot
-     * that it had then has gone, or has begun again and not got that far.
+     * that it had then has gone, or has begun again and not got that far. So it is if the position counts for no slot,
+     * unless a refusal would take the application out of a handler, or out of a loop over later messages.
      */
-    public List<Progress> finishUpTo(long position, long reached) {
+    public List<Progress> finishUpTo(long position, long reached, boolean inHandler) {
         Slots held = slots.without(lost);
         Pass pass = passes.find(position, reached);
         if (pass == null) {
-            return progress(held);
+            return commit(held);
         }
         passes.finishUpTo(pass, position);
         Slots meant = Slots.where(slot ->
                 held.has(slot) && (readSince[slot] <= pass.number || (pass.had(slot) && hasReached(slot, position))));
         // For a slot that has begun again, the position must hold whichever pass it is from.
         meant.stream()
-                .filter(slot -> readSince[slot] <= pass.number || pass.covers(slot, done[slot]))
+                .filter(slot -> readSince[slot] <= pass.number || pass.covers(slot, Math.max(done[slot], committed[slot])))
                 .forEach(slot -> done[slot] = Math.max(done[slot], position));
-        return progress(meant);
+        boolean counted = meant.stream().anyMatch(slot -> done[slot] >= position);
+        return counted || inHandler || position <= lastHanded ? commit(meant) : List.of();
     }
 
     private boolean hasReached(int slot, long position) {
@@ -204,7 +213,8 @@ public final class Share {
         return (slots.isEmpty() ? Slots.ALL : slots).stream().mapToLong(slot -> floors[slot]);
     }
 
-    private List<Progress> progress(Slots of) {
+    private List<Progress> commit(Slots of) {
+        of.stream().forEach(slot -> committed[slot] = done[slot]);
         return of.stream()
                 .mapToLong(slot -> done[slot])
                 .distinct()

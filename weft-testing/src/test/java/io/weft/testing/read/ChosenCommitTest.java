@@ -11,8 +11,10 @@ import io.weft.client.TrimmedException;
 import io.weft.client.WeftException;
 import io.weft.protocol.wire.Failure;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -168,12 +170,71 @@ class ChosenCommitTest {
         assertThat(worker.reader.position()).isLessThan(200);
         assertThat(worker.reader.isActive()).isTrue();
 
-        assertThat(worker.reader.commitAsync(200))
-                .failsWithin(Duration.ZERO)
-                .withThrowableThat()
-                .havingCause()
-                .isInstanceOfSatisfying(
-                        WeftException.class, e -> assertThat(e.code()).isEqualTo(Failure.Code.FENCED));
+        assertFenced(worker.reader.commitAsync(200));
+    }
+
+    @Test
+    void andOnceItHasBeenHandedThatPositionAgainUntilItCommitsAll() {
+        App worker = handedAllAgainAfterALoss();
+
+        assertFenced(worker.reader.commitAsync(scene.end()));
+
+        scene.cluster.await(worker.reader.commitAsync());
+        assertThat(leftAfter(worker)).isEmpty();
+    }
+
+    /** A loop that was thrown out of its list would pass the rest with a later commit. */
+    @Test
+    void butNotWhileLaterMessagesAreInHand() {
+        App worker = handedAllAgainAfterALoss();
+
+        scene.cluster.await(worker.reader.commitAsync(200));
+
+        assertThat(leftAfter(worker)).containsExactlyElementsOf(scene.log.keySet());
+    }
+
+    /** It would get the same message for good. */
+    @Test
+    void norInAHandler() {
+        App worker = handedAllAgainAfterALoss().polling(false);
+        worker.reader.seek(0);
+        scene.run(500);
+        List<CompletableFuture<Void>> commits = new ArrayList<>();
+
+        worker.reader.poll(Duration.ZERO, 1, view -> commits.add(worker.reader.commitAsync(view.position() + 1)));
+
+        scene.cluster.await(commits.get(0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCommitCountsAfterARewindBelowWhereTheGroupStood(boolean committedBefore) {
+        scene.publish(300);
+        App app = scene.app("app", builder -> builder.group("g").sharedByKey().from(100));
+        scene.awaitEnd(app);
+        if (committedBefore) {
+            scene.cluster.await(app.reader.commitAsync(200));
+        }
+        app.reader.seek(0);
+        scene.awaitEnd(app);
+
+        scene.cluster.await(app.reader.commitAsync(200));
+
+        assertThat(leftAfter(app)).first().isEqualTo(200L);
+    }
+
+    @Test
+    void aLateOneDoesNotPassWhatASeekLeftOutAndARewindBroughtBack() {
+        scene.publish(300);
+        App app = member("app").polling(false);
+        app.reader.seek(100);
+        scene.awaitEnd(app.polling(true));
+        app.reader.seek(0);
+        scene.awaitEnd(app);
+
+        assertFenced(app.reader.commitAsync(scene.end()));
+
+        assertThat(leftAfter(app)).first().isEqualTo(0L);
     }
 
     @ParameterizedTest
@@ -356,6 +417,26 @@ class ChosenCommitTest {
         scene.publish(300);
         scene.run(1_000);
         return worker;
+    }
+
+    private App handedAllAgainAfterALoss() {
+        scene.publish(300);
+        App worker = member("worker");
+        scene.awaitEnd(worker);
+        worker.machine.pause();
+        scene.run(3_000);
+        worker.machine.resume();
+        scene.runUntil("it has them again", () -> worker.messages.size() == 2 * scene.end());
+        return worker;
+    }
+
+    private static void assertFenced(CompletableFuture<Void> commit) {
+        assertThat(commit)
+                .failsWithin(Duration.ZERO)
+                .withThrowableThat()
+                .havingCause()
+                .isInstanceOfSatisfying(
+                        WeftException.class, e -> assertThat(e.code()).isEqualTo(Failure.Code.FENCED));
     }
 
     /** Closes the only member, and returns what the next one gets. */
