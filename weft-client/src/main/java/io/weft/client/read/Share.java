@@ -183,7 +183,8 @@ public final class Share {
                 held.has(slot) && (readSince[slot] <= pass.number || (pass.had(slot) && hasReached(slot, position))));
         // For a slot that has begun again, the position must hold whichever pass it is from.
         meant.stream()
-                .filter(slot -> readSince[slot] <= pass.number || pass.covers(slot, Math.max(done[slot], committed[slot])))
+                .filter(slot ->
+                        readSince[slot] <= pass.number || pass.covers(slot, Math.max(done[slot], committed[slot])))
                 .forEach(slot -> done[slot] = Math.max(done[slot], position));
         boolean counted = meant.stream().anyMatch(slot -> done[slot] >= position);
         return counted || inHandler || position <= lastHanded ? commit(meant) : List.of();

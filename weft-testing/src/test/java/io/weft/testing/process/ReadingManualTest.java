@@ -198,6 +198,12 @@ class ReadingManualTest {
     }
 
     @Test
+    @ExpectedToFail("close-still-commits-unhandled")
+    void norDoesOneWhoseWorkFailsOnACopy() {
+        aServiceWhoseWorkFailsSkipsNothing((reader, charge) -> new ArrayList<>(reader.poll(SECOND)).forEach(charge));
+    }
+
+    @Test
     void aListenerThatFinishesCopiedWorkCommitsAllOfItInAClose() {
         String name = newName();
         List<Long> published = publish(name);
