@@ -4,14 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Bounds;
 import io.weft.kafka.common.Caller;
-import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
@@ -33,11 +30,6 @@ import org.slf4j.LoggerFactory;
 public final class OffsetFinder {
     private static final Logger LOG = LoggerFactory.getLogger(OffsetFinder.class);
     private static final long SEARCH_MS = 5_000;
-
-    /** How long it waits for a latest offset that is still being looked for in the log. */
-    private static final long PATIENCE_NS = 1_500_000_000;
-
-    private static final long PAUSE_NS = 100_000_000;
 
     private static final int FIRST_WITH_EPOCH = 4;
 
@@ -71,7 +63,7 @@ public final class OffsetFinder {
     private CompletableFuture<ListOffsetsResponseData> find(ListOffsetsRequestData request, Bounds bounds) {
         ListOffsetsResponseData response = new ListOffsetsResponseData();
         List<Search> searches = new ArrayList<>();
-        Map<TopicPartition, List<ListOffsetsPartitionResponse>> guessed = new HashMap<>();
+        LatestOffsets latest = new LatestOffsets(context, principal);
         for (ListOffsetsTopic topic : request.topics()) {
             ListOffsetsTopicResponse ofTopic = new ListOffsetsTopicResponse().setName(topic.name());
             response.topics().add(ofTopic);
@@ -84,14 +76,10 @@ public final class OffsetFinder {
                 if (error != Errors.NONE) {
                     answer.setErrorCode(error.code());
                 } else if (wanted.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
-                    answer.setOffset(bounds(name).earliest());
+                    answer.setOffset(
+                            PartitionBounds.of(principal, name, context).earliest());
                 } else if (wanted.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
-                    PartitionBounds own = bounds(name);
-                    answer.setOffset(own.latest());
-                    if (!own.exact()) {
-                        guessed.computeIfAbsent(name, absent -> new ArrayList<>())
-                                .add(answer);
-                    }
+                    latest.answer(name, answer);
                 } else if (wanted.timestamp() < 0) {
                     answer.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
                 } else {
@@ -101,8 +89,7 @@ public final class OffsetFinder {
             }
         }
         CompletableFuture<Void> searched = searches.isEmpty() ? completedFuture(null) : search(searches, bounds);
-        return settle(guessed, context.loop().nowNs() + PATIENCE_NS)
-                .thenCombine(searched, (settled, done) -> withEpochs(response));
+        return latest.settle().thenCombine(searched, (settled, done) -> withEpochs(response));
     }
 
     private ListOffsetsResponseData withEpochs(ListOffsetsResponseData response) {
@@ -113,40 +100,6 @@ public final class OffsetFinder {
                 .filter(answer -> answer.offset() >= 0)
                 .forEach(answer -> answer.setLeaderEpoch(epoch));
         return response;
-    }
-
-    private PartitionBounds bounds(TopicPartition name) {
-        return PartitionBounds.of(principal, name, context.topics().partitions(name.topic()), context.summaries());
-    }
-
-    /** Lowers latest offsets that are too high as the summaries are filled in. None rises, which could skip a new record. */
-    private CompletableFuture<Void> settle(
-            Map<TopicPartition, List<ListOffsetsPartitionResponse>> guessed, long deadlineNs) {
-        List<String> topics = guessed.keySet().stream()
-                .map(TopicPartition::topic)
-                .filter(topic -> context.summaries().isKept(topic) && !topic.equals(TopicTable.WHOLE_LOG))
-                .toList();
-        if (topics.isEmpty() || context.loop().nowNs() >= deadlineNs) {
-            guessed.forEach((name, answers) ->
-                    context.cache().searched.guessed(name, answers.get(0).offset()));
-            return completedFuture(null);
-        }
-        CompletableFuture<Void> paused = new CompletableFuture<>();
-        context.loop().schedule(PAUSE_NS, () -> paused.complete(null));
-        return paused.thenCompose(now -> context.summaries().refresh(principal, topics))
-                .thenCompose(done -> {
-                    guessed.entrySet()
-                            .removeIf(entry ->
-                                    topics.contains(entry.getKey().topic()) && lower(entry.getKey(), entry.getValue()));
-                    return settle(guessed, deadlineNs);
-                });
-    }
-
-    /** Returns whether the answers are exact now. */
-    private boolean lower(TopicPartition name, List<ListOffsetsPartitionResponse> answers) {
-        PartitionBounds own = bounds(name);
-        answers.forEach(answer -> answer.setOffset(Math.min(answer.offset(), own.latest())));
-        return own.exact();
     }
 
     private CompletableFuture<Void> search(List<Search> searches, Bounds bounds) {

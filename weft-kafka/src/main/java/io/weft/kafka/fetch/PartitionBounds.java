@@ -13,6 +13,10 @@ import org.apache.kafka.common.TopicPartition;
  * @param start {@code earliest} takes in the trims up to this
  */
 record PartitionBounds(long earliest, long latest, boolean exact, long start) {
+    static PartitionBounds of(Principal principal, TopicPartition name, Fetcher.Context context) {
+        return of(principal, name, context.topics().partitions(name.topic()), context.summaries());
+    }
+
     /** What the whole log shows depends on the reader's rights. Its latest offset is exact only for those who may read all. */
     static PartitionBounds of(Principal principal, TopicPartition name, int partitions, PartitionSummaries summaries) {
         Contents contents = summaries.of(name, partitions);

@@ -16,7 +16,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -70,7 +69,7 @@ public final class Discovery {
                         caller,
                         request.data(),
                         topics,
-                        thrown == null ? found : table.shapes(topics, Set.of()),
+                        thrown == null ? found : table.shapes(topics, Map.of()),
                         thrown == null ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.LEADER_NOT_AVAILABLE));
     }
 

@@ -15,8 +15,6 @@ import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
-import io.weft.protocol.summary.SummaryMessages.Partitioned;
-import io.weft.protocol.summary.SummaryMessages.TopicSummary;
 import io.weft.protocol.wire.Failure;
 import java.util.Collection;
 import java.util.HashMap;
@@ -60,6 +58,7 @@ public final class TopicTable {
     private final Loop loop;
     private final Weft weft;
     private final PartitionRegistrar registrar;
+    private final PresumedShapes presumed;
     private final int nodeId;
     private final Supplier<SharedSettings> shared;
     private final Supplier<CompletableFuture<Void>> stored = Futures.shared(this::read);
@@ -94,6 +93,7 @@ public final class TopicTable {
         this.loop = loop;
         this.weft = weft;
         this.registrar = new PartitionRegistrar(loop, weft.log());
+        this.presumed = new PresumedShapes(weft.log(), this::defaultPartitions);
         this.nodeId = nodeId;
         this.shared = shared;
         this.published = Futures.shared(weft::topicsAsync);
@@ -160,31 +160,32 @@ public final class TopicTable {
             List<String> absent = unknown(topics).stream()
                     .filter(topic -> !inLog.contains(topic) && mayCreate.test(topic))
                     .toList();
-            return createDefault(absent).thenApply(created -> shapes(topics, inLog));
+            return createDefault(absent)
+                    .thenCompose(created -> presumed.of(inLog))
+                    .thenApply(others -> shapes(topics, others));
         });
     }
 
     /** The same for every topic that a principal may see. */
     CompletableFuture<Map<String, Shape>> lookAtAll(Principal principal) {
-        return stored.get().thenCompose(read -> published.get()).thenApply(inLog -> {
+        return stored.get().thenCompose(read -> published.get()).thenCompose(inLog -> {
             List<String> visible = Stream.concat(shapes.keySet().stream(), inLog.stream())
                     .filter(topic -> maySee(principal, topic))
                     .toList();
-            return shapes(visible, Set.copyOf(inLog));
+            return presumed.of(unknown(visible)).thenApply(others -> shapes(visible, others));
         });
     }
 
-    /** The shapes of the topics that are known here, or have messages. */
-    Map<String, Shape> shapes(Collection<String> topics, Set<String> inLog) {
-        Shape byDefault = new Shape(defaultPartitions(), 0);
+    /** The shapes of the topics that are known here, or are among the others. */
+    Map<String, Shape> shapes(Collection<String> topics, Map<String, Shape> others) {
         Map<String, Shape> found = new TreeMap<>();
         topics.stream()
-                .filter(topic -> shapes.containsKey(topic) || inLog.contains(topic))
+                .filter(topic -> shapes.containsKey(topic) || others.containsKey(topic))
                 .forEach(topic -> found.put(
                         topic,
                         entries.containsKey(topic) && isBeingDeleted(topic)
                                 ? Shape.of(entries.get(topic))
-                                : shapes.getOrDefault(topic, byDefault)));
+                                : shapes.getOrDefault(topic, others.getOrDefault(topic, Shape.ABSENT))));
         return found;
     }
 
@@ -229,22 +230,8 @@ public final class TopicTable {
         return created.copy();
     }
 
-    /** If a recovery has cost a topic its entry, the summaries still have its number of partitions. */
     private CompletableFuture<Set<String>> createDefault(Collection<String> topics) {
-        if (topics.isEmpty()) {
-            return completedFuture(Set.of());
-        }
-        List<Partitioned> asked =
-                topics.stream().map(topic -> new Partitioned(topic, 1)).toList();
-        return weft.log().summarizeAsync(asked).thenCompose(summaries -> {
-            Map<String, Shape> wanted = new HashMap<>();
-            for (int i = 0; i < asked.size(); i++) {
-                TopicSummary summary = summaries.get(i).topic();
-                int set = summary == null ? 0 : summary.partitionsSet();
-                wanted.put(asked.get(i).topic(), new Shape(set > 0 ? set : defaultPartitions(), 0));
-            }
-            return create(wanted, true);
-        });
+        return presumed.of(topics).thenCompose(wanted -> create(wanted, true));
     }
 
     private CompletableFuture<Set<String>> attempt(Map<String, Shape> wanted, boolean revives, int attempt) {
@@ -321,6 +308,7 @@ public final class TopicTable {
         return FencedOffsets.read(weft.groups(), GROUP).thenAccept(info -> {
             Map<String, Offset> before = entries;
             entries = info.map(GroupInfo::offsets).orElse(Map.of());
+            presumed.forget(entries.keySet());
             before.forEach((topic, entry) -> {
                 if (!entries.containsKey(topic) || entries.get(topic).offset() != entry.offset()) {
                     deleted.add(topic.hashCode() % DELETED_HASHES);

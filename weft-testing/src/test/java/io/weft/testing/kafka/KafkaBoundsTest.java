@@ -11,6 +11,7 @@ import io.weft.testing.process.Cli;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,9 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -185,6 +188,14 @@ class KafkaBoundsTest extends OnThreeListeners {
                 .setPartitionsAsync(List.of(new Partitioned("orphan", 17)))
                 .join();
         long offset = publish(partition, "last");
+        try (Line line = line(1)) {
+            for (List<MetadataRequestTopic> asked :
+                    Arrays.asList(List.of(new MetadataRequestTopic().setName("orphan")), null)) {
+                MetadataResponseData metadata =
+                        line.call(new MetadataRequestData().setTopics(asked), 9, MetadataResponseData.class);
+                assertThat(metadata.topics().find("orphan").partitions()).hasSize(17);
+            }
+        }
         assertThat(fetch(partition, offset).highWatermark()).isEqualTo(offset + 1);
     }
 
