@@ -6,7 +6,10 @@
 
 **Cause.** A value falls only when a node's file has changed to it.
 
-**Kept as a cost.** To the root, these restarts look like those after the node with the right value has been removed, and taking the value then deletes messages early. A disk that fills loses nothing.
-`weft admin settings` lists the nodes whose files differ, and sets the value. The changelog has the step.
+**Open.** The root gets the same commands in two histories. In one, new nodes have a lower value on purpose. In the other, the value was raised in the old nodes' files, and new nodes come from an image that still has
+the earlier line. Any rule that takes the value deletes messages early in the second, for good, while a disk that fills in the first loses nothing.
+`weft status` names the nodes whose files differ, and `weft admin settings` sets the value. The changelog has the step.
 
-**Test.** `EarlyDeletionTest.removingTheNodeWithTheLargestLimitDeletesNothing` shows the rule.
+**Considered.** Taking it once every node has restarted would delete at some routine restart, perhaps months later. Taking it once every node is newer than the value would let a removal delete.
+
+**Test.** `EarlyDeletionTest.aLowerLimitIsTakenOnceEveryBrokerHasRestartedWithIt` is expected to fail. `removingTheNodeWithTheLargestLimitDeletesNothing` shows the rule.

@@ -24,6 +24,9 @@ root's loop: with 9,000 topics of 4 partitions, a simulated trim took 80 to 250 
 **Considered.** "Out of range" on a doubt resets a consumer that has lost nothing, and it skips kept records. An error that resets nobody would stop such
 a consumer for good. Fixing the number at the first trim would forbid creating the topic later.
 
+Both could be confined to partitions that began after the trim, by giving those the end of the doubt as their earliest offset. But a consumer that seeks to 0, or brings a position from Weft's reader,
+would still be reset or stopped where it has lost nothing. Refusing the new number instead would leave a cluster that gets its first listener with one partition for each trimmed topic.
+
 Keeping the last position of each routing number would answer for every count, but a topic can have a new number in every message. Keeping only the last few hundred
 leaves the doubt for quiet partitions. Writing down a count with many divisors leaves it for the others, and has the leader read all of every topic with few keys, which
 [slows publishers](retention-outrun-by-partitioned-load.md).

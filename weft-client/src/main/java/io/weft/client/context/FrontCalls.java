@@ -56,6 +56,9 @@ final class FrontCalls {
     /** A connection that is never idle for long would stay with the first seed, which is a voter and has every client. */
     private long leaveSeedNs = Long.MAX_VALUE;
 
+    /** That of the node which last answered, or 0. */
+    private int lastRelease;
+
     private Loop.@Nullable Timer idleTimer;
     private @Nullable Failure closedBy;
 
@@ -73,6 +76,10 @@ final class FrontCalls {
         }
         addresses = Stream.concat(servers.stream(), seeds.stream()).distinct().toList();
         current = loop.random().nextInt(Math.max(1, servers.size()));
+    }
+
+    int lastRelease() {
+        return lastRelease;
     }
 
     <R> void start(
@@ -205,7 +212,7 @@ final class FrontCalls {
             // A change waits until the node has been heard from, so that one which is down leaves no doubt about its
             // outcome.
             if (request.release() <= Math.max(request.leavesDoubt() ? 0 : 1, release)) {
-                used.call(request, attemptNs, this::succeed, failure -> {
+                used.call(request, attemptNs, reply -> succeed(used, reply), failure -> {
                     if (failure.isPassing()) {
                         onDoubt.run();
                     }
@@ -219,7 +226,8 @@ final class FrontCalls {
             }
         }
 
-        private void succeed(R reply) {
+        private void succeed(Session used, R reply) {
+            lastRelease = used.connection().peerRelease();
             lastHeardNs = loop.nowNs();
             lastSuccessNs = lastHeardNs;
             left.clear();

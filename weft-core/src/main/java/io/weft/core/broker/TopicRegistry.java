@@ -69,6 +69,11 @@ public final class TopicRegistry implements RootPart, SummaryTable.TopicList {
         return topics.contains(topic);
     }
 
+    @Override
+    public List<String> all() {
+        return List.copyOf(topics);
+    }
+
     /**
      * From a command: the log holds a message of this topic. It may have been on its way, through a lane that knew the topic,
      * while the topic was deleted.

@@ -77,6 +77,8 @@ public final class SummaryTable implements RootPart {
     public interface TopicList {
         boolean has(String topic);
 
+        List<String> all();
+
         /** The log holds messages of it, which have just been summarized. */
         void relist(String topic);
     }
@@ -110,7 +112,7 @@ public final class SummaryTable implements RootPart {
         requests.query(AskRoomForPartitions.class, this::room);
         requests.query(AskUnnoted.class, this::unnoted);
         requests.query(AskStoredSummary.class, this::summarize);
-        new TopicQueries(root, this, topics, holes, deleted).register(requests);
+        new TopicQueries(root, this, topics, list, holes, deleted).register(requests);
     }
 
     @Override

@@ -19,29 +19,32 @@ import java.util.TreeMap;
 
 /** The root's answers about all topics at once: their totals, and what they have lost. */
 record TopicQueries(
-        RootState root, SummaryTable summaries, Map<String, TopicTracks> topics, Holes holes, DeletedTopics deleted) {
+        RootState root, SummaryTable summaries, Map<String, TopicTracks> topics, SummaryTable.TopicList list, Holes holes, DeletedTopics deleted) {
     void register(Requests requests) {
-        requests.query(AskStoredTotals.class, query -> totals());
-        requests.query(AskStoredCounts.class, query -> new StoredCounts(totals(), inexact()));
+        requests.query(AskStoredTotals.class, query -> totals(topics));
+        requests.query(AskStoredCounts.class, query -> counts());
         requests.query(AskTopicLosses.class, query -> topicLosses());
     }
 
-    /** Those that were listed when a hole was trimmed. */
-    private List<String> inexact() {
+    /** A topic whose messages release 0.1 trimmed is listed, but has no tracks. One that was listed when a hole was trimmed is inexact. */
+    private StoredCounts counts() {
+        Map<String, TopicTracks> all = new TreeMap<>(topics);
+        list.all().forEach(name -> all.computeIfAbsent(name, summaries::find));
         long uncountedEnd = holes.endBelow(root.view().start());
-        return topics.entrySet().stream()
+        List<String> inexact = all.entrySet().stream()
                 .filter(topic -> topic.getValue().listedAt < uncountedEnd
                         && !topic.getKey().equals(WHOLE_LOG))
                 .map(Map.Entry::getKey)
                 .toList();
+        return new StoredCounts(totals(all), inexact);
     }
 
-    private StoredTotals totals() {
+    private StoredTotals totals(Map<String, TopicTracks> of) {
         summaries.reading().onAsked();
         if (summaries.summarizedEnd() < summaries.covered()) {
             throw new Refusal(SummaryReader.UNCOUNTED.code(), SummaryReader.UNCOUNTED.message());
         }
-        List<NamedCount> totals = topics.entrySet().stream()
+        List<NamedCount> totals = of.entrySet().stream()
                 .filter(topic -> !topic.getKey().equals(WHOLE_LOG))
                 .map(topic ->
                         new NamedCount(topic.getKey(), topic.getValue().whole.count()))

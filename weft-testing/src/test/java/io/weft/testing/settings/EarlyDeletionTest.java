@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retention deletes nothing early, whatever was set before, whichever node starts first and whichever has a limit of its own. */
 class EarlyDeletionTest {
@@ -140,6 +141,32 @@ class EarlyDeletionTest {
             cluster.world().run(ofSeconds(5));
         }
         assertThat(startAfter(cluster, 15)).isEqualTo(10);
+    }
+
+    @Test
+    @ExpectedToFail("fix14-lower-value-never-adopted")
+    void aLowerLimitIsTakenOnceEveryBrokerHasRestartedWithIt() {
+        SimCluster cluster = new SimCluster(6, 0).set(1, "roles", "sequencer,root");
+        int old = cluster.addNode("broker");
+        cluster.set(old, "retention.bytes", "1GiB").start();
+        publish(cluster, 10);
+        int small = cluster.addNode("broker");
+        cluster.set(small, "retention.bytes", "20MiB").start(small);
+        cluster.awaitHealthy();
+        Admin admin = cluster.client("operator").admin();
+        cluster.await(admin.drain(old));
+        cluster.world().run(ofSeconds(10));
+        cluster.stop(old);
+        cluster.world().run(ofSeconds(5));
+        cluster.await(admin.remove(old));
+        cluster.stop(small);
+        cluster.start(small);
+        cluster.world().run(ofSeconds(5));
+
+        assertThat(cluster.await(admin.settings()))
+                .filteredOn(setting -> setting.key().equals("retention.bytes"))
+                .singleElement()
+                .satisfies(setting -> assertThat(setting.value()).isEqualTo("20MiB"));
     }
 
     @Test

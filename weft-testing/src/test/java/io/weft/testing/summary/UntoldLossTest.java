@@ -88,6 +88,21 @@ class UntoldLossTest {
         assertThat(earliest()).isEqualTo(positions.get(3001) + 1);
     }
 
+    @Test
+    @ExpectedToFail("review-trim-of-stopped-log-refused")
+    void aTrimOfAStoppedLogIsMadeAtOnceAndIsTold() {
+        start();
+        cluster.await(weft.log().setPartitionsAsync(ORDERS));
+        List<Long> positions = publish();
+        BROKERS.forEach(id -> cluster.machine(id).kill());
+        cluster.awaitStatus("the log has stopped", report -> !report.ready());
+        assertThat(cluster.await(weft.admin().trim(positions.get(3002)))).isEqualTo(positions.get(3002));
+        BROKERS.forEach(cluster::start);
+        cluster.awaitHealthy();
+
+        assertThat(earliest()).isEqualTo(positions.get(3001) + 1);
+    }
+
     /** Brokers 7 and 8 lose later messages, while those that have the due ones are away for a moment. */
     @Test
     void retentionIsToldThoughOtherSegmentsAreLost() {
