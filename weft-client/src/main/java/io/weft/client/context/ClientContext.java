@@ -122,18 +122,22 @@ public final class ClientContext {
      * connection would look like a passing fault.
      */
     public <R> void askSummaries(Request<R> request, long timeoutNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
-        Runnable start = () -> summaryCalls.start(request, timeoutNs, 4 * FIRST_ATTEMPT_NS, () -> {}, onReply, onFailure);
+        Runnable start =
+                () -> summaryCalls.start(request, timeoutNs, 4 * FIRST_ATTEMPT_NS, () -> {}, onReply, onFailure);
         if (calls.lastRelease() != 1) {
             start.run();
             return;
         }
-        describe(timeoutNs, described -> {
-            if (calls.lastRelease() == 1) {
-                onFailure.accept(Request.TOO_NEW);
-            } else {
-                start.run();
-            }
-        }, onFailure);
+        describe(
+                timeoutNs,
+                described -> {
+                    if (calls.lastRelease() == 1) {
+                        onFailure.accept(Request.TOO_NEW);
+                    } else {
+                        start.run();
+                    }
+                },
+                onFailure);
     }
 
     /** Fails the open requests, and all later ones. */

@@ -19,7 +19,12 @@ import java.util.TreeMap;
 
 /** The root's answers about all topics at once: their totals, and what they have lost. */
 record TopicQueries(
-        RootState root, SummaryTable summaries, Map<String, TopicTracks> topics, SummaryTable.TopicList list, Holes holes, DeletedTopics deleted) {
+        RootState root,
+        SummaryTable summaries,
+        Map<String, TopicTracks> topics,
+        SummaryTable.TopicList list,
+        Holes holes,
+        DeletedTopics deleted) {
     void register(Requests requests) {
         requests.query(AskStoredTotals.class, query -> totals(topics));
         requests.query(AskStoredCounts.class, query -> counts());

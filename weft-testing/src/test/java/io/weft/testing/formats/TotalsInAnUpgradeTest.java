@@ -24,12 +24,17 @@ class TotalsInAnUpgradeTest {
     void aTopicThatWasWhollyTrimmedBeforeItHasATotal() throws IOException {
         SimCluster cluster = stored();
         // Node 3 votes but does not join, so the cluster stays in format 1.
-        cluster.world().network().intercept(frame -> frame.from() == cluster.machine(3) && frame.service() != Service.RAFT ? Verdict.DROP : Verdict.DELIVER);
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.from() == cluster.machine(3) && frame.service() != Service.RAFT
+                        ? Verdict.DROP
+                        : Verdict.DELIVER);
         cluster.ids().forEach(cluster::start);
         cluster.world().run(ofSeconds(2));
         cluster.machine(3).kill();
         cluster.world().network().intercept(frame -> Verdict.DELIVER);
-        long end = cluster.awaitStatus("two nodes go on", report -> report.ready()).end();
+        long end =
+                cluster.awaitStatus("two nodes go on", report -> report.ready()).end();
         cluster.await(cluster.client("trimmer").admin().trim(end));
         assertThat(cluster.node(1).format()).isOne();
         cluster.start(3);

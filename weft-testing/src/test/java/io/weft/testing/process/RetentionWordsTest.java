@@ -24,7 +24,11 @@ class RetentionWordsTest {
     private LocalCluster start() throws IOException {
         return LocalCluster.temporary(
                 folder,
-                new Layout().nodes(2).faults(0).set(1, "roles", "root,sequencer").set(2, "roles", "broker"));
+                new Layout()
+                        .nodes(2)
+                        .faults(0)
+                        .set(1, "roles", "root,sequencer")
+                        .set(2, "roles", "broker"));
     }
 
     @Test

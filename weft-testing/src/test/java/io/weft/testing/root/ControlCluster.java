@@ -11,6 +11,7 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Root;
+import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
@@ -91,7 +92,10 @@ final class ControlCluster {
         host.newLoop("main").execute(() -> {
             NodeAgent agent = new NodeAgent(host);
             agents.put(node, agent);
-            new Front(host, agent).start();
+            Front front = new Front(host, agent);
+            // A whole node first checks what a removal does to the cluster's settings, which these nodes do not have.
+            front.forwardAdmin(Remove.class, request -> request);
+            front.start();
             if (host.settings().get(NodeSettings.ROLES).contains(Role.ROOT)) {
                 Root root = new Root(host, agent);
                 root.start(machine -> RaftConsensus.start(host, root.loop(), machine));
