@@ -176,7 +176,7 @@ public final class Reader implements AutoCloseable {
                 }
                 boolean held = membership != null && !membership.hasLease();
                 int count = held ? 0 : deliver(maxMessages, taker);
-                if (count > 0 || cursor.position() >= until) {
+                if (count > 0 || isAtEnd()) {
                     return count;
                 }
                 checkEnding();
@@ -199,12 +199,15 @@ public final class Reader implements AutoCloseable {
         return cursor.position();
     }
 
-    /** Whether it has reached the position at which it was told to stop. A standby has, once its group has committed that far. */
+    /**
+     * Whether it has reached the position at which it was told to stop, also in the keys that its group is about to give it.
+     * A standby has, once its group has committed that far.
+     */
     public boolean isFinished() {
         if (cursor.position() == until) {
             share.tell(until);
         }
-        return cursor.position() >= until;
+        return isAtEnd();
     }
 
     /** False for a standby, and for a member that has no keys for the moment. It changes only during a poll. */
@@ -352,6 +355,10 @@ public final class Reader implements AutoCloseable {
         Call<Done> commit = Objects.requireNonNull(membership)
                 .commit(Objects.requireNonNull(share.assignment()), progress, cursor.position() <= soughtPosition);
         return Weft.start(home.loop(), commit).thenAccept(done -> {});
+    }
+
+    private boolean isAtEnd() {
+        return cursor.position() >= until && !share.awaitsSlotsBelow(until, inbox.peekAssignment());
     }
 
     private int deliver(int maxMessages, Predicate<MessageView> taker) {

@@ -109,6 +109,11 @@ public final class Inbox {
         return ++round;
     }
 
+    /** The assignment that the next poll would take. */
+    public synchronized @Nullable Assignment peekAssignment() {
+        return assignment;
+    }
+
     /** The assignment that arrived last, once. If it revokes slots, a release must follow. */
     public synchronized @Nullable Assignment takeAssignment() {
         Assignment latest = assignment;

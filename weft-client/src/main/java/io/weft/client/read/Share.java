@@ -108,6 +108,20 @@ public final class Share {
         return Slots.where(slot -> slots.has(slot) && !hasOwnedAllAlong(slot, next));
     }
 
+    /**
+     * Whether it has been given slots, or is about to be, that it has not begun and that stand below a position.
+     *
+     * @param waiting an assignment that it has not adopted yet, if there is one
+     */
+    public boolean awaitsSlotsBelow(long position, @Nullable Assignment waiting) {
+        Assignment latest = waiting == null ? assignment : waiting;
+        return latest != null
+                && Slots.ALL.stream()
+                        .filter(slot -> latest.positions()[slot] < position)
+                        .anyMatch(slot -> latest.since()[slot] == Assignment.COMING
+                                || (latest.slots().has(slot) && !hasOwnedAllAlong(slot, latest)));
+    }
+
     /** The application may drop its work on these slots, so what it commits of that later says nothing of them. */
     public void abandon(Slots gone) {
         passes.abandon(gone);

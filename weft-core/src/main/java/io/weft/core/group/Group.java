@@ -266,7 +266,10 @@ final class Group {
 
     Assignment assignment(long member) {
         Slots read = Slots.where(slot -> owners[slot] == member && targets[slot] == member);
-        return new Assignment(member, generation, read, revoked(member), positions.clone(), since.clone());
+        long[] told = new long[Slots.COUNT];
+        Arrays.setAll(
+                told, slot -> owners[slot] != member && targets[slot] == member ? Assignment.COMING : since[slot]);
+        return new Assignment(member, generation, read, revoked(member), positions.clone(), told);
     }
 
     Slots revoked(long member) {

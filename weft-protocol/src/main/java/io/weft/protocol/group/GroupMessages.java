@@ -116,9 +116,12 @@ public final class GroupMessages {
      * @param slots those to read
      * @param revoked those that it still owns, but should release for another member
      * @param positions every slot's committed position
-     * @param since for every slot, the generation in which it got its owner
+     * @param since for every slot, the generation in which it got its owner, or {@link #COMING} if that has yet to release it to
+     *     this member. Nodes before release 3 do not say that, and clients before it look only at the slots that they own
      */
     public record Assignment(long member, long generation, Slots slots, Slots revoked, long[] positions, long[] since) {
+        public static final long COMING = Long.MAX_VALUE;
+
         public Assignment {
             check(positions.length == Slots.COUNT && since.length == Slots.COUNT);
         }
