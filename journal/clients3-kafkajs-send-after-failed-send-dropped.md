@@ -6,7 +6,7 @@
 
 **Cause.** kafkajs took the number back, and the same records under the same number were taken for a retry.
 
-**Fix.** [No batch of kafkajs is acknowledged as a retry](clients3-kafkajs-equal-sends-lost-at-restart.md). A repeat is stored if this connection answered the last one with an error that kafkajs does not retry, [in time to be heard](review-kafkajs-third-try-stored-twice.md), and fails otherwise.
+**Fix.** [No batch of kafkajs is acknowledged as a retry once other records have followed it](clients3-kafkajs-equal-sends-lost-at-restart.md). Such a repeat is stored if this connection answered the last one with an error that kafkajs does not retry, [in time to be heard](review-kafkajs-third-try-stored-twice.md), and fails otherwise.
 
 **Test.** `KafkaJsTest.anEqualSendIsStoredAfterOneThatFailedForAnotherPartition`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** [The fix for kafkajs](clients-kafkajs-send-loses-records.md) took any batch with the records of an unanswered one for its retry, for two minutes.
 
-**Fix.** Only a repeat of the last batch, under its number, is a retry (`LastBatch`). [A later fix](clients3-kafkajs-equal-sends-lost-at-restart.md) does not acknowledge that one either.
+**Fix.** Only a repeat of the last batch, under its number, is a retry. [A later fix](clients3-kafkajs-equal-sends-lost-at-restart.md) acknowledges that one only if nothing has followed it.
 
 **Test.** `KafkaJsTest.aNewSendIsStoredThoughOneThatFailedHadEqualRecords`.
 
-**Cost.** [A retry that was overtaken is stored twice](kafkajs-overtaken-retry-stored-twice.md).
+**Cost.** [A retry that was overtaken was stored twice](kafkajs-overtaken-retry-stored-twice.md), and now fails.

@@ -22,10 +22,12 @@ The rule only chooses between an error and storing, so it cannot lose a record. 
 | Wait until the client's retries have run out | An idempotent kafkajs retries without end by default |
 | Never store a repeat | A producer of equal records fails for ever |
 
-**Open.** No listener can see whether an answer was heard. A retry is still stored twice if its client misses the first refusal and a later one too, as when the network stalls twice during one send.
+**Open.** A retry that [gets its first offset](clients3-kafkajs-equal-sends-lost-at-restart.md) is now never stored again, however often its answers are lost. One that other records have followed in its partition gets an error,
+and no listener can see whether that was heard. It is still stored twice if its client misses the first refusal and a later one too, as when the network stalls twice during one send. Or it misses one, and another send of its own comes next
+and overlaps with no other request.
 
-**Test.** `KafkaJsTest.andSoIsATryThatFollowsThem` and `KafkaJsPauseTest`, whose `andOneThatFollowsTwoStallsOfTheNetwork` is expected to fail.
+**Test.** `KafkaJsRetryTest.everyTryGetsTheFirstOffsetHoweverOftenTheNetworkStalls`, `KafkaJsTest.andSoIsATryThatFollowsThem` and `KafkaJsPauseTest`, whose `andOneThatFollowsTwoStallsOfTheNetwork` is expected to fail.
 `aRepeatThatWasRefusedIsStoredIfTheProgramSendsItAgain` asked that the try after a single refusal is stored, which is this bug as the listener sees it.
 `aRepeatThatWasRefusedIsStoredIfTheProgramGoesOnSendingIt` and `aProgramThatNeverWaitsIsNotRefusedForEver` replace it.
 
-**Cost.** After a lost answer, a program that sends only equal records has at least two sends fail, over at least a second, where it had one. They go on failing while every such answer takes over a second.
+**Cost.** After a lost answer, a program that sends only equal records to a shared partition has at least two sends fail, over at least a second, where it had one. They go on failing while every such answer takes over a second.

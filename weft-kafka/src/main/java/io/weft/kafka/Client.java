@@ -11,6 +11,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.KafkaJs;
 import io.weft.kafka.common.Software;
 import io.weft.kafka.fetch.EpochEnds;
 import io.weft.kafka.fetch.Fetcher;
@@ -238,6 +239,21 @@ final class Client extends ChannelInboundHandlerAdapter {
         waitsForNothing = false;
         channel.close();
         endIfDrained();
+    }
+
+    /** Whether a request that is too large gets an answer, by its API, version and correlation id. */
+    boolean takesRefusalOf(ByteBuf start) {
+        return KafkaJs.produces(software, start.getShort(0), start.getShort(Short.BYTES));
+    }
+
+    /** Takes over the start of such a request. */
+    void onTooLarge(ByteBuf start) {
+        LOG.info("Refusing a send of {}, which is too large for one Kafka request", channel.remoteAddress());
+        Exchange exchange = new Exchange(
+                new RequestHeader(ApiKeys.PRODUCE, start.getShort(Short.BYTES), "", start.getInt(Integer.BYTES)),
+                start);
+        exchanges.add(exchange);
+        finish(exchange, exchange.encode(Refusals.ofTooLargeSend()));
     }
 
     /** Takes over a whole request. */

@@ -10,12 +10,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Cuts a socket's bytes into requests. It stops reading while its connection wants no more, or while the lane has no room
  * for the next request. A small request on a connection with none under way does not wait behind large ones, and
- * heartbeats always pass. A large request is not read before the login.
+ * heartbeats always pass. A large request is not read before the login. Of one that is too large, only the start is kept.
  */
 final class Framer {
     static final int SMALL_BYTES = 64 << 10;
 
     private static final int MAX_BYTES = 32 << 20;
+    /** A size above this is taken for another protocol's bytes. */
+    private static final int MAX_SKIPPED_BYTES = 1 << 30;
+
     private static final int LEAST_BYTES = 8;
     private static final int TINY_BYTES = 2 << 10;
     /** A client that stops in the middle of a request would hold its room for good. */
@@ -28,6 +31,7 @@ final class Framer {
     private final Runnable resume = this::resume;
     private int size;
     private int sizeBytes;
+    private int toSkip;
     private @Nullable ByteBuf frame;
     private long beganNs;
     private boolean running;
@@ -94,27 +98,50 @@ final class Framer {
             return true;
         }
         if (frame == null) {
-            if (size < LEAST_BYTES || size > MAX_BYTES) {
-                throw new MalformedException(
-                        "a request of " + size + " bytes is out of bounds. Is security.protocol right?");
+            if (size < LEAST_BYTES || size > MAX_SKIPPED_BYTES) {
+                throw outOfBounds();
+            } else if (size > MAX_BYTES) {
+                toSkip = size - LEAST_BYTES;
             } else if (size > SMALL_BYTES && !client.hasLoggedIn()) {
                 return false;
             } else if (!mayOvertake() && !lane.requests().hasRoomOrElse(resume)) {
                 return false;
             }
-            lane.requests().take(size);
-            frame = Transport.ALLOCATOR.heapBuffer(size, size);
+            lane.requests().take(size - toSkip);
+            frame = Transport.ALLOCATOR.heapBuffer(size - toSkip, size - toSkip);
             beganNs = lane.loop().nowNs();
         }
         ByteBuf request = frame;
         request.writeBytes(in, Math.min(in.readableBytes(), request.writableBytes()));
-        if (!request.isWritable()) {
+        if (request.isWritable()) {
+            return true;
+        }
+        boolean tooLarge = size > MAX_BYTES;
+        if (tooLarge) {
+            if (!client.takesRefusalOf(request)) {
+                throw outOfBounds();
+            } else if (!client.hasLoggedIn()) {
+                return false;
+            }
+            int skipped = Math.min(in.readableBytes(), toSkip);
+            in.skipBytes(skipped);
+            toSkip -= skipped;
+        }
+        if (toSkip == 0) {
             frame = null;
             size = 0;
             sizeBytes = 0;
-            client.onRequest(request);
+            if (tooLarge) {
+                client.onTooLarge(request);
+            } else {
+                client.onRequest(request);
+            }
         }
         return true;
+    }
+
+    private MalformedException outOfBounds() {
+        return new MalformedException("a request of " + size + " bytes is out of bounds. Is security.protocol right?");
     }
 
     private boolean mayOvertake() {

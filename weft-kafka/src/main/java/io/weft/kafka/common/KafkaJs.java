@@ -1,16 +1,21 @@
 package io.weft.kafka.common;
 
 import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * Knows kafkajs, which does not name itself, by the versions of its requests and the fields of its batches.
  *
  * <p>It retries a send only at the brokers that have not answered, so it would drop the records of a partition that moves to
- * one that has. It is therefore told that one listener, its home, leads every partition. A client that is taken for it loses
+ * one that has. It is therefore told that one broker id leads every partition for ever, and that the first listener, its
+ * home, has that id. Each request then has a whole send, whichever metadata its parts were looked up in. A client that is taken for it loses
  * nothing but the spreading of its load.
  */
 public final class KafkaJs {
+    /** The id that the home leads under, whichever node it is. No node has a lower one. */
+    public static final int LEADER_ID = 1;
+
     private static final short METADATA = 6;
     private static final short PRODUCE = 7;
 
@@ -21,6 +26,10 @@ public final class KafkaJs {
 
     public static boolean asksForMetadata(Caller caller) {
         return caller.software() == Software.PERHAPS_KAFKAJS && caller.version() == METADATA;
+    }
+
+    public static boolean produces(Software software, short apiKey, short version) {
+        return software == Software.PERHAPS_KAFKAJS && apiKey == ApiKeys.PRODUCE.id && version == PRODUCE;
     }
 
     /**

@@ -32,8 +32,10 @@ public final class Listeners {
     private final int selfId;
     private final BooleanSupplier upgraded;
     private final IntSupplier format;
+    private final StandIn standIn = new StandIn();
     private volatile List<Node> nodes = List.of();
     private volatile boolean onRing;
+    private volatile boolean sparesLeaderId;
     private long version;
     private long changedVersion;
     private long changedNs;
@@ -51,7 +53,7 @@ public final class Listeners {
         return selfId;
     }
 
-    /** By id, and the same object until any partition moves. There are none until this node has heard from its cluster. */
+    /** By id, and the same object until any partition or group moves. There are none until this node has heard from its cluster. */
     public List<Node> all() {
         return nodes;
     }
@@ -81,17 +83,21 @@ public final class Listeners {
         return format.getAsInt() >= 3;
     }
 
-    /** The leader of every partition for {@link KafkaJs}. */
-    public Node home(List<Node> among, String clientId) {
-        return chosen(among, clientId);
+    /** Whether this is the first listener, which leads every partition for {@link KafkaJs}. */
+    public boolean isHome() {
+        List<Node> now = nodes;
+        return !now.isEmpty() && now.get(0).id() == selfId;
     }
 
-    public boolean isHomeOf(String clientId) {
-        return home(nodes, clientId).id() == selfId;
+    public StandIn standIn() {
+        return standIn;
     }
 
+    /** Not node 1 if there is another, since kafkajs may still know a stand-in by that id, and would look for no other. */
     public Node coordinator(String group) {
-        return chosen(nodes, group);
+        List<Node> now = nodes;
+        boolean spared = sparesLeaderId && now.size() > 1 && now.get(0).id() == KafkaJs.LEADER_ID;
+        return chosen(spared ? now.subList(1, now.size()) : now, group);
     }
 
     /** By rendezvous hashing, so a name moves only when its own listener goes, or a better one comes. */
@@ -127,13 +133,17 @@ public final class Listeners {
                         .map(Listeners::node)
                         .toList();
                 version = topology.version();
-                if (!now.equals(nodes)) {
+                boolean spares = knowKafkaJs();
+                boolean changed = !now.equals(nodes) || spares != sparesLeaderId;
+                sparesLeaderId = spares;
+                if (changed) {
                     changedVersion = version;
                     changedNs = System.nanoTime() - (hasSelf(now) && hasSelf(nodes) ? SKEW_NS : 0);
                 }
                 boolean wasOnRing = onRing;
                 onRing = upgraded.getAsBoolean();
-                nodes = now.equals(nodes) && onRing == wasOnRing ? nodes : now;
+                nodes = !changed && onRing == wasOnRing ? nodes : now;
+                standIn.set(isHome() && selfId != KafkaJs.LEADER_ID);
             }
         });
     }

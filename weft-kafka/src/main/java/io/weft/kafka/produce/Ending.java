@@ -18,6 +18,7 @@ final class Ending {
 
     private final long arrivedNs;
     private boolean followsEarlierRefusal;
+    private boolean mayHaveFailedForGood;
     private boolean failedForGood;
 
     Ending(long arrivedNs) {
@@ -31,16 +32,21 @@ final class Ending {
 
     /** kafkajs goes by the first error of an answer. */
     void onAnswer(ProduceResponseData response, long nowNs, boolean mayHaveWaited) {
+        Errors first = response.responses().stream()
+                .flatMap(topic -> topic.partitionResponses().stream())
+                .map(partition -> Errors.forCode(partition.errorCode()))
+                .filter(error -> error != Errors.NONE)
+                .findFirst()
+                .orElse(Errors.NONE);
         boolean refusalIsHeard = followsEarlierRefusal && nowNs - arrivedNs < MOMENT_NS;
-        failedForGood = !mayHaveWaited
-                && response.responses().stream()
-                        .flatMap(topic -> topic.partitionResponses().stream())
-                        .filter(partition -> partition.errorCode() != 0)
-                        .limit(1)
-                        .map(first -> Errors.forCode(first.errorCode()))
-                        .anyMatch(error -> error == Errors.DUPLICATE_SEQUENCE_NUMBER
-                                ? refusalIsHeard
-                                : !(error.exception() instanceof RetriableException));
+        mayHaveFailedForGood =
+                !mayHaveWaited && first != Errors.NONE && !(first.exception() instanceof RetriableException);
+        failedForGood = mayHaveFailedForGood && (first != Errors.DUPLICATE_SEQUENCE_NUMBER || refusalIsHeard);
+    }
+
+    /** This counts a first refusal too. It is enough if other records come next, where a client that had timed out would retry. */
+    boolean mayHaveFailedForGood() {
+        return mayHaveFailedForGood;
     }
 
     boolean hasFailedForGood() {

@@ -115,10 +115,9 @@ final class PartitionWriter extends AppendQueue {
     }
 
     private boolean leads(Append append) {
-        String clientId = partition.clientId();
         return append.goesAnywhere
                 || listeners.leads(append.topic, append.partition, append.partitions)
-                || (clientId != null && listeners.isHomeOf(clientId));
+                || (partition.clientId() != null && listeners.isHome());
     }
 
     private void open(Append append) {

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -35,6 +36,7 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /**
  * Answers one connection's produce requests, on its loop. Each partition is answered with Weft's full acknowledgement,
@@ -101,9 +103,17 @@ public final class Producer {
     /** The request's bytes are in use until the result is complete, which it always becomes. */
     public CompletableFuture<ProduceResponseData> produce(Caller caller, ProduceRequestData request) {
         long nowNs = context.loop().nowNs();
-        StaleLeaders.Step step = isFromKafkaJs(caller, request)
+        Optional<DefaultRecordBatch> ofKafkaJs = firstBatchOfKafkaJs(caller, request);
+        if (ofKafkaJs
+                .filter(batch ->
+                        batch.hasProducerId() && context.listeners().standIn().turnsAway(batch.producerId()))
+                .isPresent()) {
+            caller.hangUp().run();
+            return CompletableFuture.failedFuture(Errors.NOT_LEADER_OR_FOLLOWER.exception());
+        }
+        StaleLeaders.Step step = ofKafkaJs.isPresent()
                 ? staleLeaders.next(
-                        context.listeners().isHomeOf(caller.clientId()),
+                        context.listeners().isHome(),
                         context.loop().wallMs() - context.upgradeEndedMs().getAsLong(),
                         nowNs)
                 : StaleLeaders.Step.ANSWER;
@@ -131,16 +141,17 @@ public final class Producer {
     }
 
     /** With acks=0 it would not hear of an error. */
-    private boolean isFromKafkaJs(Caller caller, ProduceRequestData request) {
-        return caller.software() == Software.PERHAPS_KAFKAJS
-                && request.acks() != 0
-                && context.listeners().knowKafkaJs()
-                && request.topicData().stream()
-                        .flatMap(topic -> topic.partitionData().stream())
-                        .limit(1)
-                        .anyMatch(data -> Append.batchOf(data)
-                                .filter(batch -> KafkaJs.sent(caller, batch))
-                                .isPresent());
+    private Optional<DefaultRecordBatch> firstBatchOfKafkaJs(Caller caller, ProduceRequestData request) {
+        if (caller.software() != Software.PERHAPS_KAFKAJS
+                || request.acks() == 0
+                || !context.listeners().knowKafkaJs()) {
+            return Optional.empty();
+        }
+        return request.topicData().stream()
+                .flatMap(topic -> topic.partitionData().stream())
+                .findFirst()
+                .flatMap(Append::batchOf)
+                .filter(batch -> KafkaJs.sent(caller, batch));
     }
 
     private CompletableFuture<ProduceResponseData> store(Caller caller, ProduceRequestData request, Ending ending) {

@@ -12,6 +12,7 @@ import io.weft.protocol.publish.Stamps;
 final class ProducerIds {
     private static final int HIGH_SHIFT = 59;
     private static final int SERIAL_BITS = HIGH_SHIFT - Buckets.BITS - Buckets.SLOT_BITS;
+    private static final long SKEW_MS = HOUR_MS / 12;
 
     private ProducerIds() {}
 
@@ -33,8 +34,16 @@ final class ProducerIds {
      * of different producers turn at different moments, since each turn costs an open.
      */
     static int stamp(long id, long timestampMs) {
-        int issued = (int) (id >>> HIGH_SHIFT << Buckets.SLOT_BITS | Buckets.slot(id)) & Stamps.MAX;
         long made = (timestampMs + HOUR_MS * Buckets.ofPublisher(id) / Buckets.COUNT) / HOUR_MS;
-        return (int) Math.max(Math.max(1, issued), made > Stamps.MAX ? 0 : made);
+        return (int) Math.max(Math.max(1, hourOfIssue(id)), made > Stamps.MAX ? 0 : made);
+    }
+
+    /** Whether its whole hour is later than a time of day, by more than nodes' clocks should differ. */
+    static boolean wasIssuedAfter(long id, long wallMs) {
+        return hourOfIssue(id) * HOUR_MS > wallMs + SKEW_MS;
+    }
+
+    private static int hourOfIssue(long id) {
+        return (int) (id >>> HIGH_SHIFT << Buckets.SLOT_BITS | Buckets.slot(id)) & Stamps.MAX;
     }
 }

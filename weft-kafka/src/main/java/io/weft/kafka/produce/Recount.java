@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
@@ -16,6 +17,9 @@ import org.apache.kafka.common.protocol.Errors;
 /** Looks in the log for a batch that has come again. It holds one window of positions. */
 final class Recount {
     private static final int WINDOW_POSITIONS = 1 << 16;
+    /** A search for later records gives up beyond this many, since its client would not wait. */
+    private static final int MAX_LATER_POSITIONS = 1 << 22;
+
     private static final int BUFFER_BYTES = 4 << 20;
     private static final long POLL_NS = 1_000_000;
     private static final Duration STALL = Duration.ofSeconds(10);
@@ -79,12 +83,37 @@ final class Recount {
                 return CompletableFuture.completedFuture(position);
             }
             return read(append.topic, Math.max(bounds.start(), position), end, message -> {
-                        if (KafkaPartitions.partitioning(message) % append.partitions != append.partition) {
+                        if (!sharesPartition(append, message)) {
                             throw Errors.UNKNOWN_SERVER_ERROR.exception(DeletionFence.MOVED);
                         }
                     })
                     .thenApply(done -> position);
         });
+    }
+
+    /** Whether the log shows nothing in a batch's partition after its copy at a position. It reads one window at a time. */
+    CompletableFuture<Boolean> endsPartition(Append append, long position) {
+        return context.weft()
+                .log()
+                .boundsAsync()
+                .thenCompose(bounds -> position < bounds.start() || bounds.end() - position > MAX_LATER_POSITIONS
+                        ? CompletableFuture.completedFuture(false)
+                        : hasNone(append, position + append.count(), bounds.end()));
+    }
+
+    private CompletableFuture<Boolean> hasNone(Append append, long from, long end) {
+        if (from >= end) {
+            return CompletableFuture.completedFuture(true);
+        }
+        long until = Math.min(end, from + WINDOW_POSITIONS);
+        AtomicBoolean found = new AtomicBoolean();
+        return read(append.topic, from, until, message -> found.compareAndSet(false, sharesPartition(append, message)))
+                .thenCompose(
+                        done -> found.get() ? CompletableFuture.completedFuture(false) : hasNone(append, until, end));
+    }
+
+    private static boolean sharesPartition(Append append, MessageView message) {
+        return KafkaPartitions.partitioning(message) % append.partitions == append.partition;
     }
 
     private CompletableFuture<Void> read(String topic, long from, long until, Consumer<MessageView> each) {

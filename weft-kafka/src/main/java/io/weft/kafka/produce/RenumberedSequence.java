@@ -2,6 +2,7 @@ package io.weft.kafka.produce;
 
 import io.weft.client.Publisher;
 import io.weft.kafka.common.Software;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.KafkaException;
@@ -13,22 +14,25 @@ import org.jspecify.annotations.Nullable;
  * proves that a batch is a retry. This class keeps these true:
  *
  * <ul>
- *   <li>A batch is acknowledged only by storing it.
- *   <li>It is in the name's note, {@link LastBatch}, before it is published.
- *   <li>A repeat of that one gets an error which ends its send, unless this connection has already {@linkplain Ending ended} a send of it.
+ *   <li>A batch is in the name's note, {@link Doubts}, before it is published.
+ *   <li>A repeat of one that is in doubt is not stored, unless this connection has already {@linkplain Ending ended} a send of it.
+ *   <li>It gets the first offset only if that is right for a new send too: the client has heard of no other success with that
+ *       offset, and nothing has followed it in the partition. Any other repeat gets an error, which ends its send.
  *   <li>Numbers cannot show that a batch was given up, so its connection must be younger than any other's last write.
  * </ul>
  */
 final class RenumberedSequence extends Sequence {
-    private LastBatch last = LastBatch.NONE;
-    /** The last batch that this connection has noted, or refused a repeat of. */
-    private LastBatch ownLast = LastBatch.NONE;
-    /** Of the request that it did so for. */
+    private Doubts doubts = Doubts.NONE;
+    /** What they were after this connection's last batch. */
+    private Doubts ownDoubts = Doubts.NONE;
+    /** Of that batch. */
+    private long ownDigest;
+    /** Of its request. */
     private Ending ending = new Ending(0);
     /** When this connection first refused a repeat of that batch. */
     private OptionalLong refusedNs = OptionalLong.empty();
 
-    /** The batch that this open has noted last, until it has been dealt with. */
+    /** The batch that this open has noted last, or found to be a retry, until it has been dealt with. */
     private @Nullable Append numbered;
     /** The position after the name's last message, as the open found it. */
     private long foundEnd;
@@ -64,22 +68,57 @@ final class RenumberedSequence extends Sequence {
             queue.remove().fail(Errors.forException(e), e.getMessage());
             return true;
         }
-        LastBatch batch = new LastBatch(digest, append.batch.baseSequence(), (int) next);
-        boolean mayBeRetry = last.isRepeatedBy(batch) && !(last.equals(ownLast) && ending.hasFailedForGood());
-        last = mayBeRetry ? last : batch;
-        refusedNs = last.equals(ownLast) ? refusedNs : OptionalLong.empty();
-        ownLast = last;
+        Doubts.Batch batch = new Doubts.Batch(digest, append.batch.baseSequence(), (int) next);
+        boolean follows = doubts.equals(ownDoubts);
+        if (follows && (digest == ownDigest ? ending.hasFailedForGood() : ending.mayHaveFailedForGood())) {
+            doubts = doubts.without(ownDigest);
+        }
+        boolean repeats = doubts.isRepeatedBy(batch);
+        doubts = repeats ? doubts : doubts.with(batch);
+        refusedNs = repeats && follows && digest == ownDigest ? refusedNs : OptionalLong.empty();
+        ownDoubts = doubts;
+        ownDigest = digest;
         ending = append.ending;
-        if (mayBeRetry) {
-            refusedNs = OptionalLong.of(refusedNs.orElse(context.loop().nowNs()));
-            ending.onRefused(refusedNs.getAsLong());
-            queue.remove().fail(Errors.DUPLICATE_SEQUENCE_NUMBER, "the last batch that was stored has these records");
+        append.sequence = doubts.last().place();
+        if (!repeats) {
+            numbered = append;
+            await(current.keepNoteAsync(doubts.bytes()));
+            return false;
+        }
+        Optional<Long> first =
+                doubts.isLastRepeatedBy(batch) && sendsInTurn(append) ? knownPosition(append) : Optional.empty();
+        if (first.isEmpty()) {
+            refuseAsRepeat();
             return true;
         }
-        append.sequence = last.place();
-        numbered = append;
-        await(current.keepNoteAsync(last.bytes()));
+        await(recount()
+                .endsPartition(append, first.get())
+                .thenAcceptAsync(
+                        ends -> {
+                            if (ends) {
+                                numbered = append;
+                            } else if (queue.peek() == append) {
+                                refuseAsRepeat();
+                            }
+                        },
+                        context.loop()::execute));
         return false;
+    }
+
+    /**
+     * Whether a number comes back only if its own request has failed. kafkajs has one request under way for each leader's id, so that
+     * holds unless it knew other leaders before an upgrade. Its number then never runs ahead of what is stored, either.
+     */
+    private boolean sendsInTurn(Append append) {
+        long upgradeEndedMs = context.upgradeEndedMs().getAsLong();
+        return append.batch.baseSequence() + (long) append.count() <= next
+                && (upgradeEndedMs == 0 || ProducerIds.wasIssuedAfter(append.batch.producerId(), upgradeEndedMs));
+    }
+
+    private void refuseAsRepeat() {
+        refusedNs = OptionalLong.of(refusedNs.orElse(context.loop().nowNs()));
+        ending.onRefused(refusedNs.getAsLong());
+        queue.remove().fail(Errors.DUPLICATE_SEQUENCE_NUMBER, "a batch with these records has been stored");
     }
 
     @Override
@@ -89,7 +128,7 @@ final class RenumberedSequence extends Sequence {
                 .thenAcceptBothAsync(
                         lastWriteEnd(opened),
                         (note, end) -> {
-                            last = note.map(LastBatch::of).orElse(LastBatch.NONE);
+                            doubts = note.map(Doubts::of).orElse(Doubts.NONE);
                             foundEnd = end;
                         },
                         context.loop()::execute);

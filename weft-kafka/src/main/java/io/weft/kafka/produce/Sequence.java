@@ -93,17 +93,14 @@ class Sequence extends AppendQueue {
             excusedGaps = next == before ? excusedGaps : 0;
             return done;
         }
-        for (OpenPublisher.Outcome outcome : known().toList()) {
-            if (append.term() == term
-                    && distance(append, outcome.orderedBefore()) == 0
-                    && outcome.messages() == append.count()) {
-                if (isTrusted() && !context.topics().mayHaveBeenDeleted(append.topic)) {
-                    queue.remove().succeed(outcome.position());
-                    return true;
-                }
-                answerRepeat(append, CompletableFuture.completedFuture(outcome.position()));
-                return false;
+        Optional<Long> first = knownPosition(append);
+        if (first.isPresent()) {
+            if (isTrusted() && !context.topics().mayHaveBeenDeleted(append.topic)) {
+                queue.remove().succeed(first.get());
+                return true;
             }
+            answerRepeat(append, CompletableFuture.completedFuture(first.get()));
+            return false;
         }
         if (inFlight > 0) {
             return false;
@@ -163,7 +160,16 @@ class Sequence extends AppendQueue {
                 context.loop()::execute);
     }
 
-    private Recount recount() {
+    /** Where a batch with this one's sequence and count lies, if the name's outcomes show it. */
+    final Optional<Long> knownPosition(Append append) {
+        return known().filter(outcome -> append.term() == term
+                        && distance(append, outcome.orderedBefore()) == 0
+                        && outcome.messages() == append.count())
+                .findFirst()
+                .map(OpenPublisher.Outcome::position);
+    }
+
+    final Recount recount() {
         return new Recount(context, () -> !closed);
     }
 

@@ -138,6 +138,13 @@ public final class Discovery {
         return new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
     }
 
+    private static MetadataResponseBroker broker(Node node) {
+        return new MetadataResponseBroker()
+                .setNodeId(node.id())
+                .setHost(node.host())
+                .setPort(node.port());
+    }
+
     private MetadataResponseData describe(
             Caller caller,
             MetadataRequestData request,
@@ -146,8 +153,8 @@ public final class Discovery {
             Errors ifUnknown) {
         Principal principal = caller.principal();
         List<Node> nodes = listeners.all();
-        Node home = KafkaJs.asksForMetadata(caller) && listeners.knowKafkaJs()
-                ? listeners.home(nodes, caller.clientId())
+        Node home = KafkaJs.asksForMetadata(caller) && listeners.knowKafkaJs() && !nodes.isEmpty()
+                ? new Node(KafkaJs.LEADER_ID, nodes.get(0).host(), nodes.get(0).port())
                 : null;
         int epoch = epochs.get().current();
         MetadataResponseData response = new MetadataResponseData().setClusterId(clusterId(epoch));
@@ -155,14 +162,14 @@ public final class Discovery {
             response.setClusterAuthorizedOperations(Operations.ON_CLUSTER);
         }
         for (Node node : nodes) {
-            response.brokers()
-                    .add(new MetadataResponseBroker()
-                            .setNodeId(node.id())
-                            .setHost(node.host())
-                            .setPort(node.port()));
+            response.brokers().add(broker(node));
             if (response.controllerId() < 0 || node.id() == listeners.selfId()) {
                 response.setControllerId(node.id());
             }
+        }
+        if (home != null && home.id() != nodes.get(0).id()) {
+            // Last, since kafkajs's seed broker keeps the last id that its address is listed under.
+            response.brokers().add(broker(home));
         }
         for (String topic : topics) {
             int partitions = found.getOrDefault(topic, TopicTable.Shape.ABSENT).partitions();

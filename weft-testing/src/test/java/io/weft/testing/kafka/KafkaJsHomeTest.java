@@ -11,7 +11,6 @@ import java.util.Map;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One client id without idempotence, at its home and at another listener. */
 class KafkaJsHomeTest {
@@ -25,12 +24,11 @@ class KafkaJsHomeTest {
     @BeforeEach
     void startListeners() {
         Offset two = new Offset(2, "");
-        cluster.await(cluster.client("operator")
-                .groups()
-                .commitOffsetsAsync(TopicTable.GROUP, 1, Map.of("orders", two, "audit", two)));
+        cluster.await(
+                cluster.client("operator").groups().commitOffsetsAsync(TopicTable.GROUP, 1, Map.of("orders", two)));
         SimListener first = new SimListener(cluster, 1);
         SimListener second = new SimListener(cluster, 2);
-        home = first.listeners.isHomeOf("test") ? first : second;
+        home = first.listeners.isHome() ? first : second;
         other = home == first ? second : first;
     }
 
@@ -47,23 +45,6 @@ class KafkaJsHomeTest {
             assertThat(kafkaJs.append("orders", partition, batchOf("js" + i))).isInstanceOf(Long.class);
         }
         assertThat(home.values("orders")).containsExactly("go0", "js0", "go1", "js1");
-    }
-
-    /**
-     * The home changed while a send of two topics was connecting, so each topic goes to another listener. kafkajs does not retry
-     * at one that has acknowledged a part, and reports the send as done.
-     */
-    @Test
-    @ExpectedToFail("fix12-kafkajs-sendbatch-split-between-homes")
-    void aSendThatIsSplitBetweenTwoHomesIsStoredWholeOrNotAcknowledged() {
-        Connection former = other.connect(Software.PERHAPS_KAFKAJS);
-        Connection next = home.connect(Software.PERHAPS_KAFKAJS);
-        next.append("orders", 0, batchOf("another send"));
-
-        boolean acknowledged = next.append("audit", 0, batchOf("split")) instanceof Long;
-        former.append("orders", 0, batchOf("split"));
-
-        assertThat(!acknowledged || home.values("orders").contains("split")).isTrue();
     }
 
     private static MemoryRecords batchOf(String value) {

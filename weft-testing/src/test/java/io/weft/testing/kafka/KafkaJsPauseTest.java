@@ -11,6 +11,7 @@ import io.weft.kafka.common.Software;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.kafka.SimListener.Connection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,12 +20,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** kafkajs has stored "a" and moved to another connection, which it keeps when a request times out. */
+/**
+ * kafkajs has stored "a" and moved to another connection, which it keeps when a request times out. Where a neighbour writes
+ * to the partition between the tries, no retry can be given its first offset.
+ */
 class KafkaJsPauseTest {
     private final SimCluster cluster =
             new SimCluster(1, 1).set(3, "kafka.port", "9092").start();
     private SimListener listener;
     private Connection moved;
+    private Connection neighbour;
 
     @BeforeEach
     void move() {
@@ -32,8 +37,10 @@ class KafkaJsPauseTest {
                 .groups()
                 .commitOffsetsAsync(TopicTable.GROUP, 1, Map.of("t", new Offset(2, ""))));
         listener = new SimListener(cluster, 3);
+        listener.listeners.standIn().turnsAway(7);
         listener.connect(Software.PERHAPS_KAFKAJS).append("t", 0, KafkaJsTest.batchOf(7, 0, "a"));
         moved = listener.connect(Software.PERHAPS_KAFKAJS);
+        neighbour = listener.connect(Software.JAVA);
     }
 
     @ParameterizedTest
@@ -49,7 +56,7 @@ class KafkaJsPauseTest {
         }
 
         assertThat(cluster.await(first)).isInstanceOf(Long.class);
-        assertThat(sendB()).isEqualTo(DUPLICATE_SEQUENCE_NUMBER);
+        assertThat(moved.append("t", 0, KafkaJsTest.batchOf(7, 1, "b"))).isEqualTo(first.join());
         assertThat(listener.values("t")).containsExactly("a", "b");
     }
 
@@ -113,7 +120,7 @@ class KafkaJsPauseTest {
             cluster.world().run(ofMillis(100));
         }
 
-        assertThat(listener.values("t")).containsExactly("a", "b", "b");
+        assertThat(ownValues()).containsExactly("a", "b", "b");
     }
 
     private void storeAndRefuse() {
@@ -129,10 +136,15 @@ class KafkaJsPauseTest {
     private void assertThatALaterTryIsRefused(String... stored) {
         cluster.world().run(ofSeconds(5));
         assertThat(sendB()).isEqualTo(DUPLICATE_SEQUENCE_NUMBER);
-        assertThat(listener.values("t")).containsExactly(stored);
+        assertThat(ownValues()).containsExactly(stored);
+    }
+
+    private List<String> ownValues() {
+        return listener.values("t").stream().filter(value -> !value.isEmpty()).toList();
     }
 
     private Object sendB() {
+        assertThat(neighbour.append("t", 0, KafkaJsTest.batchOf(-1, 0, ""))).isInstanceOf(Long.class);
         return moved.append("t", 0, KafkaJsTest.batchOf(7, 1, "b"));
     }
 }

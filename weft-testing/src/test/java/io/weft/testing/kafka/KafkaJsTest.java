@@ -62,16 +62,15 @@ class KafkaJsTest extends OnThreeListeners {
     void aRetryIsStoredOnceAtWhicheverListener() throws Exception {
         cluster.create("retried", 1);
         long id = newProducer();
-        sendSurely(1, "retried", id, 0, "a", "b");
+        Object first = sendSurely(1, "retried", id, 0, "a", "b");
 
-        assertThat(sendSurely(2, "retried", id, 0, "a", "b")).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+        assertThat(sendSurely(2, "retried", id, 0, "a", "b")).isEqualTo(first);
         sendSurely(3, "retried", id, 2, "c");
 
         assertThat(cluster.values("retried")).containsExactly("a", "b", "c");
     }
 
     @Test
-    @ExpectedToFail("clients3-kafkajs-equal-sends-lost-at-restart")
     void aRetryGetsItsFirstOffset() throws Exception {
         cluster.create("answered", 1);
         long id = newProducer();
@@ -80,15 +79,54 @@ class KafkaJsTest extends OnThreeListeners {
     }
 
     @Test
-    void aNewSendIsStoredThoughOneThatFailedHadEqualRecords() throws Exception {
+    @ExpectedToFail("clients3-kafkajs-equal-sends-lost-at-restart")
+    void evenIfOtherRecordsHaveFollowedItInThePartition() throws Exception {
+        cluster.create("shared", 1);
+        long id = newProducer();
+        Object first = sendSurely(1, "shared", id, 0, "a");
+        sendSurely(1, "shared", newProducer(), 0, "b");
+
+        assertThat(sendSurely(1, "shared", id, 0, "a")).isEqualTo(first);
+    }
+
+    /** The first send ran out of retries unseen, so the last looks like its retry. */
+    @Test
+    void aNewSendIsNotTakenForOneThatFailedWithEqualRecordsAndIsStoredInTheEnd() throws Exception {
         cluster.create("valve", 1);
         long id = newProducer();
-        sendSurely(1, "valve", id, 0, "open");
+        try (Line line = line(1)) {
+            send(line, "valve", 0, id, 0, "open");
+            send(line, "valve", 0, id, 0, "shut");
 
-        sendSurely(1, "valve", id, 0, "shut");
-        sendSurely(1, "valve", id, 1, "open");
-
+            for (int i = 0; i < 100 && !(send(line, "valve", 0, id, 1, "open") instanceof Long); i++) {
+                Thread.sleep(200);
+            }
+        }
         assertThat(cluster.values("valve")).containsExactly("open", "shut", "open");
+    }
+
+    @Test
+    void aNewSendIsStoredThoughOneThatFailedHadEqualRecords() throws Exception {
+        cluster.create("tap", 2);
+        long id = newProducer();
+        try (Line line = line(1)) {
+            sendBesideAHugeRecord(line, "tap", id, "open");
+
+            assertThat(send(line, "tap", 0, id, 0, "shut")).isInstanceOf(Long.class);
+            assertThat(send(line, "tap", 0, id, 1, "open")).isInstanceOf(Long.class);
+        }
+        assertThat(cluster.values("tap")).containsExactly("open", "shut", "open");
+    }
+
+    @Test
+    void aSendThatIsTooLargeForOneRequestIsToldSoAndTheNextIsStored() throws Exception {
+        cluster.create("huge", 1);
+        long id = newProducer();
+        try (Line line = line(1)) {
+            assertThat(send(line, "huge", 0, id, 0, "x".repeat(33 << 20))).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+            assertThat(send(line, "huge", 0, id, 0, "small")).isInstanceOf(Long.class);
+        }
+        assertThat(cluster.values("huge")).containsExactly("small");
     }
 
     @Test
@@ -101,7 +139,6 @@ class KafkaJsTest extends OnThreeListeners {
     }
 
     @Test
-    @ExpectedToFail("kafkajs-overtaken-retry-stored-twice")
     void aSendThatOvertakesARetryIsStoredAndSoIsTheRetryOnce() throws Exception {
         cluster.create("overtaken", 1);
         long id = newProducer();
@@ -161,9 +198,11 @@ class KafkaJsTest extends OnThreeListeners {
         long id = newProducer();
         try (Line line = line(1)) {
             send(line, "slow", 0, id, 0, "a");
-            assertThat(send(line, "slow", 0, id, 1, "b")).isInstanceOf(Long.class);
+            Object first = send(line, "slow", 0, id, 1, "b");
 
-            assertThat(send(line, "slow", 0, id, 1, "b")).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+            assertThat(send(line, "slow", 0, id, 1, "b"))
+                    .isInstanceOf(Long.class)
+                    .isEqualTo(first);
         }
         assertThat(cluster.values("slow")).containsExactly("a", "b");
     }
@@ -174,13 +213,14 @@ class KafkaJsTest extends OnThreeListeners {
         long id = newProducer();
         try (Line line = line(1)) {
             send(line, "again", 0, id, 0, "a");
+            sendSurely(1, "again", newProducer(), 0, "neighbour");
 
             assertThat(send(line, "again", 0, id, 0, "a")).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
             for (int i = 0; i < 100 && send(line, "again", 0, id, 0, "a") == Errors.DUPLICATE_SEQUENCE_NUMBER; i++) {
                 Thread.sleep(200);
             }
         }
-        assertThat(cluster.values("again")).containsExactly("a", "a");
+        assertThat(cluster.values("again")).containsExactly("a", "neighbour", "a");
     }
 
     @Test
@@ -223,18 +263,23 @@ class KafkaJsTest extends OnThreeListeners {
         cluster.create("plant", 2);
         long id = newProducer();
         try (Line line = line(1)) {
-            ProduceRequestData request = Line.produce("plant", batchOf(id, 0, "open"));
-            TopicProduceData topic = request.topicData().iterator().next();
-            topic.setPartitionData(List.of(
-                    topic.partitionData().get(0),
-                    new PartitionProduceData().setIndex(1).setRecords(batchOf(id, 0, "x".repeat(9 << 20)))));
-            line.send(request, 7);
-            assertThat(line.outcome()).isInstanceOf(Long.class);
+            sendBesideAHugeRecord(line, "plant", id, "open");
             sendSurely(1, "plant", newProducer(), 0, "shut");
 
             assertThat(send(line, "plant", 0, id, 0, "open")).isInstanceOf(Long.class);
         }
         assertThat(cluster.values("plant")).containsExactly("open", "shut", "open");
+    }
+
+    /** The record is stored in the first partition, and its send fails for the second. */
+    private static void sendBesideAHugeRecord(Line line, String name, long id, String value) throws IOException {
+        ProduceRequestData request = Line.produce(name, batchOf(id, 0, value));
+        TopicProduceData topic = request.topicData().iterator().next();
+        topic.setPartitionData(List.of(
+                topic.partitionData().get(0),
+                new PartitionProduceData().setIndex(1).setRecords(batchOf(id, 0, "x".repeat(9 << 20)))));
+        line.send(request, 7);
+        assertThat(line.outcome()).isInstanceOf(Long.class);
     }
 
     @Test
@@ -295,8 +340,7 @@ class KafkaJsTest extends OnThreeListeners {
     }
 
     /** Tries until the send would end, with an offset or an error. */
-    private static Object sendSurely(int node, String topic, long id, int sequence, String... values)
-            throws IOException {
+    static Object sendSurely(int node, String topic, long id, int sequence, String... values) throws IOException {
         while (true) {
             try (Line line = line(node)) {
                 Object outcome = send(line, topic, 0, id, sequence, values);

@@ -36,7 +36,7 @@ class KafkaJsUpgradeTest {
                 .commitOffsetsAsync(TopicTable.GROUP, 1, Map.of("t", new Offset(2, ""))));
         SimListener one = new SimListener(cluster, 1);
         SimListener two = new SimListener(cluster, 2);
-        home = one.listeners.isHomeOf("test") ? one : two;
+        home = one.listeners.isHome() ? one : two;
         other = home == one ? two : one;
     }
 
