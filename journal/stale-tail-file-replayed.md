@@ -6,7 +6,11 @@
 
 **Cause.** Sealing saves the last block unchecked in a tail file, and empties that file without a sync.
 
-**Open.** The copy is damaged again, which its checksums show, until it is repaired once more. The window ends when the kernel writes the tail file back, or the file is used again.
-A sync after `JournalFiles.empty` in `TailFiles.truncate` fixes it, but then `BackgroundWorkTest.theRepairOfAWholeBroker` fails on one seed, with 30.9 against a limit of 26.8. Not tried: to sync idle tail files only before repair stores a copy.
+**Fix.** Truncations keep one tail file to themselves, so the medium has at most the last one's block. That file is synced before that very copy is discarded, which every repair does before it adds the new one.
+If the sync fails the file is deleted, and repair's sync of the folder makes that durable. So unchecked bytes can only go back into the file that they came from, which is why they need no checksum of their own.
 
-**Test.** `JournalReplayTest.damageThatSealingSavedIsNotReplayedIntoAMendedCopy`, which is expected to fail.
+A sync after every truncation fixes it too, but `BackgroundWorkTest.theRepairOfAWholeBroker` then fails on one seed, with 30.9 against a limit of 26.8.
+
+**Test.** `JournalReplayTest.damageThatSealingSavedIsNotReplayedIntoAMendedCopy`. It used to mend the file in place, which no node does, and now takes the steps of a repair.
+
+**Cost.** One more file of up to 8 KiB, and a sync when the copy that was last truncated is discarded.

@@ -6,9 +6,9 @@
 
 **Cause.** The broker made its mark again wherever it was missing.
 
-**Fix.** It does not if the folder has another mark, or a closed segment that this process does not know. That can only withhold a mark, and a folder without one stops its node and loses nothing.
-A folder of an older release, all of whose closed segments have the ids of this broker's own, is still marked. The running broker takes those for its own damaged copies in any case.
+**Fix.** It does not if the folder has another mark, or a segment that this process does not know, closed or open. That can only withhold a mark, and a folder without one stops its node and loses nothing.
+A folder of an older release, all of whose segments have the ids of this broker's own, is still marked. The running broker takes those for its own damaged copies in any case.
 
-**Test.** `DeletedFilesTest.aFolderThatWasSwappedInIsNotMarkedAndStopsTheNextStart`.
+**Test.** `DeletedFilesTest.aFolderThatWasSwappedInIsNotMarkedAndStopsTheNextStart`, and `norIsOneThatHasOnlyOpenSegments`, which the first version of the fix failed.
 
 **Cost.** None.

@@ -83,7 +83,20 @@ public final class DiskProbe {
 
     /** Whether a file shows that another folder has been put in this one's place, which the next start must refuse. */
     private boolean isForeign(String name) {
-        return isMark.test(name) || (SegmentFiles.isSealedName(name) && !hasCopy.test(SegmentFiles.number(name)));
+        long segment = segmentIn(name);
+        return isMark.test(name) || (segment != SegmentFiles.NO_SEGMENT && !hasCopy.test(segment));
+    }
+
+    /** A start passes over an open file that it cannot read, too. */
+    private long segmentIn(String name) {
+        if (!SegmentFiles.isOpenName(name)) {
+            return SegmentFiles.isSealedName(name) ? SegmentFiles.number(name) : SegmentFiles.NO_SEGMENT;
+        }
+        try (Disk.Reader file = folder.openUncached(name)) {
+            return SegmentFiles.readHeader(file);
+        } catch (IOException e) {
+            return SegmentFiles.NO_SEGMENT;
+        }
     }
 
     private boolean exists(String name) throws IOException {

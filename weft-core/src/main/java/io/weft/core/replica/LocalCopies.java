@@ -306,6 +306,7 @@ public final class LocalCopies {
      * opened or renamed is deleted, which needs no space.
      */
     public void discard(long segment) {
+        tails.forget(segment);
         Copy copy = pin(segment);
         if (copy != null) {
             if (canOpen(copy) && rename(copy, freeFiles.newName())) {
@@ -326,6 +327,7 @@ public final class LocalCopies {
     public void tend(long nowNs) throws IOException {
         closeDropped();
         closeExcess();
+        tails.check(nowNs);
         List<Free> freed = takeDiscarded(nowNs);
         try {
             if (!freed.isEmpty()) {

@@ -25,7 +25,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One copy on a disk that garbles every block that it was writing when it lost power. */
 class JournalReplayTest {
@@ -83,9 +83,9 @@ class JournalReplayTest {
         replica.assertWholeAfterPowerCut();
     }
 
-    @Test
-    @ExpectedToFail("stale-tail-file-replayed")
-    void damageThatSealingSavedIsNotReplayedIntoAMendedCopy() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damageThatSealingSavedIsNotReplayedIntoAMendedCopy(boolean syncFails) {
         for (int seed = 0; seed < 20; seed++) {
             Replica replica = new Replica(seed, false);
             assertThat(replica.run(copies -> {
@@ -96,12 +96,46 @@ class JournalReplayTest {
                         file.write(SegmentFiles.HEADER_BYTES, Unpooled.wrappedBuffer(new byte[10_000]));
                         copies.seal(copy, 100);
                         copies.syncFolder();
-                        file.write(SegmentFiles.HEADER_BYTES, Unpooled.wrappedBuffer(BYTES, 0, 100));
-                        file.sync();
+
+                        // These are the steps of a repair.
+                        Copy mended = copies.create(SEGMENT, Use.REPAIR, true);
+                        copies.open(mended).write(SegmentFiles.HEADER_BYTES, Unpooled.wrappedBuffer(BYTES, 0, 100));
+                        copies.open(mended).write(0, SegmentFiles.header(SEGMENT));
+                        copies.open(mended).sync();
+                        replica.disk.failNextSyncs(syncFails ? 1 : 0);
+                        copies.discard(SEGMENT);
+                        replica.disk.failNextSyncs(0);
+                        copies.onSynced(mended, 100);
+                        assertThat(copies.add(mended)).isTrue();
+                        copies.seal(mended, 100);
+                        copies.syncFolder();
                     }))
                     .isTrue();
             replica.assertWholeAfterPowerCut();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTailFileThatIsDeletedOrUnreadableIsReplaced(boolean deleted) {
+        Replica replica = new Replica(1);
+        assertThat(replica.run(copies -> {
+                    CopyWriter writer = new CopyWriter(copies, SEGMENT, Use.BATCHES, true);
+                    replica.append(writer, 100);
+                    replica.append(writer, 100);
+                    if (deleted) {
+                        copies.folder().delete("tail.0");
+                        copies.syncFolder();
+                    } else {
+                        replica.disk.spoilBlock("data/segments/tail.0", 0);
+                    }
+                    copies.tend(Duration.ofSeconds(1).toNanos());
+                    replica.disk.cutPowerInNextRewrite();
+                    replica.append(writer, 100);
+                }))
+                .as("the power lasted")
+                .isFalse();
+        replica.assertWholeAfterPowerCut();
     }
 
     private interface Work {

@@ -3,6 +3,7 @@ package io.weft.testing.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.core.host.Disk;
+import io.weft.core.replica.SegmentFiles;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
 import java.time.Duration;
@@ -53,6 +54,19 @@ class DeletedFilesTest {
         filled.run(5);
         assertThat(machine.host().haltReason()).contains("its segments are of");
         assertThat(folder.list()).contains(foreign);
+    }
+
+    @Test
+    void norIsOneThatHasOnlyOpenSegments() throws IOException {
+        delete("");
+        Disk folder = filled.disk(4).folder("data/segments");
+        try (Disk.File file = folder.open("900000.open")) {
+            file.write(0, SegmentFiles.header(800_000));
+        }
+
+        filled.run(6);
+
+        assertThat(folder.list()).noneMatch(name -> name.startsWith("origin."));
     }
 
     private void delete(String prefix) throws IOException {
