@@ -9,7 +9,9 @@ import io.weft.protocol.net.Service;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows the latest leader of the root that this node has heard of, and never goes back to an earlier one.
@@ -33,29 +35,39 @@ final class LeaderFinder {
     private final List<String> seeds;
     private final long timeoutNs;
     private final Runnable onChange;
+    private final Consumer<Leader> onEarlier;
     private final Backoff backoff;
     private final AbsentNodes absent;
     private long announcedNs;
     private Leader leader = Leader.UNKNOWN;
+    /** This node's own leader term, while it leads. */
+    private @Nullable Leader own;
+
     private int turn;
     private long nextRoundNs;
     private boolean comparing;
     /** Until it has joined, a node cannot know how large its cluster is. */
     private boolean sparing = true;
 
-    LeaderFinder(Loop loop, List<String> seeds, long timeoutNs, Runnable onChange) {
+    LeaderFinder(Loop loop, List<String> seeds, long timeoutNs, Runnable onChange, Consumer<Leader> onEarlier) {
         this.loop = loop;
         this.seeds = seeds;
         this.absent = new AbsentNodes(seeds);
         this.timeoutNs = Math.min(timeoutNs, LONGEST_TIMEOUT_NS);
         this.backoff = new Backoff(this.timeoutNs / 8, 2 * this.timeoutNs);
         this.onChange = onChange;
+        this.onEarlier = onEarlier;
         this.turn = loop.random().nextInt(1 << 16);
         this.nextRoundNs = loop.nowNs();
     }
 
     Leader leader() {
         return leader;
+    }
+
+    /** What this node tells those that it compares with. A leader names itself, since a higher term may be a forgotten one. */
+    Leader toTell() {
+        return own != null ? own : leader;
     }
 
     void setSparing(boolean isOneOfMany) {
@@ -69,6 +81,8 @@ final class LeaderFinder {
                 backoff.reset();
             }
             onChange.run();
+        } else if (other.leaderTerm() < leader.leaderTerm()) {
+            onEarlier.accept(other);
         }
     }
 
@@ -97,12 +111,18 @@ final class LeaderFinder {
 
     /** Tells the voters and the top of the tree that this node leads. */
     void announce(Leader self, ClusterView view) {
+        own = self;
         learn(self);
         announcedNs = loop.nowNs();
         Set<String> addresses = new LinkedHashSet<>(self.voters());
         view.members().values().stream().limit(Tree.FANOUT).forEach(member -> addresses.add(member.address()));
         addresses.remove(self.address());
         addresses.forEach(address -> compareWith(address, () -> {}));
+    }
+
+    void onLeadEnded() {
+        own = null;
+        doubt();
     }
 
     /** Call it often while this node leads. */
@@ -124,7 +144,7 @@ final class LeaderFinder {
         OneCall.send(
                 loop,
                 new Endpoint(address, Service.PEER),
-                new CompareLeaders(leader),
+                new CompareLeaders(toTell()),
                 4 * timeoutNs,
                 other -> {
                     onDone.run();

@@ -1,12 +1,14 @@
 package io.weft.core.cluster;
 
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * A fact of the view: the latest leader terms. A root that was rolled back repeats versions, indexes and Raft's terms, but
- * not leader terms, which follow the time of day. So these tell whether a view is an earlier one of this root.
+ * not leader terms, which follow the time of day or else rise by random steps. So these tell whether a view is an earlier one of this root.
  *
  * @param starts the latest first
  */
@@ -20,6 +22,13 @@ public record LeaderTerms(List<Start> starts) {
      * @param gapFollows whether terms between this and the next one on the list are left out
      */
     public record Start(long leaderTerm, long version, boolean gapFollows) {}
+
+    /**
+     * Tells a leader of the leader term in which a node's view is. A view holds only committed changes, so a leader of that history
+     * or a later one that can still commit, and has a lower term, has forgotten it.
+     */
+    @Tag(0x2B7E41D6)
+    public record Show(Origin origin, Lineage lineage, long leaderTerm) implements Request<Done> {}
 
     public static LeaderTerms in(ClusterView view) {
         LeaderTerms fact = view.fact(LeaderTerms.class);

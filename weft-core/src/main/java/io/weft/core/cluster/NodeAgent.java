@@ -16,6 +16,7 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class NodeAgent implements Agent {
     private final OncePerTurn publish;
     private final ViewLog views;
     private final LeaderFinder finder;
+    private final LeaderTermWitness witness;
     private final ViewFollower follower;
     private final ViewServer server;
     private final Joiner joiner;
@@ -52,6 +54,7 @@ public final class NodeAgent implements Agent {
     private volatile ClusterHandle.Knowledge knowledge;
     private Loop.@Nullable Timer ticks;
     private Loop.@Nullable Timer laterLeaderDue;
+    private Consumer<Leader> onHigherLeader = higher -> {};
     private long tickNs;
     private boolean started;
     private boolean halting;
@@ -64,7 +67,8 @@ public final class NodeAgent implements Agent {
         long timeoutNs = settings.get(ClusterSettings.FAILURE_TIMEOUT);
         this.publish = new OncePerTurn(loop, this::publish);
         this.views = new ViewLog(publish::request);
-        this.finder = new LeaderFinder(loop, settings.get(NodeSettings.SEEDS), timeoutNs, publish::request);
+        this.witness = new LeaderTermWitness(loop);
+        this.finder = new LeaderFinder(loop, settings.get(NodeSettings.SEEDS), timeoutNs, publish::request, this::onEarlierLeader);
         this.follower = new ViewFollower(
                 loop, settings.get(NodeSettings.NODE_ID), views, finder, host.historyGate(), this::haltForRecovery);
         this.server = new ViewServer(views, finder, routes);
@@ -89,7 +93,7 @@ public final class NodeAgent implements Agent {
                 .onRequest(PeerMessages.AskProcess.class, (ask, reply) -> reply.send(joiner.process()))
                 .onRequest(CompareLeaders.class, (compare, reply) -> {
                     finder.learn(compare.known());
-                    reply.send(finder.leader());
+                    reply.send(finder.toTell());
                 })
                 .onRequest(
                         RoundTrips.MeasureDelays.class,
@@ -168,9 +172,10 @@ public final class NodeAgent implements Agent {
         });
     }
 
-    /** This node's voter leads. */
-    public void onLeading(Leader self) {
+    /** This node's voter leads. Until that ends, {@code onHigher} runs in each tick in which a higher leader term is known. */
+    public void onLeading(Leader self, Consumer<Leader> onHigher) {
         loop.execute(() -> {
+            onHigherLeader = onHigher;
             finder.announce(self, views.view());
             follower.setLeading(true);
         });
@@ -179,7 +184,7 @@ public final class NodeAgent implements Agent {
     public void onLeadEnded() {
         loop.execute(() -> {
             follower.setLeading(false);
-            finder.doubt();
+            finder.onLeadEnded();
         });
     }
 
@@ -207,6 +212,13 @@ public final class NodeAgent implements Agent {
         }
     }
 
+    /** A node that has news hears from a root that has its view. */
+    private void onEarlierLeader(Leader earlier) {
+        if (!follower.hasFreshNews()) {
+            witness.onHeardOf(earlier, views.view());
+        }
+    }
+
     private long count(Predicate<Member> condition) {
         return knowledge.view().members().values().stream().filter(condition).count();
     }
@@ -227,6 +239,9 @@ public final class NodeAgent implements Agent {
         follower.tick();
         if (follower.isLeading()) {
             finder.keepAnnouncing(views.view());
+            if (finder.leader().leaderTerm() > finder.toTell().leaderTerm()) {
+                onHigherLeader.accept(finder.leader());
+            }
         }
         server.send(follower.isInTouch());
         health.tick();
@@ -244,22 +259,34 @@ public final class NodeAgent implements Agent {
 
     /** If no recovery was the cause, the root was rolled back, and must stop the log. This node heeds no more news. */
     private void haltForRecovery() {
+        haltForRecovery(0);
+    }
+
+    /**
+     * @param heardTerm the leader term that lacks this node's view, if that is all the evidence, or 0. It may itself be the
+     *     forgotten one, so a later leader puts this node where it would be had it never heard of that term
+     */
+    private void haltForRecovery(long heardTerm) {
         if (halting) {
             return;
         }
         halting = true;
-        Runnable halt = () -> host.halt(
-                "the root has lost changes that this node has seen, or may have, as after"
-                        + " `weft admin recover` or a change of the voters' disks. Start this node again to go on without them");
-        if (joiner.self().incarnation() == 0) {
-            halt.run();
-        } else {
-            Rollback.report(
-                    loop,
-                    Rollback.reportOf(knowledge.view(), joiner.self().id()),
-                    () -> new Endpoint(finder.leader().address(), Service.ROOT),
-                    halt);
-        }
+        BooleanSupplier isOvertaken = () -> heardTerm != 0 && finder.leader().leaderTerm() > heardTerm;
+        Rollback.report(
+                loop,
+                joiner.self().incarnation() == 0
+                        ? null
+                        : Rollback.reportOf(knowledge.view(), joiner.self().id(), heardTerm),
+                () -> isOvertaken.getAsBoolean() ? null : new Endpoint(finder.leader().address(), Service.ROOT),
+                () -> {
+                    if (isOvertaken.getAsBoolean()) {
+                        halting = false;
+                        publish.request();
+                    } else {
+                        host.halt("the root has lost changes that this node has seen, or may have, as after `weft admin"
+                                + " recover` or a change of the voters' disks. Start this node again to go on without them");
+                    }
+                });
     }
 
     /**
@@ -279,7 +306,7 @@ public final class NodeAgent implements Agent {
             if (joiner.self().incarnation() == 0) {
                 awaitLaterLeader();
             } else {
-                haltForRecovery();
+                haltForRecovery(finder.leader().leaderTerm());
             }
             return;
         }

@@ -26,9 +26,12 @@ public record Rollback(History history, int witness, boolean accepted) {
     /**
      * It counts for nothing in another cluster, or once a history with a higher {@link Lineage#number} has begun. It waits for no
      * upgrade, which the rollback may have undone. A voter of an earlier release stops at it, where it would order messages.
+     *
+     * @param heardTerm if it is not 0, the report says only that this leader term lacks the witness's view. So it counts for
+     *     nothing in a root that never had that term
      */
     @Tag(0x1C65B2DE)
-    public record Report(Origin origin, int historyNumber, int witness) implements Request<Done> {}
+    public record Report(Origin origin, int historyNumber, int witness, long heardTerm) implements Request<Done> {}
 
     /** The one that has stopped the view's history, or null. */
     public static @Nullable Rollback in(ClusterView view) {
@@ -41,12 +44,12 @@ public record Rollback(History history, int witness, boolean accepted) {
      * What a node reports if the root has lost this view. It is null if the view is itself of a root that was rolled back: to
      * lose that is how the latest disks come back.
      */
-    public static @Nullable Report reportOf(ClusterView known, int witness) {
+    public static @Nullable Report reportOf(ClusterView known, int witness, long heardTerm) {
         Origin origin = Origin.of(known);
         Lineage lineage = known.fact(Lineage.class);
         return origin == null || in(known) != null
                 ? null
-                : new Report(origin, lineage == null ? 0 : lineage.number(), witness);
+                : new Report(origin, lineage == null ? 0 : lineage.number(), witness, heardTerm);
     }
 
     /**

@@ -33,6 +33,9 @@ public interface Consensus {
 
     List<Voter> voters();
 
+    /** On the leader: whether that voter is this one, or has just answered it as a follower. */
+    boolean isFollowedBy(Voter voter);
+
     /** This node has joined its cluster, which therefore has a log, and whose leader the seeds may not lead to. */
     void onJoined(Cluster cluster);
 

@@ -40,7 +40,7 @@ record Descent(
                         LeaderTerms.in(committed),
                         committed.version(),
                         committed.hasFormat(3),
-                        Rollback.reportOf(committed, 0),
+                        Rollback.reportOf(committed, 0, 0),
                         log);
     }
 

@@ -195,6 +195,10 @@ final class Leader {
         return echoedRound(member) > 0 && silentTicks(member) < TIMEOUT_TICKS / 2;
     }
 
+    boolean isLiveOn(int node) {
+        return instance.members().seats().stream().anyMatch(seat -> seat.node() == node && isLive(seat));
+    }
+
     /** Whether a member on this node still answers from another address, so that a second process claims to be it. */
     boolean isLiveElsewhere(int node, String address) {
         return instance.members().all().stream()

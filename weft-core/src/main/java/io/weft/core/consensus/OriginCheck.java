@@ -172,7 +172,7 @@ final class OriginCheck {
                 + " their latest disks, or start this node with empty folders if it is the one with an old disk";
         Rollback.report(
                 loop,
-                lost == null ? null : new Rollback.Report(lost.origin(), lost.historyNumber(), node),
+                lost == null ? null : new Rollback.Report(lost.origin(), lost.historyNumber(), node, 0),
                 () -> {
                     kin.addFirst(kin.removeLast());
                     return new Endpoint(kin.getFirst(), Service.ROOT);

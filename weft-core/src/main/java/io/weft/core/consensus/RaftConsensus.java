@@ -290,6 +290,12 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
+    public boolean isFollowedBy(Voter voter) {
+        Leader leader = leading();
+        return leader != null && voters.contains(voter) && leader.isLiveOn(voter.node());
+    }
+
+    @Override
     public void onChange(Runnable listener) {
         listeners.add(listener);
     }

@@ -131,7 +131,7 @@ public final class FolderCheck {
         } else {
             Rollback.report(
                     cluster.loop(),
-                    Rollback.reportOf(view, cluster.self().id()),
+                    Rollback.reportOf(view, cluster.self().id(), 0),
                     cluster::rootLeader,
                     () -> host.halt("the root has forgotten "
                             + (forgotten.length > 0

@@ -34,9 +34,18 @@ import org.jspecify.annotations.Nullable;
  * good, and that a node's id is up at one address at most.
  */
 final class Members implements RootPart {
+    private static final int LONGEST_STEP = 1000;
+
     /** A leader's first command. The very first one also fixes the cluster's id and its f. */
     @Tag(0xDD6910A3)
     record TakeLead(int node, String clusterId, int faults) implements Request<Led> {}
+
+    /**
+     * Begins another leader term of the same leader, above one that the log has forgotten. Like {@link Rollback.Report}, it waits
+     * for no upgrade, which the rollback may have undone. See {@link Announcer}.
+     */
+    @Tag(0x3C97E5A1)
+    record PassLeaderTerm(int node, long leaderTerm) implements Request<Led> {}
 
     record Led(long leaderTerm, long viewVersion) {}
 
@@ -86,6 +95,9 @@ final class Members implements RootPart {
     @Override
     public void register(Requests requests) {
         requests.command(TakeLead.class, this::takeLead);
+        requests.command(
+                PassLeaderTerm.class,
+                pass -> beginLeaderTerm(pass.node, Math.max(pass.leaderTerm, machine.view().leaderTerm())));
         requests.command(Join.class, this::join);
         requests.command(DeclareDead.class, this::declareDead);
         requests.command(Depart.class, this::depart);
@@ -205,10 +217,20 @@ final class Members implements RootPart {
             clusterId = command.clusterId;
             machine.setFaults(command.faults);
         }
-        // The time of day keeps leader terms rising even past a recovery that has lost the latest ones.
-        long leaderTerm = Math.max(earlier + 1, machine.wallMs());
+        return beginLeaderTerm(command.node, earlier);
+    }
+
+    /**
+     * The time of day keeps leader terms rising even past a recovery that has lost the latest ones. While the leader's clock is behind,
+     * the step is drawn, so that a log which was rolled back does not take the terms that it has forgotten.
+     */
+    private Led beginLeaderTerm(int node, long above) {
+        long leaderTerm = Math.max(above + 1, machine.wallMs());
+        if (machine.view().hasFormat(3) && leaderTerm > machine.stamp().wallMs()) {
+            leaderTerm += Math.floorMod(machine.stamp().id(), LONGEST_STEP);
+        }
         LeaderTerms before = LeaderTerms.in(machine.view());
-        long version = machine.change(new ViewChange.TermBegan(leaderTerm, command.node));
+        long version = machine.change(new ViewChange.TermBegan(leaderTerm, node));
         if (machine.view().hasFormat(3)) {
             machine.change(ViewChange.FactSet.of(before.plus(leaderTerm, version, mayBeRolledBack())));
         }

@@ -2,6 +2,7 @@ package io.weft.core.root;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.LeaderTerms;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.NotedEpoch;
 import io.weft.core.cluster.Origin;
@@ -114,9 +115,15 @@ final class Rollbacks implements RootPart {
     /** Every node that ran through a recovery sends one, and waits for the answer before it stops. So it costs no commit. */
     @Override
     public @Nullable Failure admit(Request<?> command) {
-        return command instanceof Rollback.Report report && !bearsOnHistory(report)
-                ? new Failure(Failure.Code.INVALID, "the report is of another cluster, or of a history that has ended")
-                : null;
+        if (!(command instanceof Rollback.Report report)) {
+            return null;
+        } else if (!bearsOnHistory(report)) {
+            return new Failure(Failure.Code.INVALID, "the report is of another cluster, or of a history that has ended");
+        }
+        long heardTerm = report.heardTerm();
+        boolean neverHad = heardTerm > state.view().leaderTerm()
+                || (heardTerm != 0 && LeaderTerms.in(state.view()).excludes(heardTerm, 0, false));
+        return neverHad ? new Failure(Failure.Code.UNAVAILABLE, "the root never had that leader term") : null;
     }
 
     private Done onReport(Rollback.Report report) {

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.ClusterSettings;
+import io.weft.core.cluster.LeaderTerms;
 import io.weft.core.cluster.MemberMessages.Accuse;
 import io.weft.core.cluster.MemberMessages.AskHealth;
 import io.weft.core.cluster.MemberMessages.AskReport;
@@ -14,8 +15,6 @@ import io.weft.core.cluster.MemberMessages.StepDown;
 import io.weft.core.cluster.MemberMessages.Waiting;
 import io.weft.core.cluster.NodeAgent;
 import io.weft.core.cluster.Origin;
-import io.weft.core.cluster.PeerMessages.Leader;
-import io.weft.core.cluster.Pinger;
 import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.cluster.ViewChange;
 import io.weft.core.consensus.Consensus;
@@ -67,6 +66,7 @@ public final class Root implements Requests, LocalRoot {
     private List<Voter> voters = List.of();
     private @Nullable LeaderTerm leaderTerm;
     private @Nullable FailureDetector failureDetector;
+    private @Nullable Announcer announcer;
     private @Nullable AdminLine adminLine;
 
     public Root(Host host, NodeAgent agent) {
@@ -244,6 +244,10 @@ public final class Root implements Requests, LocalRoot {
                 ChangeCluster.class,
                 (LeaderTerm leading, ChangeCluster change, Reply<Verdict> reply) ->
                         Objects.requireNonNull(adminLine).add(change, reply));
+        onLeader(LeaderTerms.Show.class, (LeaderTerm leading, LeaderTerms.Show shown, Reply<Done> reply) -> {
+            Objects.requireNonNull(announcer).onShown(shown);
+            reply.send(new Done());
+        });
         onCommand(Remove.class, remove -> {
             if (isVoter(consensus, remove.node())) {
                 throw new Refusal(
@@ -324,7 +328,8 @@ public final class Root implements Requests, LocalRoot {
         leaderTerm = leading;
         adminLine = new AdminLine(leading, ledger);
         histories.onElected(consensus);
-        announce(leading, consensus);
+        announcer = new Announcer(leading, machine, consensus, agent, host.settings());
+        announcer.start();
         long timeoutNs = settings.get(ClusterSettings.FAILURE_TIMEOUT);
         FailureDetector detector = new FailureDetector(
                 leading, machine, consensus, timeoutNs, host.metrics().counter("weft.root.deaths"));
@@ -347,23 +352,5 @@ public final class Root implements Requests, LocalRoot {
         leading.onViewChange(() -> changes.onView(machine.view()));
         new SilentShards(leading, machine).start();
         machine.parts().forEach(part -> part.lead(leading));
-    }
-
-    /** The leader term's number comes from the log, so that nodes can tell the later of two leaders. */
-    private void announce(LeaderTerm leading, Consensus consensus) {
-        Settings settings = host.settings();
-        leading.submit(
-                new Members.TakeLead(node, settings.get(NodeSettings.CLUSTER_ID), settings.get(NodeSettings.FAULTS)),
-                led -> {
-                    List<String> addresses =
-                            consensus.voters().stream().map(Voter::address).toList();
-                    agent.onLeading(new Leader(
-                            led.leaderTerm(), led.viewVersion(), node, NodeSettings.address(settings), addresses));
-                },
-                failure -> loop.schedule(settings.get(ClusterSettings.FAILURE_TIMEOUT) / Pinger.TICKS, () -> {
-                    if (leading.isActive()) {
-                        announce(leading, consensus);
-                    }
-                }));
     }
 }

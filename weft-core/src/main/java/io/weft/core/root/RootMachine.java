@@ -53,9 +53,13 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     private long nextEpoch;
     private long end;
     private long wallMs;
+    private Stamp stamp = new Stamp(0, 0);
     private int faults;
     private long viewConfirmedByShards;
     private boolean generationBegan;
+
+    /** What a leader has put on an entry: an id from a run that it drew at random, and its own time of day. */
+    record Stamp(long id, long wallMs) {}
 
     /** Hears what an entry did. A snapshot that was loaded counts as entry 0, with no outcomes and no changes. */
     interface Observer {
@@ -124,7 +128,8 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     public void apply(byte[] bytes) {
         ByteBuf entry = Entry.open(bytes);
         long id = entry.readLong();
-        wallMs = Math.max(wallMs, entry.readLong());
+        stamp = new Stamp(id, entry.readLong());
+        wallMs = Math.max(wallMs, stamp.wallMs);
         outcomes.clear();
         beginEpoch();
         for (int slices = entry.readInt(); slices > 0; slices--) {
@@ -304,6 +309,11 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     @Override
     public long end() {
         return end;
+    }
+
+    /** From a command: that of its entry. */
+    Stamp stamp() {
+        return stamp;
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
@@ -13,7 +14,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The voters' clocks go back with their disks, so their next leader term is lower than one that a running node knows. */
 class RollbackWithClocksTest {
@@ -77,11 +79,11 @@ class RollbackWithClocksTest {
         cluster.awaitStatus("it names the cause", report -> report.waitingFor().contains("rolled back"));
     }
 
-    @Test
-    @ExpectedToFail("fix11-rollback-unseen-when-clocks-go-back")
-    void nodesThatRanThroughItStopTheLog() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void nodesThatRanThroughItStopTheLog(int formerLeader) {
         publishAndElect(60);
-        elect(1);
+        elect(formerLeader);
         cluster.machines().forEach(SimMachine::expectHalt);
 
         startVotersOn(old, ofMinutes(-10));
@@ -90,9 +92,9 @@ class RollbackWithClocksTest {
         awaitStopped();
     }
 
-    @Test
-    @ExpectedToFail("fix11-rollback-unseen-when-clocks-go-back")
-    void theLatestDisksGoOnBesideANodeThatFollowedOldOnesWhoseClocksWereAhead() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void theLatestDisksGoOnBesideANodeThatFollowedOldOnesWhoseClocksWereAhead(int formerLeader) {
         publishAndElect(1);
         site.killAll();
         List<SimDisk.Backup> latest = copyVoters();
@@ -103,7 +105,7 @@ class RollbackWithClocksTest {
         for (int i = 0; i < 12; i++) {
             elect(cluster.status().rootLeader() % 3 + 1);
         }
-        elect(1);
+        elect(formerLeader);
         cluster.machine(RELAY).expectHalt();
         cluster.start(RELAY);
         cluster.world().run(ofSeconds(2));
@@ -114,6 +116,128 @@ class RollbackWithClocksTest {
         BROKERS.forEach(cluster::start);
         cluster.start(RELAY);
         cluster.awaitHealthy();
+        assertThat(site.read()).isEqualTo(acknowledged);
+    }
+
+    @Test
+    void theyStopItAlsoWhileTheForgottenLeaderIsDown() {
+        publishAndElect(60);
+        elect(1);
+        cluster.machines().forEach(SimMachine::expectHalt);
+        List<SimMachine> witnesses = List.of(cluster.machine(4), cluster.machine(5), cluster.machine(RELAY));
+        witnesses.forEach(SimMachine::pause);
+        startVotersOn(old, ofMinutes(-10));
+        cluster.world().run(ofSeconds(5));
+        cluster.machine(1).kill();
+        cluster.world().run(ofSeconds(2));
+
+        witnesses.forEach(SimMachine::resume);
+
+        assertThat(site.awaitHalt(RELAY)).contains("has lost changes");
+        awaitStopped();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void soDoThoseOfALeaderThatWasElectedWithItsClockBehindAlready(int formerLeader) {
+        VOTERS.forEach(node -> cluster.machine(node).stepClock(ofMinutes(-10)));
+        publishAndElect(1);
+        cluster.machines().forEach(SimMachine::expectHalt);
+        List<SimMachine> witnesses = List.of(cluster.machine(4), cluster.machine(5), cluster.machine(RELAY));
+        witnesses.forEach(SimMachine::pause);
+        startVotersOn(old, Duration.ZERO);
+        cluster.world().run(ofSeconds(5));
+        for (int i = 0; i < 2 * formerLeader; i++) {
+            cluster.stop(i % 3 + 1);
+            cluster.start(i % 3 + 1);
+            cluster.world().run(ofSeconds(3));
+        }
+
+        witnesses.forEach(SimMachine::resume);
+
+        assertThat(site.awaitHalt(RELAY)).contains("has lost changes");
+        awaitStopped();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aNodeThatWakesAfterTheLossWasAcceptedHidesNoLeader(int formerLeader) {
+        String history = site.history();
+        publishAndElect(60);
+        elect(formerLeader);
+        cluster.machine(RELAY).pause();
+        BROKERS.forEach(node -> cluster.machine(node).kill());
+        startVotersOn(old, ofMinutes(-10));
+        cluster.set(4, "accept.root.loss", "true").start(4);
+        cluster.awaitStatus("a new history begins", report -> !site.history().equals(history));
+        cluster.start(5);
+        cluster.world().run(ofSeconds(5));
+
+        cluster.machine(RELAY).expectHalt();
+        cluster.machine(RELAY).resume();
+
+        assertThat(site.awaitHalt(RELAY)).contains("has lost changes");
+        cluster.start(RELAY);
+        cluster.awaitStatus(
+                "every node has joined",
+                report -> report.nodes().stream().filter(Status.Node::up).count() == RELAY);
+        assertThat(cluster.status().waitingFor()).doesNotContain("rolled back");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void norDoesOneOfTheOldDisksThatWakesBesideTheLatest(int formerLeader) {
+        publishAndElect(30);
+        site.killAll();
+        List<SimDisk.Backup> latest = copyVoters();
+        startVotersOn(old, ofMinutes(5));
+        site.assertRefused(BROKERS.get(0), "forgotten");
+        awaitStopped();
+        elect(formerLeader);
+        cluster.start(RELAY);
+        cluster.world().run(ofSeconds(2));
+        cluster.machine(RELAY).pause();
+        startVotersOn(latest, ofMinutes(-5));
+        BROKERS.forEach(cluster::start);
+        cluster.awaitStatus("it goes on", Status.Report::ready);
+
+        cluster.machine(RELAY).expectHalt();
+        cluster.machine(RELAY).resume();
+
+        assertThat(site.awaitHalt(RELAY)).contains("has lost changes");
+        cluster.start(RELAY);
+        cluster.awaitHealthy();
+        assertThat(site.read()).isEqualTo(acknowledged);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void theLeaderIsFoundThoughTheNodesThatNamedTheForgottenOneHaveRestarted(int formerLeader) {
+        publishAndElect(60);
+        elect(formerLeader);
+        startVotersOn(old, ofMinutes(-10));
+        cluster.machine(3).kill();
+        cluster.world().run(ofSeconds(5));
+        List.of(4, 5, RELAY).forEach(node -> cluster.machine(node).kill());
+        cluster.start(3);
+
+        cluster.machine(4).expectHalt();
+        cluster.start(4);
+
+        assertThat(site.awaitHalt(4)).contains("forgotten");
+        awaitStopped();
+    }
+
+    @Test
+    void aDeposedLeaderThatHearsOfAMuchHigherTermStopsNothing() {
+        elect(1);
+        List.of(2, 3).forEach(node -> cluster.machine(node).stepClock(ofMinutes(10)));
+
+        elect(2);
+        elect(1);
+
+        cluster.awaitHealthy();
+        acknowledged.putAll(site.publish("late", 5));
         assertThat(site.read()).isEqualTo(acknowledged);
     }
 }
