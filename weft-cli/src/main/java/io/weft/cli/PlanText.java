@@ -53,13 +53,14 @@ final class PlanText {
         return lines;
     }
 
+    /** All that are known in a bucket which goes back are listed, though the lost records may not have changed them. */
     private static String fate(SetBack item, String unit) {
         if (item.to() == SetBack.GONE) {
             return " is lost";
         }
         return item.to() == SetBack.OFFSETS
-                ? " goes back to earlier offsets"
-                : " goes back to " + unit + " " + item.to();
+                ? " may go back to earlier offsets"
+                : " goes back to " + unit + " " + item.to() + ", or stays there";
     }
 
     /** A name may hold anything, and must not pass for a line of the plan. */

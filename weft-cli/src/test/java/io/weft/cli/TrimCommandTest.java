@@ -19,6 +19,17 @@ class TrimCommandTest {
         }
     }
 
+    /** A group that a running sequencer remembers is listed too, with its last commit. */
+    @Test
+    void aPlanDoesNotClaimThatEveryGroupWhichItListsLosesCommits() {
+        List<SetBack> groups = List.of(new SetBack("a", 7), new SetBack("b", SetBack.OFFSETS));
+
+        assertThat(PlanText.lines(plan(groups, List.of())))
+                .contains(
+                        "  group \"a\" goes back to position 7, or stays there",
+                        "  group \"b\" may go back to earlier offsets");
+    }
+
     private static RecoveryPlan plan(List<SetBack> groups, List<SetBack> names) {
         return new RecoveryPlan(
                 "1f", 1, List.of(), 9, 9, 0, List.of(), groups, names, new int[1], new int[0], new int[0]);

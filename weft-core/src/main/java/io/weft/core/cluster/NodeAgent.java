@@ -68,7 +68,8 @@ public final class NodeAgent implements Agent {
         this.publish = new OncePerTurn(loop, this::publish);
         this.views = new ViewLog(publish::request);
         this.witness = new LeaderTermWitness(loop);
-        this.finder = new LeaderFinder(loop, settings.get(NodeSettings.SEEDS), timeoutNs, publish::request, this::onEarlierLeader);
+        this.finder = new LeaderFinder(
+                loop, settings.get(NodeSettings.SEEDS), timeoutNs, publish::request, this::onEarlierLeader);
         this.follower = new ViewFollower(
                 loop, settings.get(NodeSettings.NODE_ID), views, finder, host.historyGate(), this::haltForRecovery);
         this.server = new ViewServer(views, finder, routes);
@@ -277,14 +278,17 @@ public final class NodeAgent implements Agent {
                 joiner.self().incarnation() == 0
                         ? null
                         : Rollback.reportOf(knowledge.view(), joiner.self().id(), heardTerm),
-                () -> isOvertaken.getAsBoolean() ? null : new Endpoint(finder.leader().address(), Service.ROOT),
+                () -> isOvertaken.getAsBoolean()
+                        ? null
+                        : new Endpoint(finder.leader().address(), Service.ROOT),
                 () -> {
                     if (isOvertaken.getAsBoolean()) {
                         halting = false;
                         publish.request();
                     } else {
-                        host.halt("the root has lost changes that this node has seen, or may have, as after `weft admin"
-                                + " recover` or a change of the voters' disks. Start this node again to go on without them");
+                        host.halt(
+                                "the root has lost changes that this node has seen, or may have, as after `weft admin"
+                                        + " recover` or a change of the voters' disks. Start this node again to go on without them");
                     }
                 });
     }

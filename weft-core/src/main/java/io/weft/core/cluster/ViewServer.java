@@ -70,8 +70,11 @@ final class ViewServer {
 
         void send(boolean heartbeat) {
             compareViews();
-            // A child in a later leader term must not feel in touch, since this node's root may have forgotten that term.
-            if (differs || (unchecked != null && unchecked.leaderTerm() > views.view().leaderTerm())) {
+            // A child in a later leader term must not feel in touch, since this node's root may have forgotten that
+            // term.
+            if (differs
+                    || (unchecked != null
+                            && unchecked.leaderTerm() > views.view().leaderTerm())) {
                 return;
             }
             Leader leader = finder.leader();

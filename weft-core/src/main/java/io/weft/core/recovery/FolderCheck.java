@@ -9,6 +9,7 @@ import io.weft.core.cluster.Rollback;
 import io.weft.core.cluster.SkippedSegments;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
+import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.replica.DiskLoops;
 import io.weft.core.replica.LocalCopies;
 import io.weft.core.segment.StoreSettings;
@@ -39,6 +40,7 @@ public final class FolderCheck {
     private final Disk folder;
     private final LocalCopies localCopies;
     private final Runnable onPassed;
+    private boolean waiting;
 
     /** The cluster's loop serves nobody yet, so it may block. */
     public FolderCheck(Host host, Cluster cluster, Disk folder, LocalCopies localCopies, Runnable onPassed) {
@@ -112,8 +114,15 @@ public final class FolderCheck {
                             lineage.history(), cluster.loop().random().nextLong(1, Long.MAX_VALUE)),
                     done -> again.run(),
                     failure -> again.run());
-        } else if (!rolledBack && Rollback.in(view) != null) {
-            // Whatever it stored for this root would stop the log again under the voters' latest disks.
+        } else if (Rollback.in(view) != null
+                && (!rolledBack || (isOwn && cluster.self().has(Role.ROOT)))) {
+            // Whatever it stored for this root would stop the log again under the voters' latest disks. And a node that
+            // may
+            // vote stays, since the root knows already, and needs its voters to accept the loss.
+            if (!waiting) {
+                waiting = true;
+                LOG.warn("This broker serves nothing while the log is stopped for a rollback: see `weft status`");
+            }
             cluster.loop().schedule(WAIT_NS, this::start);
         } else if (!rolledBack) {
             mark(origin, seen);

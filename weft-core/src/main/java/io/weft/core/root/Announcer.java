@@ -83,7 +83,9 @@ final class Announcer {
         leadership.submit(
                 new Members.PassLeaderTerm(node, leaderTerm),
                 led -> {
-                    LOG.warn("Node {} has passed a leader term that the root's log lacks. Check the voters' clocks", node);
+                    LOG.warn(
+                            "Node {} has passed a leader term that the root's log lacks. Check the voters' clocks",
+                            node);
                     announce(led);
                 },
                 failure -> busy = false);

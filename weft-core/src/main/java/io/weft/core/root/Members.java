@@ -97,21 +97,14 @@ final class Members implements RootPart {
         requests.command(TakeLead.class, this::takeLead);
         requests.command(
                 PassLeaderTerm.class,
-                pass -> beginLeaderTerm(pass.node, Math.max(pass.leaderTerm, machine.view().leaderTerm())));
+                pass -> beginLeaderTerm(
+                        pass.node, Math.max(pass.leaderTerm, machine.view().leaderTerm())));
         requests.command(Join.class, this::join);
         requests.command(DeclareDead.class, this::declareDead);
         requests.command(Depart.class, this::depart);
         requests.command(Drain.class, command -> drain(command, List.of()));
         requests.command(DrainBeside.class, command -> drain(new Drain(command.node(), true), command.barred()));
-        requests.query(
-                ListUnfitBrokers.class,
-                query -> new UnfitBrokers(
-                        machine.view().members().values().stream()
-                                .filter(member -> member.up() && member.has(Role.BROKER) && !canStore(member))
-                                .map(Member::id)
-                                .toList(),
-                        List.of(),
-                        true));
+        requests.query(ListUnfitBrokers.class, query -> listUnfit());
         requests.command(Forget.class, this::forget);
         requests.command(Restored.class, this::restored);
         requests.command(FinishUpgrade.class, this::finishUpgrade);
@@ -209,6 +202,19 @@ final class Members implements RootPart {
 
     long dependents(int node) {
         return machine.parts().stream().mapToLong(part -> part.segmentsOn(node)).sum();
+    }
+
+    private UnfitBrokers listUnfit() {
+        if (Rollback.in(machine.view()) != null) {
+            throw new Refusal(Failure.Code.INVALID, "brokers check no copies while the log is stopped for a rollback");
+        }
+        return new UnfitBrokers(
+                machine.view().members().values().stream()
+                        .filter(member -> member.up() && member.has(Role.BROKER) && !canStore(member))
+                        .map(Member::id)
+                        .toList(),
+                List.of(),
+                true);
     }
 
     private Led takeLead(TakeLead command) {

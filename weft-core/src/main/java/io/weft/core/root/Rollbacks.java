@@ -118,7 +118,8 @@ final class Rollbacks implements RootPart {
         if (!(command instanceof Rollback.Report report)) {
             return null;
         } else if (!bearsOnHistory(report)) {
-            return new Failure(Failure.Code.INVALID, "the report is of another cluster, or of a history that has ended");
+            return new Failure(
+                    Failure.Code.INVALID, "the report is of another cluster, or of a history that has ended");
         }
         long heardTerm = report.heardTerm();
         boolean neverHad = heardTerm > state.view().leaderTerm()

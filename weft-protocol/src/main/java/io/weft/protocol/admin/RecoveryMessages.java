@@ -41,8 +41,8 @@ public final class RecoveryMessages {
      * @param lostSegments how many have no whole copy on a node that is up
      * @param downNodes brokers whose disks are taken to be gone
      * @param lostPositions in order. Readers will pass over them, and they are never given out again
-     * @param groups those whose latest commits are lost
-     * @param names those of publishers whose latest counts are lost
+     * @param groups those whose latest commits may be lost
+     * @param names those of publishers whose latest counts may be lost
      * @param setBackBuckets hash ranges in which groups and names that only the lost records mention are lost too
      * @param emptiedBuckets hash ranges in which all groups and names are lost, whether they could be listed or not
      * @param unconfirmedBuckets those that an earlier recovery set back or emptied, with consent only for messages

@@ -263,5 +263,15 @@ public final class SimDisk {
         private Backup(SortedMap<String, SimFile> files) {
             this.files = files;
         }
+
+        /** This copy, but with one folder as another copy has it. */
+        public Backup with(String folder, Backup other) {
+            String from = folder + "/";
+            String to = from + Character.MAX_VALUE;
+            SortedMap<String, SimFile> mixed = new TreeMap<>(files);
+            mixed.subMap(from, to).clear();
+            mixed.putAll(other.files.subMap(from, to));
+            return new Backup(mixed);
+        }
     }
 }

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Weft;
 import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimDisk;
@@ -132,6 +133,28 @@ class RollbackWithClocksTest {
         cluster.world().run(ofSeconds(2));
 
         witnesses.forEach(SimMachine::resume);
+
+        assertThat(site.awaitHalt(RELAY)).contains("has lost changes");
+        awaitStopped();
+    }
+
+    @Test
+    void andIfMostVotersWereReplacedSinceTheCopies() {
+        List<Integer> later = List.of(cluster.addNode("root,sequencer"), cluster.addNode("root,sequencer"));
+        later.forEach(cluster::start);
+        cluster.awaitHealthy();
+        Weft weft = site.client();
+        List.of(2, 3).forEach(node -> cluster.await(weft.admin().drain(node)));
+        cluster.awaitStatus(
+                "they vote",
+                report -> report.nodes().stream()
+                        .filter(node -> later.contains(node.id()))
+                        .allMatch(Status.Node::voter));
+        publishAndElect(60);
+        cluster.machines().forEach(SimMachine::expectHalt);
+        later.forEach(node -> cluster.machine(node).kill());
+
+        startVotersOn(old, ofMinutes(-10));
 
         assertThat(site.awaitHalt(RELAY)).contains("has lost changes");
         awaitStopped();
