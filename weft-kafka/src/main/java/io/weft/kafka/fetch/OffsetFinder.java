@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Bounds;
 import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.Software;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import java.time.Instant;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class OffsetFinder {
     private static final Logger LOG = LoggerFactory.getLogger(OffsetFinder.class);
     private static final long SEARCH_MS = 5_000;
+    private static final int HELD_WALKS = 6;
 
     private static final int FIRST_WITH_EPOCH = 4;
 
@@ -105,23 +107,35 @@ public final class OffsetFinder {
     private CompletableFuture<Void> search(List<Search> searches, Bounds bounds) {
         long earliestMs =
                 searches.stream().mapToLong(search -> search.timeMs).min().orElseThrow();
-        BooleanSupplier ended = () -> searches.stream().allMatch(search -> search.hasEnded(bounds));
+        return firstThatMayReach(earliestMs).thenCompose(position -> {
+            searches.forEach(search -> search.cursor = Math.max(bounds.start(), position));
+            return walk(searches, bounds, keepsRefusedOffsets() ? HELD_WALKS : 1);
+        });
+    }
+
+    /** Each walk leaves its progress for other searches, and takes up theirs. */
+    private CompletableFuture<Void> walk(List<Search> searches, Bounds bounds, int walksLeft) {
         Searched searched = context.cache().searched;
-        return firstThatMayReach(earliestMs)
-                .thenCompose(position -> {
-                    long from = Math.max(bounds.start(), position);
-                    searches.forEach(
-                            search -> search.cursor = Math.max(from, searched.from(search.key, search.timeMs)));
-                    return new Walk(context, searches, ended, bounds.end()).start(SEARCH_MS);
-                })
-                .thenRun(() -> {
-                    searches.forEach(search -> searched.reached(search.key, search.timeMs, search.cursor));
-                    putOff(
-                            searches.stream()
-                                    .filter(search -> !search.hasEnded(bounds))
-                                    .toList(),
-                            bounds);
-                });
+        searches.forEach(search -> search.cursor = Math.max(search.cursor, searched.from(search.key, search.timeMs)));
+        BooleanSupplier ended = () -> searches.stream().allMatch(search -> search.hasEnded(bounds));
+        return new Walk(context, searches, ended, bounds.end()).start(SEARCH_MS).thenCompose(walked -> {
+            searches.forEach(search -> searched.reached(search.key, search.timeMs, search.cursor));
+            List<Search> unfinished =
+                    searches.stream().filter(search -> !search.hasEnded(bounds)).toList();
+            if (!unfinished.isEmpty() && walksLeft > 1) {
+                return walk(unfinished, bounds, walksLeft - 1);
+            }
+            putOff(unfinished, bounds);
+            return completedFuture(null);
+        });
+    }
+
+    /**
+     * librdkafka asks again after a refusal, and then reports success with the refusal's offset of -1, which stands for the end.
+     * So it is kept waiting, and then loses its connection. That is right for any other client too.
+     */
+    private boolean keepsRefusedOffsets() {
+        return caller.software() == Software.PERHAPS_LIBRDKAFKA;
     }
 
     private CompletableFuture<Long> firstThatMayReach(long timeMs) {
@@ -131,8 +145,8 @@ public final class OffsetFinder {
                 : context.log().positionAtAsync(Instant.ofEpochMilli(timeMs).minusNanos(leadNs));
     }
 
-    /** Every client asks again after this error. It has no room for a reason, so that goes to the node's log. */
-    private static void putOff(List<Search> unfinished, Bounds bounds) {
+    /** The error has no room for a reason, so that goes to the node's log. */
+    private void putOff(List<Search> unfinished, Bounds bounds) {
         unfinished.forEach(search -> search.answer.setErrorCode(Errors.LEADER_NOT_AVAILABLE.code()));
         if (!unfinished.isEmpty()) {
             LOG.warn(
@@ -141,6 +155,9 @@ public final class OffsetFinder {
                     unfinished.get(0).name,
                     unfinished.get(0).cursor,
                     bounds.end());
+            if (keepsRefusedOffsets()) {
+                caller.hangUp().run();
+            }
         }
     }
 

@@ -12,6 +12,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -55,6 +57,38 @@ class KafkaSearchTest {
             assertThat(Errors.forCode(answer.errorCode())).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
             answer = finish(line, "sought", soon - 1);
             assertThat(List.of(answer.offset(), answer.timestamp())).containsExactly(offset, soon);
+        }
+    }
+
+    /** It would keep the offset of a refusal, which is -1 and stands for the end, though its next try succeeds. */
+    @Test
+    void librdkafkaIsNeverRefusedButWaitsOrLosesItsConnection(@TempDir Path folder) throws Exception {
+        Layout oneBroker = new Layout().set(1, "roles", "root,sequencer,relay").set(2, "roles", "broker");
+        try (KafkaCluster cluster = new KafkaCluster(folder, 2, oneBroker, "shards=1");
+                Line other = new Line(cluster.port(1));
+                Line first = ofLibrdkafka(cluster);
+                Line second = ofLibrdkafka(cluster);
+                Publisher publisher = cluster.weft.publisher().open()) {
+            cluster.create("sought", 1);
+            long offset = publisher
+                    .publish("sought", Publisher.BY_KEY, 2_000, null, List.of(), null)
+                    .join();
+            assertThat(search(other, -1).offset()).isEqualTo(offset + 1);
+
+            cluster.nodes.node(2).pause();
+            try {
+                first.send(request("sought", 1_000), 5);
+                assertThat(first.isClosedByListener()).isTrue();
+
+                second.send(request("sought", 1_000), 5);
+                for (int i = 0; i < 2; i++) {
+                    assertThat(search(other, 1_000).errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+                }
+            } finally {
+                cluster.nodes.node(2).resume();
+            }
+
+            assertThat(answer(second).offset()).isEqualTo(offset);
         }
     }
 
@@ -128,13 +162,30 @@ class KafkaSearchTest {
     }
 
     private static ListOffsetsPartitionResponse search(Line line, String name, long timeMs) throws IOException {
+        line.send(request(name, timeMs), 5);
+        return answer(line);
+    }
+
+    private static ListOffsetsRequestData request(String name, long timeMs) {
         ListOffsetsTopic topic = new ListOffsetsTopic()
                 .setName(name)
                 .setPartitions(List.of(new ListOffsetsPartition().setTimestamp(timeMs)));
-        return line.call(new ListOffsetsRequestData().setTopics(List.of(topic)), 5, ListOffsetsResponseData.class)
+        return new ListOffsetsRequestData().setTopics(List.of(topic));
+    }
+
+    private static ListOffsetsPartitionResponse answer(Line line) throws IOException {
+        return line.receive(ListOffsetsResponseData.class)
                 .topics()
                 .get(0)
                 .partitions()
                 .get(0);
+    }
+
+    private static Line ofLibrdkafka(KafkaCluster cluster) throws IOException {
+        Line line = new Line(cluster.port(1));
+        ApiVersionsRequestData hello =
+                new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2.13.2");
+        line.call(hello, 3, ApiVersionsResponseData.class);
+        return line;
     }
 }
