@@ -166,10 +166,13 @@ final class Archiver {
                 });
     }
 
-    /** Keeps the epoch that holds the trim point, and all later ones. */
+    /**
+     * Keeps the epoch that holds the trim point, and all later ones. Until the log is first trimmed it keeps those before the first
+     * message too, from which a recovery rebuilds buckets that have lost their checkpoints.
+     */
     private void trim() {
         EpochMessages.Directory directory = log.directory();
-        if (!leadership.isActive() || log.trimLimit() <= directory.firstEpoch()) {
+        if (!leadership.isActive() || log.start() == 0 || log.trimLimit() <= directory.firstEpoch()) {
             return;
         }
         long keep = directory.endEpoch();
