@@ -19,8 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The last view in which a broker saw messages or commits be stored. A root that lacks it has forgotten them, and would have the broker cut
- * them off its open segments. Like a {@link FolderMark}, it is the name of an empty file. It is never synced, since an older
- * name is true too.
+ * them off its open segments. Like a {@link FolderMark}, it is the name of an empty file.
  */
 final class SeenView {
     private static final Logger LOG = LoggerFactory.getLogger(SeenView.class);
@@ -95,6 +94,7 @@ final class SeenView {
         } else {
             folder.rename(last, next);
         }
+        folder.syncFolder();
         return next;
     }
 }

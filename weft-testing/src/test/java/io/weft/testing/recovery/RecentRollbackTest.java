@@ -8,6 +8,7 @@ import io.weft.core.host.Disk;
 import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimDisk;
+import io.weft.testing.sim.SimMachine;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SortedMap;
@@ -115,7 +116,25 @@ class RecentRollbackTest {
         assertTheLatestDisksBringEverythingBack();
     }
 
-    /** A power cut may take back its note of the last view, which is not synced. */
+    @Test
+    void aPowerCutDoesNotTakeBackWhatABrokerSaw() {
+        List<String> notes = notesOfBrokers();
+        cluster.machines().forEach(SimMachine::cutPower);
+        assertThat(notesOfBrokers()).isEqualTo(notes);
+
+        startVotersOn(old);
+
+        BROKERS.forEach(this::assertRefuses);
+    }
+
+    private List<String> notesOfBrokers() {
+        return BROKERS.stream()
+                .flatMap(node -> site.disk(node).paths().stream())
+                .filter(path -> path.contains("/seen."))
+                .toList();
+    }
+
+    /** A broker that was down has no note of the forgotten views. */
     @Test
     void aBrokerThatCannotTellTouchesNothingWhileTheLogIsStopped() throws Exception {
         site.killAll();
