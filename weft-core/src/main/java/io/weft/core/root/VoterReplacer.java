@@ -1,6 +1,7 @@
 package io.weft.core.root;
 
 import io.weft.core.cluster.Member;
+import io.weft.core.cluster.Rollback;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.Consensus.Voter;
 import io.weft.core.host.NodeSettings.Role;
@@ -77,7 +78,10 @@ final class VoterReplacer {
         downSinceNs.keySet().removeIf(node -> !voters.contains(node) || isUp(node));
         voters.stream().filter(node -> !isUp(node)).forEach(node -> downSinceNs.putIfAbsent(node, nowNs));
         boolean isWhole = downSinceNs.isEmpty() && state.view().hasFormat(3);
+        // A spare would keep the stopped root's log when the voters get their latest disks back.
+        boolean isStopped = Rollback.in(state.view()) != null;
         Optional<Move> next = voters.stream()
+                .filter(node -> !isStopped)
                 .flatMap(node -> bestMove(node, voters).stream())
                 .filter(move -> isDue(move, nowNs) || (isWhole && move.after.compareTo(move.before) < 0))
                 .min(Comparator.comparing((Move move) -> isUp(move.node))

@@ -256,6 +256,24 @@ class TwoTimelinesTest {
     }
 
     @Test
+    void aStoppedRootSeatsNoSpareForAVoterThatIsAway() {
+        String history = site.history();
+        SortedMap<Long, String> acknowledged = site.read();
+        site.killAll();
+        site.disk(SPARE).wipe();
+        List<SimDisk.Backup> latest = rollBackUntilABrokerTells();
+        cluster.start(SPARE);
+        cluster.machine(3).kill();
+        cluster.world().run(ofSeconds(90));
+        cluster.machine(SPARE).kill();
+
+        startVotersOn(latest);
+
+        List.of(SPARE, 5, 6, RELAY).forEach(cluster::start);
+        assertKeptThroughRestarts(history, acknowledged);
+    }
+
+    @Test
     void alsoIfTheFollowersAnswerItFirst() {
         site.killAll();
         startVotersOn(old);

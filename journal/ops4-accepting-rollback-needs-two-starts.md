@@ -1,6 +1,6 @@
 # On nodes with all roles, a rollback cannot be accepted without many restarts
 
-**Found by** a test of the manual's steps on real processes.
+**Found by** two tests of the manual's steps on real processes.
 
 **How it showed.** Three nodes had every role, and their root folders went back. Two stopped, as they should. One was then started with `accept.root.loss=true`, and the other without.
 The third stopped as soon as the root had a leader, and the root waited again. It took two more starts before the loss was accepted.
