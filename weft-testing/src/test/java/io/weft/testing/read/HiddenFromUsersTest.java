@@ -81,9 +81,15 @@ class HiddenFromUsersTest {
 
     /** Some place in a segment that holds this text. */
     private Place find(String text) throws IOException {
+        return find(text, "");
+    }
+
+    private Place find(String text, String endOfName) throws IOException {
         for (SimMachine node : cluster.machines()) {
             Disk folder = node.disk().folder("data/segments");
-            for (String name : folder.list()) {
+            for (String name : folder.list().stream()
+                    .filter(each -> each.endsWith(endOfName))
+                    .toList()) {
                 try (Disk.File file = folder.open(name)) {
                     ByteBuf bytes = Unpooled.buffer();
                     file.read(0, bytes, (int) file.size());
@@ -131,7 +137,8 @@ class HiddenFromUsersTest {
     void theRightToReadEveryTopicGivesMessagesAndNothingElse() throws IOException {
         restartAll();
         Principal reader = new Only(Principal.Right.READ);
-        Place ofName = find(NAME);
+        // A copy that has just been discarded has the name of an open file, and its header still.
+        Place ofName = find(NAME, ".segment");
 
         assertThat(fetchAs("reader", reader, ofName)).isEmpty();
         assertThat(fetchAs("node", Principal.TRUSTED, ofName)).isEqualTo(NAME);

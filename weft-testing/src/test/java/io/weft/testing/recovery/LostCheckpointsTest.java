@@ -50,9 +50,13 @@ class LostCheckpointsTest {
             assertThat(recovery.plan().setBackBuckets()).isEmpty();
             cluster.awaitStatus("it goes on", Status.Report::ready);
             Weft after = site.client();
-            assertThat(cluster.await(after.groups().describeAsync("early")).position()).hasValue(0);
-            assertThat(cluster.await(after.groups().describeAsync("billing")).position()).hasValue(6);
-            assertThat(cluster.await(after.publisher().name("loader").openAsync()).orderedBefore()).isEqualTo(10);
+            assertThat(cluster.await(after.groups().describeAsync("early")).position())
+                    .hasValue(0);
+            assertThat(cluster.await(after.groups().describeAsync("billing")).position())
+                    .hasValue(6);
+            assertThat(cluster.await(after.publisher().name("loader").openAsync())
+                            .orderedBefore())
+                    .isEqualTo(10);
             cluster.world().run(ofSeconds(25));
         }
     }
