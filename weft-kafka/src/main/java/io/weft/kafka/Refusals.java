@@ -25,6 +25,10 @@ final class Refusals {
 
     /** Null if the connection must close instead. If the cluster cannot be asked, the client is told to retry. */
     static @Nullable ApiMessage of(AbstractRequest request, Throwable cause, Software software) {
+        if (cause instanceof WeftException && request.apiKey() == ApiKeys.LIST_OFFSETS) {
+            // librdkafka can take a refused earliest offset for the latest. After a close it asks for both again.
+            return null;
+        }
         Throwable told = cause instanceof WeftException ? retried(request).exception(cause.getMessage()) : cause;
         if (told instanceof InvalidCommitOffsetSizeException && request.apiKey() != ApiKeys.OFFSET_COMMIT) {
             // The group has no room. Java's client and kafkajs would end a member that hears of it in this way.
@@ -60,7 +64,7 @@ final class Refusals {
 
     private static Errors retried(AbstractRequest request) {
         return switch (request.apiKey()) {
-            case FETCH, LIST_OFFSETS, OFFSET_FOR_LEADER_EPOCH -> Errors.NOT_LEADER_OR_FOLLOWER;
+            case FETCH, OFFSET_FOR_LEADER_EPOCH -> Errors.NOT_LEADER_OR_FOLLOWER;
             case OFFSET_COMMIT, LIST_GROUPS -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
             default -> Errors.REQUEST_TIMED_OUT;
         };

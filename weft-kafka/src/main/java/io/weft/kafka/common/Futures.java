@@ -47,6 +47,13 @@ public final class Futures {
         return result;
     }
 
+    /** Completes on the loop, after a pause. */
+    public static CompletableFuture<Void> after(Loop loop, long pauseNs) {
+        CompletableFuture<Void> paused = new CompletableFuture<>();
+        loop.schedule(pauseNs, () -> paused.complete(null));
+        return paused;
+    }
+
     public static Throwable cause(Throwable thrown) {
         return thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown;
     }

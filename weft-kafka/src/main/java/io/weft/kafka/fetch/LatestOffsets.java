@@ -2,6 +2,7 @@ package io.weft.kafka.fetch;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.weft.kafka.common.Futures;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
@@ -20,8 +21,8 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * The latest offsets of one request. It waits for those that the summaries give only as upper bounds. If a topic's messages
- * are still being sorted into partitions, the client is then told to ask again. Otherwise, as after a failure or an upgrade, it
- * gets the bound.
+ * are still being sorted into partitions, the client is then told to ask again, with the bound beside the error for one that
+ * overlooks it. Otherwise, as after a failure or an upgrade, it gets the bound.
  */
 final class LatestOffsets {
     private static final long PATIENCE_NS = 1_500_000_000;
@@ -62,7 +63,7 @@ final class LatestOffsets {
                 })
                 .thenRun(() -> inexact.values().stream()
                         .flatMap(List::stream)
-                        .forEach(answer -> answer.setOffset(-1).setErrorCode(Errors.LEADER_NOT_AVAILABLE.code())));
+                        .forEach(answer -> answer.setErrorCode(Errors.LEADER_NOT_AVAILABLE.code())));
     }
 
     /** Lowers the answers as the summaries are filled in. None rises, which could skip a new record. */
@@ -71,9 +72,7 @@ final class LatestOffsets {
         if (topics.isEmpty() || context.loop().nowNs() >= deadlineNs) {
             return completedFuture(null);
         }
-        CompletableFuture<Void> paused = new CompletableFuture<>();
-        context.loop().schedule(PAUSE_NS, () -> paused.complete(null));
-        return paused.thenCompose(now -> context.summaries().refresh(principal, topics))
+        return Futures.after(context.loop(), PAUSE_NS).thenCompose(now -> context.summaries().refresh(principal, topics))
                 .thenCompose(done -> {
                     inexact.entrySet()
                             .removeIf(entry ->

@@ -39,6 +39,12 @@ import org.apache.kafka.common.protocol.Errors;
 public final class Offsets {
     private static final int MAX_NOTE_CHARS = 4096;
 
+    /**
+     * librdkafka's "ask for the committed offset". If its assignment has changed since it asked, it starts an unstable partition
+     * from the offset beside the error, where -1 would mean that there is no commit, and reset it.
+     */
+    private static final Committed ASK_AGAIN = new Committed(-1000, "");
+
     private final Groups store;
     private final Coordinator coordinator;
     private final TopicTable topics;
@@ -126,6 +132,7 @@ public final class Offsets {
         Errors ofPartition = error == Errors.COORDINATOR_LOAD_IN_PROGRESS && request.requireStable()
                 ? Errors.UNSTABLE_OFFSET_COMMIT
                 : error;
+        Committed absent = ofPartition == Errors.UNSTABLE_OFFSET_COMMIT ? ASK_AGAIN : Committed.NOTHING;
         Map<String, Set<Integer>> answered = new HashMap<>();
         for (OffsetFetchRequestTopic topic : request.topics() == null ? stored(caller, offsets) : request.topics()) {
             boolean visible = TopicTable.maySee(caller.principal(), topic.name());
@@ -139,7 +146,7 @@ public final class Offsets {
                     continue;
                 }
                 Offset offset = valid ? offsets.get(topic.name() + "/" + partition) : null;
-                Committed committed = offset == null ? Committed.NOTHING : Committed.of(offset);
+                Committed committed = offset == null ? absent : Committed.of(offset);
                 ofTopic.partitions()
                         .add(new OffsetFetchResponsePartition()
                                 .setPartitionIndex(partition)

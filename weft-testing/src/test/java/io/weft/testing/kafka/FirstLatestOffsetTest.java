@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,7 @@ class FirstLatestOffsetTest {
     private final SimCluster cluster = new SimCluster(1, 1).start();
     private final Publisher publisher =
             cluster.await(cluster.client("app").publisher().openAsync());
-    private final Fetcher.Context listener = listener();
+    private final Fetcher.Context listener = SimFetching.on(cluster);
 
     @Test
     void aLatestOffsetIsExactOrIsPutOff() {
@@ -62,12 +63,35 @@ class FirstLatestOffsetTest {
         assertThat(latest()).containsExactly(quiet + 1, busy + 1);
     }
 
+    /** librdkafka's offsets_for_times gives the program such a row as a success. */
+    @Test
+    void oneThatIsPutOffHasAnOffsetThatSkipsNothing() {
+        long quiet = publish(0);
+        long last = IntStream.range(0, 100).mapToLong(i -> publish(1)).max().orElseThrow();
+        cluster.world().run(ofSeconds(2));
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.service() == Service.FETCH ? Verdict.delay(ofSeconds(20)) : Verdict.DELIVER);
+        cluster.await(Futures.on(listener.loop(), () -> listener.topics().resolve(List.of(TOPIC))));
+
+        ListOffsetsPartitionResponse answer = answers().get(0);
+
+        assertThat(answer.errorCode()).isNotZero();
+        assertThat(answer.offset()).isBetween(quiet + 1, last + 1);
+    }
+
     private long publish(int partition) {
         return cluster.await(publisher.publish(TOPIC, partition, 0, null, List.of(), new byte[1]));
     }
 
     /** For each partition, its offset or its error. */
     private List<Object> latest() {
+        return answers().stream()
+                .map(answer -> answer.errorCode() == 0 ? (Object) answer.offset() : Errors.forCode(answer.errorCode()))
+                .toList();
+    }
+
+    private List<ListOffsetsPartitionResponse> answers() {
         ListOffsetsTopic topic = new ListOffsetsTopic().setName(TOPIC);
         IntStream.range(0, 2)
                 .mapToObj(index -> new ListOffsetsPartition()
@@ -79,32 +103,6 @@ class FirstLatestOffsetTest {
                 .await(Futures.on(listener.loop(), () -> new OffsetFinder(listener, Caller.SELF).find(request)))
                 .topics()
                 .get(0)
-                .partitions()
-                .stream()
-                .map(answer -> answer.errorCode() == 0 ? (Object) answer.offset() : Errors.forCode(answer.errorCode()))
-                .toList();
-    }
-
-    private Fetcher.Context listener() {
-        SimHost host = Objects.requireNonNull(cluster.machine(1).host());
-        Loop loop = host.newLoop("kafka");
-        String address = cluster.machine(1).address();
-        Weft weft = Weft.on(List.of(loop), List.of(address));
-        long none = Long.MAX_VALUE;
-        SharedSettings settings = new SharedSettings(1, 2, none, none, none, none, 1 << 20);
-        TopicTable topics = new TopicTable(loop, weft, 1, () -> settings);
-        MemoryShare share = host.memory().share(MemoryUse.KAFKA_NOTES);
-        return new Fetcher.Context(
-                loop,
-                weft.log(),
-                weft.log()::boundsAsync,
-                new PartitionSummaries(loop, weft.log(), topics, share, 2),
-                topics,
-                new BlockCache(List.of(loop), address, host.memory(), 1 << 20),
-                new Budget(loop, share, 8),
-                new Budget(loop, share, 8),
-                new Budget(loop, share, 8),
-                () -> settings,
-                () -> LeaderEpochs.NONE);
+                .partitions();
     }
 }

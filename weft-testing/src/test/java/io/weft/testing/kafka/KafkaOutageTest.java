@@ -29,6 +29,9 @@ import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProt
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
@@ -83,7 +86,8 @@ class KafkaOutageTest extends OnThreeListeners {
             split.nodes.node(3).kill();
             try (Line fetching = new Line(split.port(1));
                     Line committing = new Line(split.port(1));
-                    Line listing = new Line(split.port(1))) {
+                    Line listing = new Line(split.port(1));
+                    Line seeking = new Line(split.port(1))) {
                 OffsetFetchRequestTopic topic =
                         new OffsetFetchRequestTopic().setName("g").setPartitionIndexes(List.of(0));
                 fetching.send(
@@ -94,6 +98,9 @@ class KafkaOutageTest extends OnThreeListeners {
                         7);
                 committing.send(commitOf("g", new JoinGroupResponseData(), 1), 8);
                 listing.send(new ListGroupsRequestData(), 4);
+                ListOffsetsTopic sought =
+                        new ListOffsetsTopic().setName("g").setPartitions(List.of(new ListOffsetsPartition()));
+                seeking.send(new ListOffsetsRequestData().setTopics(List.of(sought)), 5);
 
                 OffsetFetchResponseData fetched = fetching.receive(OffsetFetchResponseData.class);
                 assertThat(List.of(
@@ -105,6 +112,10 @@ class KafkaOutageTest extends OnThreeListeners {
                 assertThat(Errors.forCode(
                                 fetched.topics().get(0).partitions().get(0).errorCode()))
                         .isEqualTo(Errors.UNSTABLE_OFFSET_COMMIT);
+                assertThat(fetched.topics().get(0).partitions().get(0).committedOffset())
+                        .as("librdkafka's OFFSET_STORED, and not the -1 on which it can reset the partition")
+                        .isEqualTo(-1000);
+                assertThat(seeking.isClosedByListener()).isTrue();
             }
         }
     }

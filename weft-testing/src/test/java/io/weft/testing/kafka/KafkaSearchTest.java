@@ -19,7 +19,6 @@ import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartiti
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
-import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,48 +46,19 @@ class KafkaSearchTest {
             assertThat(search(line, -1).offset()).isEqualTo(offset + 1);
 
             cluster.nodes.node(2).pause();
-            ListOffsetsPartitionResponse answer;
-            try {
-                answer = search(line, soon - 1);
+            try (Line unnamed = new Line(cluster.port(1));
+                    Line librdkafka = ofLibrdkafka(cluster)) {
+                unnamed.send(request("sought", soon - 1), 5);
+                librdkafka.send(request("sought", soon - 1), 5);
+                assertThat(unnamed.isClosedByListener()).isTrue();
+                assertThat(librdkafka.isClosedByListener()).isTrue();
+                line.send(request("sought", soon - 1), 5);
             } finally {
                 cluster.nodes.node(2).resume();
             }
 
-            assertThat(Errors.forCode(answer.errorCode())).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
-            answer = finish(line, "sought", soon - 1);
+            ListOffsetsPartitionResponse answer = answer(line);
             assertThat(List.of(answer.offset(), answer.timestamp())).containsExactly(offset, soon);
-        }
-    }
-
-    /** It would keep the offset of a refusal, which is -1 and stands for the end, though its next try succeeds. */
-    @Test
-    void librdkafkaIsNeverRefusedButWaitsOrLosesItsConnection(@TempDir Path folder) throws Exception {
-        Layout oneBroker = new Layout().set(1, "roles", "root,sequencer,relay").set(2, "roles", "broker");
-        try (KafkaCluster cluster = new KafkaCluster(folder, 2, oneBroker, "shards=1");
-                Line other = new Line(cluster.port(1));
-                Line first = ofLibrdkafka(cluster);
-                Line second = ofLibrdkafka(cluster);
-                Publisher publisher = cluster.weft.publisher().open()) {
-            cluster.create("sought", 1);
-            long offset = publisher
-                    .publish("sought", Publisher.BY_KEY, 2_000, null, List.of(), null)
-                    .join();
-            assertThat(search(other, -1).offset()).isEqualTo(offset + 1);
-
-            cluster.nodes.node(2).pause();
-            try {
-                first.send(request("sought", 1_000), 5);
-                assertThat(first.isClosedByListener()).isTrue();
-
-                second.send(request("sought", 1_000), 5);
-                for (int i = 0; i < 2; i++) {
-                    assertThat(search(other, 1_000).errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
-                }
-            } finally {
-                cluster.nodes.node(2).resume();
-            }
-
-            assertThat(answer(second).offset()).isEqualTo(offset);
         }
     }
 
@@ -110,7 +80,7 @@ class KafkaSearchTest {
             assertThat(search(line, soon)).isEqualTo(new ListOffsetsPartitionResponse());
             assertThat(cluster.metric("weft_store_read_bytes_total")).isEqualTo(read);
 
-            assertThat(finish(line, "sought", 0).offset()).isZero();
+            assertThat(search(line, "sought", 0).offset()).isZero();
             assertThat(cluster.metric("weft_store_read_bytes_total")).isGreaterThan(read);
         }
     }
@@ -142,19 +112,11 @@ class KafkaSearchTest {
                         .filter(i -> i % 3 == topic && times[i] >= time)
                         .findFirst()
                         .orElse(-1);
-                assertThat(finish(line, topics.get(topic), time).offset())
+                assertThat(search(line, topics.get(topic), time).offset())
                         .as("topic %d at %d", topic, time)
                         .isEqualTo(first);
             }
         }
-    }
-
-    private static ListOffsetsPartitionResponse finish(Line line, String topic, long timeMs) throws IOException {
-        ListOffsetsPartitionResponse answer;
-        do {
-            answer = search(line, topic, timeMs);
-        } while (answer.errorCode() == Errors.LEADER_NOT_AVAILABLE.code());
-        return answer;
     }
 
     private static ListOffsetsPartitionResponse search(Line line, long timeMs) throws IOException {

@@ -1,0 +1,61 @@
+package io.weft.testing.kafka;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.Publisher;
+import io.weft.client.Weft;
+import io.weft.kafka.common.Budget;
+import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.LeaderEpochs;
+import io.weft.kafka.common.SharedSettings;
+import io.weft.kafka.fetch.BlockCache;
+import io.weft.kafka.fetch.Fetcher;
+import io.weft.kafka.fetch.OffsetFinder;
+import io.weft.kafka.fetch.PartitionSummaries;
+import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Service;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimHost;
+import io.weft.testing.sim.SimNetwork.Verdict;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.junit.jupiter.api.Test;
+
+/** A listener's side for consumers, without sockets, on the simulator's first node. Topics get two partitions. */
+final class SimFetching {
+    private SimFetching() {}
+
+    static Fetcher.Context on(SimCluster cluster) {
+        SimHost host = Objects.requireNonNull(cluster.machine(1).host());
+        Loop loop = host.newLoop("kafka");
+        String address = cluster.machine(1).address();
+        Weft weft = Weft.on(List.of(loop), List.of(address));
+        long none = Long.MAX_VALUE;
+        SharedSettings settings = new SharedSettings(1, 2, none, none, none, none, 1 << 20);
+        TopicTable topics = new TopicTable(loop, weft, 1, () -> settings);
+        MemoryShare share = host.memory().share(MemoryUse.KAFKA_NOTES);
+        return new Fetcher.Context(
+                loop,
+                weft.log(),
+                weft.log()::boundsAsync,
+                new PartitionSummaries(loop, weft.log(), topics, share, 2),
+                topics,
+                new BlockCache(List.of(loop), address, host.memory(), 1 << 20),
+                new Budget(loop, share, 8),
+                new Budget(loop, share, 8),
+                new Budget(loop, share, 8),
+                () -> settings,
+                () -> LeaderEpochs.NONE);
+    }
+}
