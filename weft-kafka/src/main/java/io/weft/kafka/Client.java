@@ -67,6 +67,7 @@ final class Client extends ChannelInboundHandlerAdapter {
     private static final long LOGIN_NS = 30_000_000_000L;
     private static final long DRAIN_NS = 30_000_000_000L;
     private static final long IDLE_NS = 600_000_000_000L;
+    private static final RequestHeader BARE_TOKEN = new RequestHeader(ApiKeys.SASL_AUTHENTICATE, (short) 0, "", 0);
 
     private final Channel channel;
     private final Lane lane;
@@ -259,9 +260,10 @@ final class Client extends ChannelInboundHandlerAdapter {
     /** Takes over a whole request. */
     void onRequest(ByteBuf frame) {
         ByteBuffer bytes = frame.nioBuffer().slice();
+        boolean isToken = login.awaitsBareToken();
         RequestHeader header;
         try {
-            header = RequestHeader.parse(bytes);
+            header = isToken ? BARE_TOKEN : RequestHeader.parse(bytes);
         } catch (RuntimeException e) {
             framer.release(frame);
             throw e;
@@ -269,12 +271,14 @@ final class Client extends ChannelInboundHandlerAdapter {
         Exchange exchange = new Exchange(header, frame);
         exchanges.add(exchange);
         holding = exchange;
-        completedFuture(bytes).thenCompose(body -> parse(exchange, body)).whenComplete((response, thrown) -> {
-            if (thrown != null) {
-                abort(Futures.cause(thrown));
-            }
-            finish(exchange, thrown == null ? response : Unpooled.EMPTY_BUFFER);
-        });
+        completedFuture(bytes)
+                .thenCompose(body -> isToken ? login.authenticateBare(body) : parse(exchange, body))
+                .whenComplete((response, thrown) -> {
+                    if (thrown != null) {
+                        abort(Futures.cause(thrown));
+                    }
+                    finish(exchange, thrown == null ? response : Unpooled.EMPTY_BUFFER);
+                });
     }
 
     /** The result completes on the lane, and fails if the connection must close. */

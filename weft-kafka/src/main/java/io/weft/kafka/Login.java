@@ -2,6 +2,8 @@ package io.weft.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.weft.protocol.net.Loop;
@@ -10,6 +12,7 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.Hello;
 import io.weft.protocol.wire.Failure;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -19,6 +22,7 @@ import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.SaslHandshakeRequest;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +41,7 @@ final class Login {
     private @Nullable Principal principal;
     private @Nullable CompletableFuture<Principal> byCertificate;
     private boolean offered;
+    private boolean bare;
 
     /** {@code takeSeat} counts the connection as a client's, or returns false if there is no room for it. */
     Login(Channel channel, Loop loop, Gate gate, @Nullable SslHandler tls, BooleanSupplier takeSeat) {
@@ -67,20 +72,30 @@ final class Login {
         return byCertificate;
     }
 
-    /** A token is never invited without TLS. Version 0 would send it outside any request, and is not taken. */
+    /** A token is never invited without TLS. */
     SaslHandshakeResponseData handshake(SaslHandshakeRequest request) {
         Errors error = Errors.NONE;
         if (tls == null || !request.data().mechanism().equals(PLAIN)) {
             error = Errors.UNSUPPORTED_SASL_MECHANISM;
         } else if (principal != null) {
             error = Errors.ILLEGAL_SASL_STATE;
-        } else if (request.version() == 0) {
-            error = Errors.UNSUPPORTED_VERSION;
         }
         offered = error == Errors.NONE;
+        bare = request.version() == 0;
         return new SaslHandshakeResponseData()
                 .setErrorCode(error.code())
                 .setMechanisms(tls == null ? List.of() : List.of(PLAIN));
+    }
+
+    /** After version 0 of the handshake, the next frame is the credentials and no request. */
+    boolean awaitsBareToken() {
+        return offered && bare;
+    }
+
+    /** The answer is an empty frame. There is none for a failure, which closes the connection. */
+    CompletableFuture<ByteBuf> authenticateBare(ByteBuffer frame) {
+        return authenticate(new SaslAuthenticateRequestData().setAuthBytes(Utils.toArray(frame)))
+                .thenApply(admitted -> Unpooled.copyInt(0));
     }
 
     /** The user's name is ignored, since the token says who it is. */

@@ -72,7 +72,8 @@ final class LatestOffsets {
         if (topics.isEmpty() || context.loop().nowNs() >= deadlineNs) {
             return completedFuture(null);
         }
-        return Futures.after(context.loop(), PAUSE_NS).thenCompose(now -> context.summaries().refresh(principal, topics))
+        return Futures.after(context.loop(), PAUSE_NS)
+                .thenCompose(now -> context.summaries().refresh(principal, topics))
                 .thenCompose(done -> {
                     inexact.entrySet()
                             .removeIf(entry ->

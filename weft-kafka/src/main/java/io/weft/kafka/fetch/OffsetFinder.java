@@ -1,6 +1,5 @@
 package io.weft.kafka.fetch;
 
-
 import io.weft.client.Bounds;
 import io.weft.kafka.common.Caller;
 import io.weft.protocol.net.Principal;

@@ -85,7 +85,8 @@ final class TimeSearches {
 
     private CompletableFuture<Void> goOn(long end) {
         List<Search> open = unfinished(end);
-        if (searches.stream().anyMatch(search -> search.partitions != context.topics().partitions(search.topic))) {
+        if (searches.stream()
+                .anyMatch(search -> search.partitions != context.topics().partitions(search.topic))) {
             return failedFuture(new IllegalStateException("a topic was deleted during a search by time"));
         } else if (open.isEmpty()) {
             return completedFuture(null);

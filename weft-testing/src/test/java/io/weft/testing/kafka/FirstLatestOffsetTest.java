@@ -4,26 +4,14 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
-import io.weft.client.Weft;
-import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
-import io.weft.kafka.common.LeaderEpochs;
-import io.weft.kafka.common.SharedSettings;
-import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.fetch.Fetcher;
 import io.weft.kafka.fetch.OffsetFinder;
-import io.weft.kafka.fetch.PartitionSummaries;
-import io.weft.kafka.topic.TopicTable;
-import io.weft.protocol.memory.MemoryShare;
-import io.weft.protocol.memory.MemoryUse;
-import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
-import io.weft.testing.sim.SimHost;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -99,8 +87,7 @@ class FirstLatestOffsetTest {
                         .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP))
                 .forEach(topic.partitions()::add);
         ListOffsetsRequestData request = new ListOffsetsRequestData().setTopics(List.of(topic));
-        return cluster
-                .await(Futures.on(listener.loop(), () -> new OffsetFinder(listener, Caller.SELF).find(request)))
+        return cluster.await(Futures.on(listener.loop(), () -> new OffsetFinder(listener, Caller.SELF).find(request)))
                 .topics()
                 .get(0)
                 .partitions();

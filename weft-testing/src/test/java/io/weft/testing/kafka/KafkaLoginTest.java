@@ -1,5 +1,6 @@
 package io.weft.testing.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
@@ -14,12 +15,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.SslConfigs;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,6 +34,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a socket on the Kafka port may cost a node before it has logged in. */
 @Timeout(180)
@@ -61,17 +68,53 @@ class KafkaLoginTest {
             admin.run("admin revoke " + file(name + ".pem")).expect(0);
             admin.run("tokens revoke " + name).expect(0);
         }
-        Map<String, Object> settings = new ConfigDef()
-                .withClientSslSupport()
-                .parse(Map.of(
-                        SslConfigs.SSL_TRUSTSTORE_TYPE_CONFIG, "PEM",
-                        SslConfigs.SSL_TRUSTSTORE_CERTIFICATES_CONFIG, Files.readString(file("ca.pem")),
-                        SslConfigs.SSL_KEYSTORE_TYPE_CONFIG, "PEM",
-                        SslConfigs.SSL_KEYSTORE_CERTIFICATE_CHAIN_CONFIG, Files.readString(file(name + ".pem")),
-                        SslConfigs.SSL_KEYSTORE_KEY_CONFIG, Files.readString(file(name + ".key"))));
+        return secureLine(Map.of(
+                SslConfigs.SSL_KEYSTORE_TYPE_CONFIG, "PEM",
+                SslConfigs.SSL_KEYSTORE_CERTIFICATE_CHAIN_CONFIG, Files.readString(file(name + ".pem")),
+                SslConfigs.SSL_KEYSTORE_KEY_CONFIG, Files.readString(file(name + ".key"))));
+    }
+
+    private static Line secureLine(Map<String, String> key) throws Exception {
+        Map<String, String> given = new HashMap<>(key);
+        given.put(SslConfigs.SSL_TRUSTSTORE_TYPE_CONFIG, "PEM");
+        given.put(SslConfigs.SSL_TRUSTSTORE_CERTIFICATES_CONFIG, Files.readString(file("ca.pem")));
+        Map<String, Object> settings = new ConfigDef().withClientSslSupport().parse(given);
         try (DefaultSslEngineFactory tls = new DefaultSslEngineFactory()) {
             tls.configure(settings);
             return new Line(tls.sslContext().getSocketFactory().createSocket("127.0.0.1", cluster.port(1)));
+        }
+    }
+
+    /** As aiokafka and kafka-python 2.0 do. */
+    private static Line sendBareToken(String token) throws Exception {
+        Line line = secureLine(Map.of());
+        SaslHandshakeRequestData handshake = new SaslHandshakeRequestData().setMechanism("PLAIN");
+        assertThat(line.call(handshake, 0, SaslHandshakeResponseData.class).errorCode())
+                .isZero();
+        line.sendFrame(("any\0any\0" + token).getBytes(UTF_8));
+        return line;
+    }
+
+    @Test
+    void aTokenAfterTheFirstVersionOfTheHandshakeGivesItsRights() throws Exception {
+        MetadataRequestData request = new MetadataRequestData().setAllowAutoTopicCreation(false);
+        request.topics().add(new MetadataRequestData.MetadataRequestTopic().setName("open"));
+        request.topics().add(new MetadataRequestData.MetadataRequestTopic().setName("hidden"));
+        try (Line line = sendBareToken(
+                admin.run("tokens create bare --read open").expect(0).out().strip())) {
+            assertThat(line.receiveFrame()).isEmpty();
+
+            assertThat(line.call(request, 9, MetadataResponseData.class).topics())
+                    .extracting(topic -> topic.name() + " " + Errors.forCode(topic.errorCode()))
+                    .containsExactlyInAnyOrder("open UNKNOWN_TOPIC_OR_PARTITION", "hidden TOPIC_AUTHORIZATION_FAILED");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"wrong", "", "one\0more"})
+    void aWrongOneClosesTheConnection(String token) throws Exception {
+        try (Line line = sendBareToken(token)) {
+            assertThat(line.isClosedByListener()).isTrue();
         }
     }
 

@@ -64,9 +64,13 @@ final class Line implements AutoCloseable {
         socket.getOutputStream().write(bytes);
     }
 
-    <T> T receive(Class<T> type) throws IOException {
+    byte[] receiveFrame() throws IOException {
         DataInputStream in = new DataInputStream(socket.getInputStream());
-        return type.cast(AbstractResponse.parseResponse(ByteBuffer.wrap(in.readNBytes(in.readInt())), sent.remove())
+        return in.readNBytes(in.readInt());
+    }
+
+    <T> T receive(Class<T> type) throws IOException {
+        return type.cast(AbstractResponse.parseResponse(ByteBuffer.wrap(receiveFrame()), sent.remove())
                 .data());
     }
 

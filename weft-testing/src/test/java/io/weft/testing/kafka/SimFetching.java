@@ -1,36 +1,20 @@
 package io.weft.testing.kafka;
 
-import static java.time.Duration.ofSeconds;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
-import io.weft.kafka.common.Caller;
-import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.fetch.Fetcher;
-import io.weft.kafka.fetch.OffsetFinder;
 import io.weft.kafka.fetch.PartitionSummaries;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimHost;
-import io.weft.testing.sim.SimNetwork.Verdict;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.junit.jupiter.api.Test;
 
 /** A listener's side for consumers, without sockets, on the simulator's first node. Topics get two partitions. */
 final class SimFetching {

@@ -4,36 +4,21 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
-import io.weft.client.Weft;
-import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
-import io.weft.kafka.common.LeaderEpochs;
-import io.weft.kafka.common.SharedSettings;
-import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.fetch.Fetcher;
 import io.weft.kafka.fetch.OffsetFinder;
-import io.weft.kafka.fetch.PartitionSummaries;
-import io.weft.kafka.topic.TopicTable;
-import io.weft.protocol.memory.MemoryShare;
-import io.weft.protocol.memory.MemoryUse;
-import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
-import io.weft.testing.sim.SimHost;
 import io.weft.testing.sim.SimNetwork.Verdict;
+import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 /** A search by time while the log cannot be read. Only the right answer may come, since librdkafka takes a refusal for the end. */
@@ -66,7 +51,8 @@ class SlowSearchTest {
         long sought = publish(300);
         delayReads(40);
 
-        Object outcome = cluster.await(search(200).handle((answer, thrown) -> thrown == null ? answer : Futures.cause(thrown)));
+        Object outcome =
+                cluster.await(search(200).handle((answer, thrown) -> thrown == null ? answer : Futures.cause(thrown)));
         assertThat(outcome).isInstanceOf(TimeoutException.class);
 
         cluster.world().network().intercept(frame -> Verdict.DELIVER);
