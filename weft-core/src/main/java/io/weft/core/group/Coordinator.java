@@ -73,6 +73,29 @@ public final class Coordinator implements Tenant<GroupTable> {
     @Tag(0x8372352B)
     record ListBuckets(int firstBucket, int endBucket) implements Request<GroupNames> {}
 
+    /** The heartbeat of a member that may read only some topics now. Nodes send it from format 3 on. */
+    @Tag(0x3B9E51D7)
+    record KeepLimited(KeepMember keep, long readScope) implements GroupRequest<News> {
+        @Override
+        public String group() {
+            return keep.group();
+        }
+    }
+
+    /** The same for its commit. */
+    @Tag(0x58C40A6F)
+    record CommitLimited(CommitSlots commit, long readScope) implements GroupRequest<Done> {
+        @Override
+        public String group() {
+            return commit.group();
+        }
+
+        @Override
+        public boolean leavesDoubt() {
+            return true;
+        }
+    }
+
     /** Describes a group for the counting of its lag. */
     @Tag(0x6E2D41A9)
     public record DescribeReading(String group) implements GroupRequest<Reading> {}
@@ -107,6 +130,14 @@ public final class Coordinator implements Tenant<GroupTable> {
                         join(bucket, at.join(), at.revision()), bucket.state().revision()));
         route(routes, lane, KeepMember.class, Coordinator::keep);
         route(routes, lane, CommitSlots.class, Coordinator::commit);
+        route(routes, lane, KeepLimited.class, (bucket, limited) -> {
+            checkRights(bucket, limited.group(), limited.keep().member(), limited.readScope());
+            return keep(bucket, limited.keep());
+        });
+        route(routes, lane, CommitLimited.class, (bucket, limited) -> {
+            checkRights(bucket, limited.group(), limited.commit().member(), limited.readScope());
+            return commit(bucket, limited.commit());
+        });
         route(routes, lane, ReleaseSlots.class, Coordinator::release);
         route(routes, lane, LeaveGroup.class, Coordinator::leave);
         route(routes, lane, ResetGroup.class, Coordinator::reset);
@@ -130,7 +161,9 @@ public final class Coordinator implements Tenant<GroupTable> {
             Routes routes, Lane<GroupTable> lane, Class<Q> type, BiFunction<Owned<GroupTable>, Q, R> handler) {
         routes.onRequest(type, (Q request, Reply<R> reply) -> {
             Owned<GroupTable> bucket = lane.bucket(Buckets.ofName(request.group()));
-            boolean commits = request instanceof CommitSlots || request instanceof CommitOffsets;
+            boolean commits = request instanceof CommitSlots
+                    || request instanceof CommitLimited
+                    || request instanceof CommitOffsets;
             if (bucket == null || (commits && lane.isShortOfSpace())) {
                 refuseForNow(lane, reply);
                 return;
@@ -186,6 +219,17 @@ public final class Coordinator implements Tenant<GroupTable> {
         }
         heardFrom(bucket, join.group(), join.member());
         return existing(bucket, join.group()).assignment(join.member());
+    }
+
+    /** Only a join notes the topics that a group drops, so a member cannot go on under other rights than it joined with. */
+    private static void checkRights(Owned<GroupTable> bucket, String name, long member, long readScope) {
+        Group group = bucket.state().get(name);
+        if (group != null && group.member(member) != null && !group.readsAs(readScope)) {
+            throw new Refusal(
+                    Failure.Code.DENIED,
+                    "this reader's rights have changed since it joined group " + name
+                            + ", so some messages would be skipped: open it again");
+        }
     }
 
     private static News keep(Owned<GroupTable> bucket, KeepMember keep) {

@@ -243,6 +243,11 @@ final class Group {
         return members.isEmpty() || readScope == join.readScope();
     }
 
+    /** Whether a member with these rights reads what the group reads. */
+    boolean readsAs(long scope) {
+        return !topics.isEmpty() || readScope == scope;
+    }
+
     /** The earliest mark of a dropped topic that this join would take back, if the group has gone on since. */
     Optional<Offset> gap(JoinGroup join) {
         long highest = Arrays.stream(positions).max().orElseThrow();

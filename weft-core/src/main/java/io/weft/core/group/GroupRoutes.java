@@ -134,10 +134,11 @@ public final class GroupRoutes {
         HistoryMark mark = HistoryMark.of(cluster, reply);
         if (mark.admits(keep.generation(), reply)) {
             KeepMember plain = new KeepMember(keep.group(), keep.member(), mark.unmarked(keep.generation()));
+            long scope = limitedScope(cluster, reply);
             ask(
                     cluster,
                     Right.GROUP,
-                    plain,
+                    scope == 0 ? plain : new Coordinator.KeepLimited(plain, scope),
                     reply,
                     news -> reply.send(news.assignment() == null ? news : new News(mark.marked(news.assignment()))));
         }
@@ -152,8 +153,21 @@ public final class GroupRoutes {
                     commit.sequence(),
                     mark.unmarked(commit.generation()),
                     commit.progress());
-            ask(cluster, Right.GROUP, plain, reply, reply::send);
+            long scope = limitedScope(cluster, reply);
+            ask(
+                    cluster,
+                    Right.GROUP,
+                    scope == 0 ? plain : new Coordinator.CommitLimited(plain, scope),
+                    reply,
+                    reply::send);
         }
+    }
+
+    /** 0 if the sender may read all topics, or if a shard may not know of such limits yet. */
+    private static long limitedScope(Cluster cluster, Reply<?> reply) {
+        return cluster.view().hasFormat(3)
+                ? reply.session().connection().principal().readScope()
+                : 0;
     }
 
     private void readScope(Cluster cluster, AskReadScope request, Reply<ReadScope> reply) {
