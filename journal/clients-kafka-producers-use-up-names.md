@@ -14,7 +14,8 @@ or of an unknown producer id, and starts a new epoch.
 
 **Open.** Producers that fill the room within those hours still have new ones refused, with `KAFKA_STORAGE_ERROR` and a line in the node's log that names the remedy. Stamps are whole hours,
 so forgetting a name of this hour would end healthy producers. Forgetting without the stamp is what Kafka does after a day, but `UNKNOWN_PRODUCER_ID` makes clients renumber and resend, so a retry would be stored twice in silence.
-Finer stamps need the time of issue in the producer id, which has no bits left, and an open for each step. That was not built.
+Finer stamps need the time of issue in the producer id, which has no bits left, and an open for each step. That was not built. It would shorten the hours, but not end the refusals: a producer that wrote seconds ago may still retry,
+so forgetting it means ending it or storing its retry twice, and a burst faster than that must be refused.
 
 **Test.** `IdentityTest.kafkasIdleProducersMakeRoomOnlyWhenNewOnesWouldBeRefused`, and `KafkaNamesRoomTest`, in which `producersThatHaveGoneLeaveRoomForNewOnes` is expected to fail.
 

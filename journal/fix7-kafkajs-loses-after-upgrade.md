@@ -14,21 +14,26 @@ the home refuses it, and another listener stores it first (`StaleLeaders`). Time
 
 With 54 busy or idle producers through the last restart, six runs lost nothing after the upgrade's end. In two of them a listener hung and died at the idle producers' first send.
 
+An error does not stop the client's other sends from using the old leaders while it fetches. With 20 producers that sent every 400 ms while a listener hung, 88 of 180 sends lost a part.
+So the home also closes the connection once, without storing or answering: any that was made before the upgrade's end, and the first of an idempotent producer whose id may be that old. No time limits this.
+After a close kafkajs drops that broker with whatever it has acknowledged, and begins no send until it has new metadata. The same run now loses none, twice. A close is a refusal by the home, so it is as safe as one.
+
 **Tried and failed**, on real nodes unless it says otherwise:
 
 | Try | Result |
 | --- | --- |
-| Closing the home's connection for its age, as usual | That failed the fetch of metadata, and once made kafkajs mix up its brokers. For 15 s the connection's age is renewed instead |
+| Closing the home's connection for its age, as usual | That failed the fetch of metadata, and once made kafkajs mix up its brokers. For 15 s the connection's age is renewed instead. The one close now comes before any error has set off a fetch |
 | The home's error after 500 ms for a busy client | Its retry fenced a part that was still queued elsewhere, of a send that the home had acknowledged before the end. It now waits 4 s |
 | One error for each connection | 5 to 7 of 18 idle producers asked the hung listener for metadata, and retried with the old leaders. A retry that takes over 2 s gets the error again, three times at most |
 | Other listeners refuse without storing (on paper) | Loses the send that straddles the upgrade's end |
 | A new id or rack for the home (on paper) | kafkajs then forgets who has answered, except for its seed |
 
-**Open.** While a node of 0.2 runs, every listener has that release's bug, since all must name the same leaders. Afterwards a send can still lose a part if a listener fails before the client has new metadata,
-and the home acknowledges the rest: a second `send()` that is made while the fetch hangs looks just like the retry. A request does not show which metadata it was made under.
+**Open.** While a node of 0.2 runs, every listener has that release's bug, since all must name the same leaders. New ones cannot end it: the first node stops while all are old.
+Afterwards a send can still lose a part if a listener fails before the client has new metadata, in two cases. One is a producer without idempotence that connects to the home only after the end, with leaders from before it.
+It looks like one that has just been disconnected, and a second `send()` that is made while the fetch hangs looks just like the retry. The other is a seed that has acknowledged a part, and stands in because the home fails during that send.
 
 **Test.** `KafkaJsUpgradeTest`, in which `theHomeDoesNotAcknowledgeAPartOfASendThatIsMadeWhileTheFetchOfMetadataHangs` is expected to fail, `StaleLeadersTest`, and
 `KafkaJsTest.aSendThatGoesToEarlierLeadersIsStoredWhole`. That one used to write a single partition at three listeners within milliseconds, which the fence against late requests must refuse. It now gives each its own partitions.
 
-**Cost.** In those 30 minutes each kafkajs connection's first send takes one retry and about a second, or 4.5 s if it was busy at the end. With `retries: 0` it fails. Parts of that send can be stored twice,
+**Cost.** In those 30 minutes each kafkajs connection's first send takes one or two retries and up to two seconds, or 4.5 s if it was busy at the end. With `retries: 0` it fails. Parts of that send can be stored twice,
 with idempotence only if the client was busy or has several under way. Otherwise an idempotent one [fails, though it is stored](clients3-kafkajs-equal-sends-lost-at-restart.md). For 15 s, a request that the network holds up is not known as late.

@@ -17,6 +17,7 @@ At first it kept only 16. It now keeps all from the last 11 minutes, after which
 | Two producers with one host and client id | A sends 0 | B sends 2 | A sends 1, which must be stored |
 
 Refusing both [reordered and repeated innocent producers' records](fix7-neighbour-reorders-producer.md). The close that follows a held request may be held too, and waiting for it would hold up every partition.
+An error is no way out, as it was for [kafkajs's overtaken retry](kafkajs-overtaken-retry-stored-twice.md): there it needs a lost answer first, and here it would meet healthy producers with no fault at all.
 Kafka 4.4.0, given these three requests, stored 0, 2, 1.
 
 **Test.** In `KafkaRefusalsTest`: `aRequestThatTheNetworkHeldDoesNotLandAfterALaterRecord`, `aRequestThatIsHeldWhileManyProducersComeDoesNotLand` and

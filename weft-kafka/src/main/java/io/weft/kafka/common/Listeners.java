@@ -32,7 +32,7 @@ public final class Listeners {
     private final int selfId;
     private final BooleanSupplier upgraded;
     private final IntSupplier format;
-    private final StandIn standIn = new StandIn();
+    private final FirstVisits firstVisits = new FirstVisits();
     private volatile List<Node> nodes = List.of();
     private volatile boolean onRing;
     private volatile boolean sparesLeaderId;
@@ -89,8 +89,8 @@ public final class Listeners {
         return !now.isEmpty() && now.get(0).id() == selfId;
     }
 
-    public StandIn standIn() {
-        return standIn;
+    public FirstVisits firstVisits() {
+        return firstVisits;
     }
 
     /** Not node 1 if there is another, since kafkajs may still know a stand-in by that id, and would look for no other. */
@@ -143,7 +143,9 @@ public final class Listeners {
                 boolean wasOnRing = onRing;
                 onRing = upgraded.getAsBoolean();
                 nodes = !changed && onRing == wasOnRing ? nodes : now;
-                standIn.set(isHome() && selfId != KafkaJs.LEADER_ID);
+                if (!isHome()) {
+                    firstVisits.clear();
+                }
             }
         });
     }

@@ -49,6 +49,7 @@ public final class Producer {
     private final Context context;
     private final PartitionWriters writers;
     private final Origin origin;
+    private final boolean beganInUpgrade;
     private final Map<Key, Sequence> sequences = new HashMap<>();
     private final StaleLeaders staleLeaders = new StaleLeaders();
     /** Hashes of the partitions whose last batch was sent back for a retry before it reached its sequence. */
@@ -82,6 +83,7 @@ public final class Producer {
         this.context = context;
         this.writers = writers;
         this.origin = origin;
+        this.beganInUpgrade = !context.listeners().knowKafkaJs();
     }
 
     /** Opens a publisher for its identity, and closes it at once. */
@@ -104,19 +106,16 @@ public final class Producer {
     public CompletableFuture<ProduceResponseData> produce(Caller caller, ProduceRequestData request) {
         long nowNs = context.loop().nowNs();
         Optional<DefaultRecordBatch> ofKafkaJs = firstBatchOfKafkaJs(caller, request);
-        if (ofKafkaJs
-                .filter(batch ->
-                        batch.hasProducerId() && context.listeners().standIn().turnsAway(batch.producerId()))
-                .isPresent()) {
-            caller.hangUp().run();
-            return CompletableFuture.failedFuture(Errors.NOT_LEADER_OR_FOLLOWER.exception());
-        }
         StaleLeaders.Step step = ofKafkaJs.isPresent()
                 ? staleLeaders.next(
                         context.listeners().isHome(),
                         context.loop().wallMs() - context.upgradeEndedMs().getAsLong(),
                         nowNs)
                 : StaleLeaders.Step.ANSWER;
+        if (ofKafkaJs.filter(this::mustStartAfresh).isPresent()) {
+            caller.hangUp().run();
+            return CompletableFuture.failedFuture(Errors.REQUEST_TIMED_OUT.exception());
+        }
         Ending ending = new Ending(nowNs);
         if (step == StaleLeaders.Step.ANSWER) {
             boolean waited = mayBeHeldUp();
@@ -133,6 +132,30 @@ public final class Producer {
                 .thenApply(waited -> {
                     throw Errors.REQUEST_TIMED_OUT.exception("the cluster has been upgraded: fetch metadata");
                 });
+    }
+
+    /**
+     * Whether the home closes the connection in place of an answer. kafkajs then drops that broker with all that it has acknowledged,
+     * picks another seed if it was that, and begins no send until it has new metadata. That is needed in two cases:
+     *
+     * <ul>
+     *   <li>It may know leaders from before an upgrade, so this request may be a part of a send.
+     *   <li>This listener stands in for node 1, and its seed may be this broker, known by the leader's id alone. When node 1 returns,
+     *       it could give the seed this listener's own id during a request, and so never release an idempotent producer's lock.
+     * </ul>
+     */
+    private boolean mustStartAfresh(DefaultRecordBatch batch) {
+        Listeners listeners = context.listeners();
+        if (!listeners.isHome()) {
+            return false;
+        } else if (!batch.hasProducerId()) {
+            return beganInUpgrade;
+        }
+        boolean standsIn = listeners.selfId() != KafkaJs.LEADER_ID;
+        return (standsIn
+                        || ProducerIds.mayPredate(
+                                batch.producerId(), context.upgradeEndedMs().getAsLong()))
+                && listeners.firstVisits().add(batch.producerId());
     }
 
     /** An idempotent kafkajs has two requests under way on a connection only after a timeout. */

@@ -38,9 +38,9 @@ final class ProducerIds {
         return (int) Math.max(Math.max(1, hourOfIssue(id)), made > Stamps.MAX ? 0 : made);
     }
 
-    /** Whether its whole hour is later than a time of day, by more than nodes' clocks should differ. */
-    static boolean wasIssuedAfter(long id, long wallMs) {
-        return hourOfIssue(id) * HOUR_MS > wallMs + SKEW_MS;
+    /** Whether it may have been issued before an upgrade ended, by its hour and with clocks that differ. 0 stands for no upgrade. */
+    static boolean mayPredate(long id, long upgradeEndedMs) {
+        return upgradeEndedMs != 0 && hourOfIssue(id) * HOUR_MS <= upgradeEndedMs + SKEW_MS;
     }
 
     private static int hourOfIssue(long id) {

@@ -110,9 +110,9 @@ final class RenumberedSequence extends Sequence {
      * holds unless it knew other leaders before an upgrade. Its number then never runs ahead of what is stored, either.
      */
     private boolean sendsInTurn(Append append) {
-        long upgradeEndedMs = context.upgradeEndedMs().getAsLong();
         return append.batch.baseSequence() + (long) append.count() <= next
-                && (upgradeEndedMs == 0 || ProducerIds.wasIssuedAfter(append.batch.producerId(), upgradeEndedMs));
+                && !ProducerIds.mayPredate(
+                        append.batch.producerId(), context.upgradeEndedMs().getAsLong());
     }
 
     private void refuseAsRepeat() {

@@ -167,6 +167,10 @@ public final class Discovery {
                 response.setControllerId(node.id());
             }
         }
+        if (home != null && response.controllerId() == nodes.get(0).id()) {
+            // An idempotent producer connects to it, and so has a listener to ask if its home hangs.
+            response.setControllerId(nodes.get(nodes.size() - 1).id());
+        }
         if (home != null && home.id() != nodes.get(0).id()) {
             // Last, since kafkajs's seed broker keeps the last id that its address is listed under.
             response.brokers().add(broker(home));

@@ -37,7 +37,7 @@ class KafkaJsPauseTest {
                 .groups()
                 .commitOffsetsAsync(TopicTable.GROUP, 1, Map.of("t", new Offset(2, ""))));
         listener = new SimListener(cluster, 3);
-        listener.listeners.standIn().turnsAway(7);
+        listener.listeners.firstVisits().add(7);
         listener.connect(Software.PERHAPS_KAFKAJS).append("t", 0, KafkaJsTest.batchOf(7, 0, "a"));
         moved = listener.connect(Software.PERHAPS_KAFKAJS);
         neighbour = listener.connect(Software.JAVA);

@@ -69,6 +69,7 @@ class KafkaJsRetryTest {
     @Test
     void norIsOneOfAProducerFromBeforeAnUpgrade() {
         listener.upgradeEndedMs = listener.wallMs() - Duration.ofHours(1).toMillis();
+        listener.listeners.firstVisits().add(ID);
 
         assertThat(send(0, "a")).isEqualTo(DUPLICATE_SEQUENCE_NUMBER);
     }

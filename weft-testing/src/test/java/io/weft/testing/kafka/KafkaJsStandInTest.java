@@ -12,6 +12,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrok
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What kafkajs is told before and after its home has died. */
 class KafkaJsStandInTest extends OnThreeListeners {
@@ -63,6 +64,18 @@ class KafkaJsStandInTest extends OnThreeListeners {
     @Test
     void noGroupIsFoundUnderTheLeadersId() {
         assertThat(COORDINATORS).containsOnly(2, 3);
+    }
+
+    /** kafkajs asks for metadata only where it is connected: at its seed, its leaders and, with idempotence, the controller. */
+    @Test
+    void anIdempotentProducerWhoseSeedIsTheHomeConnectsToAnotherListenerToo() {
+        assertThat(before.controllerId()).isIn(2, 3);
+    }
+
+    @Test
+    @ExpectedToFail("kafkajs-stays-at-hung-home")
+    void andSoDoesOneWithoutIdempotence() {
+        assertThat(leaders(before, "orders")).containsAnyOf(2, 3);
     }
 
     @Test

@@ -98,9 +98,7 @@ class KafkaJsTest extends OnThreeListeners {
             send(line, "valve", 0, id, 0, "open");
             send(line, "valve", 0, id, 0, "shut");
 
-            for (int i = 0; i < 100 && !(send(line, "valve", 0, id, 1, "open") instanceof Long); i++) {
-                Thread.sleep(200);
-            }
+            sendUntilStored(line, "valve", id, 1, "open");
         }
         assertThat(cluster.values("valve")).containsExactly("open", "shut", "open");
     }
@@ -216,9 +214,7 @@ class KafkaJsTest extends OnThreeListeners {
             sendSurely(1, "again", newProducer(), 0, "neighbour");
 
             assertThat(send(line, "again", 0, id, 0, "a")).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
-            for (int i = 0; i < 100 && send(line, "again", 0, id, 0, "a") == Errors.DUPLICATE_SEQUENCE_NUMBER; i++) {
-                Thread.sleep(200);
-            }
+            sendUntilStored(line, "again", id, 0, "a");
         }
         assertThat(cluster.values("again")).containsExactly("a", "neighbour", "a");
     }
@@ -337,6 +333,16 @@ class KafkaJsTest extends OnThreeListeners {
                     .distinct()
                     .toList();
         }
+    }
+
+    /** Two refusals a second apart are enough, as the simulator shows. Real processes may answer some too slowly to count. */
+    private static void sendUntilStored(Line line, String topic, long id, int sequence, String value) throws Exception {
+        Object outcome = send(line, topic, 0, id, sequence, value);
+        for (int i = 0; i < 6 && outcome == Errors.DUPLICATE_SEQUENCE_NUMBER; i++) {
+            Thread.sleep(1_100);
+            outcome = send(line, topic, 0, id, sequence, value);
+        }
+        assertThat(outcome).isInstanceOf(Long.class);
     }
 
     /** Tries until the send would end, with an offset or an error. */

@@ -8,6 +8,7 @@ import io.weft.kafka.common.Software;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.kafka.SimListener.Connection;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
@@ -44,7 +45,7 @@ class KafkaJsUpgradeTest {
     @ValueSource(longs = {NO_ID, ID})
     void theHomeAcknowledgesNothingUntilTheClientHasHadToFetchMetadata(long id) {
         endUpgrade(15_000);
-        Connection toHome = home.connect(Software.PERHAPS_KAFKAJS);
+        Connection toHome = reconnectToHome();
 
         assertThat(send(toHome, 0, id, 0, "a")).isEqualTo(Errors.REQUEST_TIMED_OUT);
         assertThat(home.values("t")).isEmpty();
@@ -56,7 +57,7 @@ class KafkaJsUpgradeTest {
     @Test
     void anotherListenerStoresItsPartAndTheRetryAtHomeDoesNotRepeatIt() {
         endUpgrade(15_000);
-        Connection toHome = home.connect(Software.PERHAPS_KAFKAJS);
+        Connection toHome = reconnectToHome();
         send(toHome, 0, ID, 0, "a");
 
         assertThat(send(other.connect(Software.PERHAPS_KAFKAJS), 1, ID, 0, "b")).isEqualTo(Errors.REQUEST_TIMED_OUT);
@@ -89,7 +90,35 @@ class KafkaJsUpgradeTest {
         assertThat(send(home.connect(Software.JAVA), 0, ID, 0, "a")).isInstanceOf(Long.class);
     }
 
-    /** The client has asked a listener that hangs for metadata, and sends more meanwhile. That looks like the retry. */
+    /** After a close kafkajs begins no send until it has new metadata, however long that takes. An error does not stop it. */
+    @ParameterizedTest
+    @ValueSource(longs = {NO_ID, ID})
+    void theHomeClosesTheConnectionOfAClientFromBeforeTheEndOnceHoweverLateItSends(long id) {
+        home.format = 2;
+        Connection old = home.connect(Software.PERHAPS_KAFKAJS);
+        endUpgrade(Duration.ofHours(2).toMillis());
+
+        send(old, 0, id, 0, "a");
+
+        assertThat(old.closed).isTrue();
+        assertThat(home.values("t")).isEmpty();
+        assertThat(send(home.connect(Software.PERHAPS_KAFKAJS), 0, id, 0, "a")).isInstanceOf(Long.class);
+    }
+
+    @Test
+    void soItDoesWithAnIdempotentOneThatConnectsOnlyAfterwards() {
+        endUpgrade(15_000);
+        Connection toHome = home.connect(Software.PERHAPS_KAFKAJS);
+
+        send(toHome, 0, ID, 0, "a");
+
+        assertThat(toHome.closed).isTrue();
+    }
+
+    /**
+     * A client without idempotence connects only after the end, so nothing tells it from one with new metadata. It has asked a listener
+     * that hangs for metadata, and sends more meanwhile. That looks like the retry.
+     */
     @Test
     @ExpectedToFail("fix7-kafkajs-loses-after-upgrade")
     void theHomeDoesNotAcknowledgeAPartOfASendThatIsMadeWhileTheFetchOfMetadataHangs() {
@@ -99,6 +128,12 @@ class KafkaJsUpgradeTest {
         backOff();
 
         assertThat(send(toHome, 0, NO_ID, 0, "b")).isEqualTo(Errors.REQUEST_TIMED_OUT);
+    }
+
+    /** The home closes an idempotent producer's first connection. */
+    private Connection reconnectToHome() {
+        send(home.connect(Software.PERHAPS_KAFKAJS), 0, ID, 0, "a");
+        return home.connect(Software.PERHAPS_KAFKAJS);
     }
 
     private void endUpgrade(long agoMs) {

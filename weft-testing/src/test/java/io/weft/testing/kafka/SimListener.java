@@ -102,13 +102,14 @@ final class SimListener {
     /** One client's connection. */
     final class Connection {
         boolean retired;
+        boolean closed;
 
         private final Caller caller;
         private final Producer producer =
                 new Producer(context, writers, new Origin(() -> logEnd, () -> logEnd, () -> retired = true));
 
         private Connection(Software software) {
-            caller = new Caller(Principal.TRUSTED, software, (short) 7, "test", "", 0, () -> {});
+            caller = new Caller(Principal.TRUSTED, software, (short) 7, "test", "", 0, () -> closed = true);
         }
 
         /** The batch's offset, or its error. */
