@@ -73,6 +73,20 @@ class VoterChangesTest {
     }
 
     @Test
+    void aColdStartThatWaitsForAVoterWithoutItsRoleNamesTheRole() {
+        SimCluster cluster = new SimCluster(1, 1).start();
+        cluster.machines().forEach(SimMachine::kill);
+        cluster.set(3, "roles", "broker,sequencer");
+        cluster.ids().forEach(cluster::start);
+
+        cluster.awaitStatus(
+                "it gives advice", report -> report.waitingFor().contains("[3]. Start them with the role root"));
+        cluster.machine(3).kill();
+        cluster.set(3, "roles", ALL_ROLES).start(3);
+        cluster.awaitHealthy();
+    }
+
+    @Test
     void theOnlyVoterCanBeDrained() {
         SimCluster cluster = new SimCluster(1, 0);
         cluster.addNode(ALL_ROLES);
