@@ -21,7 +21,7 @@ For a node to show its view, it must meet the lower leader. So a leader names it
 
 A first design passed a term only if that leader's own node followed. It failed while that node was down.
 
-What remains costs only time. If most voters were replaced since the copies, and every node that ran through the rollback is killed between naming the forgotten leader and meeting the new one, the others look for the wrong leader until they are all restarted.
+[One case remains](forgotten-leader-of-replaced-voters.md) in which nodes wait for the wrong leader.
 
 **Test.** `RollbackWithClocksTest`, which has a case that fails without each part.
 

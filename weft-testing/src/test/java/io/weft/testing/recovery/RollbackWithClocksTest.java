@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The voters' clocks go back with their disks, so their next leader term is lower than one that a running node knows. */
 class RollbackWithClocksTest {
@@ -138,8 +139,7 @@ class RollbackWithClocksTest {
         awaitStopped();
     }
 
-    @Test
-    void andIfMostVotersWereReplacedSinceTheCopies() {
+    private void replaceMostVotersAndLoseThem() {
         List<Integer> later = List.of(cluster.addNode("root,sequencer"), cluster.addNode("root,sequencer"));
         later.forEach(cluster::start);
         cluster.awaitHealthy();
@@ -153,6 +153,11 @@ class RollbackWithClocksTest {
         publishAndElect(60);
         cluster.machines().forEach(SimMachine::expectHalt);
         later.forEach(node -> cluster.machine(node).kill());
+    }
+
+    @Test
+    void andIfMostVotersWereReplacedSinceTheCopies() {
+        replaceMostVotersAndLoseThem();
 
         startVotersOn(old, ofMinutes(-10));
 
@@ -238,6 +243,19 @@ class RollbackWithClocksTest {
     void theLeaderIsFoundThoughTheNodesThatNamedTheForgottenOneHaveRestarted(int formerLeader) {
         publishAndElect(60);
         elect(formerLeader);
+
+        assertFoundThoughTheWitnessesRestart();
+    }
+
+    @Test
+    @ExpectedToFail("forgotten-leader-of-replaced-voters")
+    void alsoIfMostVotersWereReplaced() {
+        replaceMostVotersAndLoseThem();
+
+        assertFoundThoughTheWitnessesRestart();
+    }
+
+    private void assertFoundThoughTheWitnessesRestart() {
         startVotersOn(old, ofMinutes(-10));
         cluster.machine(3).kill();
         cluster.world().run(ofSeconds(5));

@@ -1,0 +1,12 @@
+# After a rollback with clocks behind, nodes can look for a forgotten leader for good
+
+**Found by** a test of [the fix for rollbacks with wrong clocks](fix11-rollback-unseen-when-clocks-go-back.md).
+
+**How it showed.** In the simulator, two of three voters were replaced, and the first three then went back to old disks and clocks. Nodes that ran through it named the forgotten leader to the voters, and were killed before those had elected one. No node could join afterwards.
+
+**Cause.** Nodes keep the highest leader term that they have heard of. A leader passes that only if a node shows a view of it, or if most of its voters follow, and neither holds here.
+
+**Open.** To pass any higher term would let a root that a recovery has replaced draw the new one's nodes away. Not tried: to send each leader's history along with its term, which changes what all releases exchange.
+Stopping all nodes and starting them again ends it, since the term is only in memory.
+
+**Test.** `RollbackWithClocksTest.alsoIfMostVotersWereReplaced`, which is expected to fail.
