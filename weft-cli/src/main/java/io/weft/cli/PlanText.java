@@ -19,10 +19,18 @@ final class PlanText {
     static List<String> lines(String id, RootRemains best) {
         return List.of(
                 "Plan " + id + ": go on from the best log that the running voters have.",
-                "It ends at position " + best.end() + ", at " + Instant.ofEpochMilli(best.wallMs())
-                        + ", and all up to there is kept.",
+                "It ends at position " + best.end() + ", at " + Instant.ofEpochMilli(best.wallMs()) + ".",
                 "If the missing logs went further, it gives up every message from position " + best.end()
-                        + " on, and every later change to groups, names, users and settings. Those positions are given out again.");
+                        + " on, and every later change to groups, names, users and settings. Those positions are given out again.",
+                "If the cluster ran on after that time, it may have deleted files that this log needs. The log then stops until you"
+                        + " recover once more, which can cost what is older too:",
+                "  Messages that have been trimmed since are lost.",
+                "  Groups and names are taken from the brokers' later checkpoints, and go no further than position "
+                        + best.end() + ".",
+                "  If later messages are given up, a name may go back further and repeat messages, and a group with named offsets"
+                        + " of a program's own is lost.",
+                "  All groups and names can be lost if no running broker has those checkpoints, or if this log is from before"
+                        + " another recovery or the end of an upgrade.");
     }
 
     static List<String> lines(RecoveryPlan plan) {

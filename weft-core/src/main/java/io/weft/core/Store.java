@@ -12,6 +12,7 @@ import io.weft.core.repair.CopyChecker;
 import io.weft.core.repair.CopyManager;
 import io.weft.core.repair.CopyOfferer;
 import io.weft.core.repair.DiskWatch;
+import io.weft.core.repair.KeptCheckpoints;
 import io.weft.core.repair.PublishersRoom;
 import io.weft.core.repair.Repairer;
 import io.weft.core.repair.Scrubber;
@@ -26,6 +27,8 @@ import io.weft.core.segment.StoreMessages;
 import io.weft.core.segment.StoreMessages.AskIntact;
 import io.weft.core.segment.StoreMessages.AskReplayed;
 import io.weft.core.segment.StoreMessages.Intact;
+import io.weft.core.segment.StoreMessages.OldCheckpoints;
+import io.weft.core.segment.StoreMessages.ReadOldCheckpoints;
 import io.weft.core.segment.StoreSettings;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
@@ -141,7 +144,8 @@ public final class Store {
         long retentionBytes = host.settings().get(StoreSettings.RETENTION_BYTES);
         DiskWatch watch = new DiskWatch(cluster, localCopies.probe(), new DiskLoops(host, loop, "store-probe", 1));
         watch.start();
-        CopyManager manager = new CopyManager(cluster, localCopies, checker, managerDisk, watch, retentionBytes);
+        KeptCheckpoints kept = new KeptCheckpoints(cluster, localCopies);
+        CopyManager manager = new CopyManager(cluster, localCopies, checker, managerDisk, watch, kept, retentionBytes);
         new PublishersRoom(cluster, localCopies, manager, managerDisk).start(host.settings());
         new CopyOfferer(host, cluster, manager, checker, managerDisk, bulkDisk).start();
         Scrubber scrubber = new Scrubber(host, loop, localCopies, manager, checker, bulkDisk);
@@ -157,6 +161,10 @@ public final class Store {
                         reply.fail(unreplayed);
                     }
                 })
+                .onRequest(
+                        ReadOldCheckpoints.class,
+                        (ReadOldCheckpoints ask, Reply<OldCheckpoints> reply) -> bulkDisk.submit(
+                                kept.reading(ask), reply::send, failure -> reply.fail(AppendLane.failure(failure))))
                 .onRequest(AskIntact.class, (AskIntact ask, Reply<Intact> reply) -> {
                     if (unreplayed != null && localCopies.has(ask.segment())) {
                         // A recovery would cut the segment where the copy ends, and the journal may have the rest.

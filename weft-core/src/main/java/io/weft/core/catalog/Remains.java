@@ -1,6 +1,7 @@
 package io.weft.core.catalog;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.Member;
@@ -9,6 +10,7 @@ import io.weft.core.host.Steps;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.StoreMessages;
 import io.weft.core.segment.StoreMessages.AskIntact;
+import io.weft.core.segment.StoreMessages.ReadOldCheckpoints;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
@@ -18,6 +20,7 @@ import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.Locate;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -109,6 +112,20 @@ public final class Remains {
         return Steps.forEach(cluster.loop(), all, segment -> scan(segment, visitor));
     }
 
+    /** Goes through the checkpoints of earlier histories that brokers have from a segment on, whether the catalog lists them or not. */
+    public CompletableFuture<Void> scanOldCheckpoints(long fromSegment, Visitor visitor) {
+        return Steps.forEach(cluster.loop(), runningBrokers(), broker -> {
+            ReadOldCheckpoints[] next = {new ReadOldCheckpoints(fromSegment, 0)};
+            return Steps.repeat(
+                    cluster.loop(),
+                    () -> ask(broker, next[0]).thenApply(run -> {
+                        int end = visit(run.segment(), run.offset(), Unpooled.wrappedBuffer(run.records()), visitor);
+                        next[0] = new ReadOldCheckpoints(run.segment(), end);
+                        return run.records().length > 0;
+                    }));
+        });
+    }
+
     /** Fails whatever reads next. */
     public void close() {
         closed = true;
@@ -122,9 +139,7 @@ public final class Remains {
 
     /** Copies may be damaged in different places, so all are asked again from where the best one ended. */
     private CompletableFuture<Void> measure(Closed segment) {
-        List<Member> asked = cluster.view().members().values().stream()
-                .filter(member -> member.up() && member.has(Role.BROKER))
-                .toList();
+        List<Member> asked = runningBrokers();
         int[] fromStart = new int[asked.size()];
         Set<String> holders = new TreeSet<>();
         int[] kept = {0};
@@ -154,16 +169,22 @@ public final class Remains {
                 });
     }
 
+    private List<Member> runningBrokers() {
+        return cluster.view().members().values().stream()
+                .filter(member -> member.up() && member.has(Role.BROKER))
+                .toList();
+    }
+
     private CompletableFuture<Integer> askIntact(Member broker, Closed segment, int from) {
-        CompletableFuture<Integer> end = new CompletableFuture<>();
+        return ask(broker, new AskIntact(segment.id(), from, segment.length())).thenApply(StoreMessages.Intact::end);
+    }
+
+    private <R> CompletableFuture<R> ask(Member broker, Request<R> request) {
+        CompletableFuture<R> reply = new CompletableFuture<>();
         requireOpen();
         brokers.to(new Endpoint(broker.address(), Service.STORE, StoreMessages.SYSTEM_LANE))
-                .call(
-                        new AskIntact(segment.id(), from, segment.length()),
-                        TIMEOUT_NS,
-                        intact -> end.complete(intact.end()),
-                        Steps.failing(end));
-        return end;
+                .call(request, TIMEOUT_NS, reply::complete, Steps.failing(reply));
+        return reply;
     }
 
     private CompletableFuture<Void> scan(Closed segment, Visitor visitor) {
@@ -175,17 +196,21 @@ public final class Remains {
                 () -> offset[0] == length
                         ? CompletableFuture.completedFuture(false)
                         : fetch(segment.id(), offset[0], STEP_BYTES, length).thenApply(records -> {
-                            while (records.isReadable()) {
-                                ByteBuf record =
-                                        records.readSlice(Records.claimedLength(records, records.readerIndex()));
-                                RecordRef ref = new RecordRef(segment.id(), offset[0], record.readableBytes());
-                                offset[0] = ref.end();
-                                visitor.onRecord(
-                                        ref,
-                                        record.skipBytes(Records.HEADER_BYTES).slice());
-                            }
+                            offset[0] = visit(segment.id(), offset[0], records, visitor);
                             return true;
                         }));
+    }
+
+    /** Returns the offset after the records. */
+    private static int visit(long segment, int offset, ByteBuf records, Visitor visitor) {
+        int end = offset;
+        while (records.isReadable()) {
+            ByteBuf record = records.readSlice(Records.claimedLength(records, records.readerIndex()));
+            RecordRef ref = new RecordRef(segment, end, record.readableBytes());
+            end = ref.end();
+            visitor.onRecord(ref, record.skipBytes(Records.HEADER_BYTES).slice());
+        }
+        return end;
     }
 
     private CompletableFuture<ByteBuf> fetch(long segment, int offset, int length, int end) {

@@ -3,6 +3,7 @@ package io.weft.core.cluster;
 import io.weft.protocol.net.History;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -52,6 +53,14 @@ public record Lineage(History history, int era, long firstSerial, int number, Li
     public boolean includes(Lineage other) {
         return history.equals(other.history)
                 || ancestors.stream().anyMatch(ancestor -> ancestor.number == other.number);
+    }
+
+    /** Where this history parts from the one of a number, if it goes on from that. */
+    public OptionalLong sharedEndWith(int ancestorNumber) {
+        return ancestors.stream()
+                .filter(ancestor -> ancestor.number == ancestorNumber)
+                .mapToLong(Ancestor::sharedEnd)
+                .findAny();
     }
 
     private static int numberAbove(int number, long wallMs) {

@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 @Tag(0x71F0A94C)
 public record Rollback(History history, int witness, boolean accepted) {
+    /** Follows each advice to accept the loss, which cannot be undone. */
+    public static final String FURTHER_COST =
+            ". That can cost what is older too: messages that have been trimmed since,"
+                    + " and groups and names unless a broker has their later checkpoints. See docs/recovery.md first";
+
     private static final long ATTEMPT_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(10);
@@ -95,6 +100,6 @@ public record Rollback(History history, int witness, boolean accepted) {
         }
         return "an operator: node " + witness + " has shown that the root's voters were rolled back, so the log has"
                 + " stopped. Stop all voters and bring back their latest disks, or start a broker once with"
-                + " accept.root.loss=true to give up what they have forgotten";
+                + " accept.root.loss=true to give up what they have forgotten" + FURTHER_COST;
     }
 }

@@ -335,6 +335,32 @@ final class Group {
                 .forEach(mark -> setOffset(Dropped.afterReset(mark, position), changedAt));
     }
 
+    /** Whether a program has stored offsets of which only it knows the meaning. */
+    boolean hasOwnOffsets() {
+        boolean isKafkas = has(KafkaGroups.IDLE) || has(KafkaGroups.ROSTER);
+        return offsets.size()
+                > offsetsThatArePositions().size()
+                        + offsets.values().stream()
+                                .filter(offset -> isKafkas && offset.name().startsWith("#") && !Dropped.isMark(offset))
+                                .count();
+    }
+
+    /** Brings back to a position all that is beyond it. */
+    void cutAt(long position) {
+        Arrays.setAll(positions, slot -> Math.min(position, positions[slot]));
+        offsetsThatArePositions().stream()
+                .filter(offset -> offset.offset() > position)
+                .forEach(offset -> setOffset(new Offset(offset.name(), position, offset.note()), changedAt));
+    }
+
+    private List<Offset> offsetsThatArePositions() {
+        List<Offset> all = List.copyOf(offsets.values());
+        Map<String, Long> partitions = KafkaGroups.partitionOffsets(KafkaGroups.byName(all));
+        return all.stream()
+                .filter(offset -> Dropped.isMark(offset) || partitions.containsKey(offset.name()))
+                .toList();
+    }
+
     void commit(CommitOffsets commit) {
         fence = commit.fence();
         commit.offsets().forEach(offset -> setOffset(offset, changedAt));

@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -211,6 +212,24 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         groups.forEach((name, group) -> positions.put(
                 name, group.lowestPosition() == GroupMessages.NO_POSITION ? SetBack.OFFSETS : group.lowestPosition()));
         return positions;
+    }
+
+    @Override
+    public List<String> cutAt(long position) {
+        List<String> dropped = new ArrayList<>();
+        for (String name : List.copyOf(groups.keySet())) {
+            Group group = Objects.requireNonNull(groups.get(name));
+            if (GroupMessages.isReserved(name)) {
+                continue;
+            } else if (group.hasOwnOffsets()) {
+                apply(encode(new DeleteGroup(name, revision)));
+                dropped.add(name);
+            } else {
+                group.beginChange(++revision);
+                group.cutAt(position);
+            }
+        }
+        return dropped;
     }
 
     @Override

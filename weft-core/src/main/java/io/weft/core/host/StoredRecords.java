@@ -45,8 +45,18 @@ public final class StoredRecords {
      */
     public static int intactRun(
             Disk.Reader file, ByteBufAllocator allocator, long base, long key, int offset, int end) {
+        ByteBuf bytes = allocator.directBuffer(Math.min(end - offset, STEP_BYTES));
+        try {
+            return readRun(file, bytes, base, key, offset, end);
+        } finally {
+            bytes.release();
+        }
+    }
+
+    /** As {@link #intactRun}, and it leaves the run at the start of an empty buffer. */
+    public static int readRun(Disk.Reader file, ByteBuf bytes, long base, long key, int offset, int end) {
         int left = end - offset;
-        ByteBuf bytes = allocator.directBuffer(Math.min(left, STEP_BYTES));
+        bytes.ensureWritable(Math.min(left, STEP_BYTES));
         try {
             int read = file.read(base + offset, bytes, Math.min(left, STEP_BYTES));
             int first = read < Records.HEADER_BYTES ? 0 : Records.claimedLength(bytes, 0);
@@ -56,8 +66,6 @@ public final class StoredRecords {
             return new Records().intactPrefix(bytes, key, offset);
         } catch (IOException e) {
             return 0;
-        } finally {
-            bytes.release();
         }
     }
 }

@@ -136,7 +136,8 @@ public final class FolderCheck {
             host.halt("the root does not know " + forgotten.length + " segments that this broker has, in a folder that"
                     + " an earlier release left. None has been deleted. If it is of another cluster, give the node its"
                     + " own folders or empty ones. If it is its own, the root has forgotten them: bring back the voters'"
-                    + " latest disks, or start once with accept.root.loss=true to give those messages up");
+                    + " latest disks, or start once with accept.root.loss=true to give those messages up"
+                    + Rollback.FURTHER_COST);
         } else {
             Rollback.report(
                     cluster.loop(),
@@ -148,7 +149,8 @@ public final class FolderCheck {
                                     : "messages or commits that this broker saw it order")
                             + ", so"
                             + " all its voters were restored from old copies. Stop them and bring back their latest"
-                            + " disks, or start once with accept.root.loss=true to give those messages up"));
+                            + " disks, or start once with accept.root.loss=true to give those messages up"
+                            + Rollback.FURTHER_COST));
         }
     }
 

@@ -96,8 +96,8 @@ public final class CopyChecker {
      * Seals the copy of a closed segment if it is all there. A file that an earlier process left open is read through,
      * since its size says nothing: it may be from an old disk, and end in another segment's bytes.
      */
-    boolean seal(Closed segment) throws IOException {
-        return blamingTheFile(() -> sealOnce(segment), false);
+    boolean seal(Closed segment, boolean keepsTail) throws IOException {
+        return blamingTheFile(() -> sealOnce(segment, keepsTail), false);
     }
 
     /** Seals a copy that has been read through. What was read may have been only in memory, if its writer crashed. */
@@ -116,7 +116,7 @@ public final class CopyChecker {
         }
     }
 
-    private boolean sealOnce(Closed segment) throws IOException {
+    private boolean sealOnce(Closed segment, boolean keepsTail) throws IOException {
         Copy copy = localCopies.pin(segment.id());
         if (copy == null) {
             return false;
@@ -127,7 +127,7 @@ public final class CopyChecker {
             boolean whole =
                     copy.readableBytes >= segment.length() && (copy.sealed || copy.writtenHere || isIntact(segment));
             if (whole) {
-                localCopies.seal(copy, segment.length());
+                localCopies.seal(copy, segment.length(), keepsTail);
             }
             return whole;
         } finally {

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * and is the only one to delete any.
  *
  * <p>A copy is deleted for one of two reasons. Its segment is gone, which is final, so it does not matter how old the
- * news is. Or the catalog has answered this node's own command that enough others hold it, and no repair or offer of it has run here
+ * news is, though {@link KeptCheckpoints} may put that off. Or the catalog has answered this node's own command that enough others hold it, and no repair or offer of it has run here
  * since that command was sent. The keeper does one step at a time, and every step can be done again.
  */
 public final class CopyManager {
@@ -50,6 +50,7 @@ public final class CopyManager {
     private final CopyChecker checker;
     private final DiskLoops disk;
     private final DiskWatch watch;
+    private final KeptCheckpoints kept;
     private final long retentionBytes;
     private final Holdings listed = new Holdings();
     /** Copies whose fate has not been asked, or was not decided. */
@@ -84,12 +85,15 @@ public final class CopyManager {
             CopyChecker checker,
             DiskLoops disk,
             DiskWatch watch,
+            KeptCheckpoints kept,
             long retentionBytes) {
         this.cluster = cluster;
         this.localCopies = localCopies;
         this.checker = checker;
         this.disk = disk;
         this.watch = watch;
+        this.kept = kept;
+        kept.onReleased(this::reconsider);
         this.retentionBytes = retentionBytes;
         this.nextFloorsNs = cluster.loop().nowNs();
         this.nextShedNs = nextFloorsNs;
@@ -255,7 +259,7 @@ public final class CopyManager {
             listed.remove(segment);
             unlisted.add(segment);
         }
-        delete(gone.toLongArray(), () -> seal(fates.listed(), () -> busy = false));
+        delete(gone.toLongArray(), kept.needed(fates.gone()), () -> seal(fates.listed(), () -> busy = false));
     }
 
     private void reportMissing() {
@@ -312,7 +316,7 @@ public final class CopyManager {
                         surplus.segments().length > 0,
                         () -> {
                             end.run();
-                            delete(surplus.segments(), () -> busy = false);
+                            delete(surplus.segments(), segment -> false, () -> busy = false);
                         },
                         end),
                 failure -> end.run());
@@ -338,11 +342,16 @@ public final class CopyManager {
     }
 
     private void seal(List<Closed> segments, Runnable next) {
+        LongPredicate keepsTail = kept.needed(segments.stream()
+                .filter(segment -> segment.kind() == Kind.CHECKPOINTS)
+                .mapToLong(Closed::id)
+                .toArray());
         onDisk(
                 () -> {
                     boolean[] whole = new boolean[segments.size()];
                     for (int i = 0; i < whole.length; i++) {
-                        whole[i] = checker.seal(segments.get(i));
+                        whole[i] = checker.seal(
+                                segments.get(i), keepsTail.test(segments.get(i).id()));
                     }
                     return whole;
                 },
@@ -362,9 +371,9 @@ public final class CopyManager {
                 });
     }
 
-    private void delete(long[] segments, Runnable next) {
+    private void delete(long[] segments, LongPredicate spared, Runnable next) {
         unsettled.addAll(LongArrayList.wrap(segments));
-        onDisk(() -> discard(segments), done -> {
+        onDisk(() -> discard(Arrays.stream(segments).filter(spared.negate()).toArray()), done -> {
             for (long segment : segments) {
                 unsettled.remove(segment);
                 unlisted.remove(segment);

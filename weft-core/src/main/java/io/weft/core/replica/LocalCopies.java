@@ -281,6 +281,11 @@ public final class LocalCopies {
      * disk, the copy counts under its old one, and the next start finds it by its header.
      */
     public void seal(Copy copy, int length) throws IOException {
+        seal(copy, length, false);
+    }
+
+    /** With {@code keepsTail}, the file keeps what it has beyond the segment's end. */
+    public void seal(Copy copy, int length, boolean keepsTail) throws IOException {
         Disk.File file = open(copy);
         // A file that somebody has deleted can still be read through its handle, but is no copy.
         if (!rename(copy, SegmentFiles.sealedName(copy.segment)) && !disk.list().contains(copy.name)) {
@@ -295,7 +300,7 @@ public final class LocalCopies {
             unsealed.remove(copy);
             copy.readableBytes = length;
         }
-        if (file.size() > keptBytes + keptBytes / 8) {
+        if (!keepsTail && file.size() > keptBytes + keptBytes / 8) {
             tails.truncate(copy, file, keptBytes);
             copy.fileBytes = keptBytes;
         }

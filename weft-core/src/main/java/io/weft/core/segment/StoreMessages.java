@@ -41,6 +41,13 @@ public final class StoreMessages {
     /** {@code end} is the offset that was asked about if there is no good record there. */
     public record Intact(int end) {}
 
+    /** Asks for the next undamaged records, from a place on, of copies with checkpoints of an earlier history. It needs format 3. */
+    @Tag(0x3C91E7A4)
+    public record ReadOldCheckpoints(long segment, int offset) implements Request<OldCheckpoints> {}
+
+    /** Whole records, and where they are. There are none after the last. */
+    public record OldCheckpoints(long segment, int offset, byte[] records) {}
+
     /** The root's leader says that another broker's copy has taken the place of this one's. It needs format 3. */
     @Tag(0x713BB1AB)
     public record CopyReplaced(long segment) {}

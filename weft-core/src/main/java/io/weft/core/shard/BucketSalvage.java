@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import static io.weft.core.shard.Checkpoints.NOWHERE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -35,21 +36,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rebuilds the buckets whose checkpoints, or slices since, are lost. Each starts from the latest state that is left: the
  * memory of its standby or its owner, its checkpoint, an older one, or the empty state at epoch 0. It then takes slices up to the first
- * that is lost. If there is one, the bucket is set back to that point. It is used on the loop of its {@link Remains}.
+ * that is lost. If there is one, the bucket is set back to that point, unless its checkpoint is lost and
+ * there is one of the {@link ForgottenCheckpoints}. It is used on the loop of its {@link Remains}.
  */
 public final class BucketSalvage {
-    private static final RecordRef NOWHERE = new RecordRef(0, 0, 0);
-
     private final Remains remains;
     private final Loop loop;
     private final Tenant<?> tenant;
     private final BucketRange buckets;
     private final Prefetcher prefetcher;
+    private final Checkpoints.Latest latest;
+    private final ForgottenCheckpoints forgotten;
     private final Checkpoint[] bases = new Checkpoint[Buckets.COUNT];
     private final Map<Integer, ByteBuf> payloads = new TreeMap<>();
     private final Map<RecordRef, CompletableFuture<ByteBuf>> checkpoints = new HashMap<>();
     private final Map<Integer, byte[]> ownersTenants = new TreeMap<>();
     private final BitSet damaged = new BitSet();
+
+    /** The buckets that lack a slice or an epoch, each with the epoch after the last such. */
+    private final long[] unbrokenFrom = new long[Buckets.COUNT];
 
     /** The damaged ones, and all others if names may have had messages that are given up. */
     private final BitSet loaded = new BitSet();
@@ -72,6 +77,8 @@ public final class BucketSalvage {
         this.tenant = tenant;
         this.buckets = new BucketRange(0, Buckets.COUNT, tenant);
         this.prefetcher = new Prefetcher(buckets);
+        this.latest = latest;
+        this.forgotten = new ForgottenCheckpoints(remains, latest);
         Arrays.fill(countedEnds, Long.MAX_VALUE);
         Arrays.setAll(bases, bucket -> Checkpoint.before(bucket, 0, NOWHERE));
         for (Checkpoints.Run run : latest.runs()) {
@@ -89,24 +96,44 @@ public final class BucketSalvage {
 
     /** Hears of each lost slice, before {@link #rebuild}. */
     public void onLostSlice(long epoch, Granted slice) {
-        mark(damaged, bucket -> lacks(bucket, epoch, slice));
+        onBreak(epoch + 1, bucket -> lacks(bucket, epoch, slice));
     }
 
     /** Hears of each run of lost epochs, before {@link #rebuild}. */
     public void onGap(long endEpoch) {
-        mark(damaged, bucket -> bases[bucket].epoch() < endEpoch);
+        onBreak(endEpoch, bucket -> bases[bucket].epoch() < endEpoch);
+    }
+
+    private void onBreak(long endEpoch, IntPredicate which) {
+        IntStream.range(0, Buckets.COUNT).filter(which).forEach(bucket -> {
+            damaged.set(bucket);
+            unbrokenFrom[bucket] = endEpoch;
+        });
     }
 
     /** {@code nextEpoch} and {@code end} are where the log ends. */
     public CompletableFuture<Void> rebuild(EpochSalvage log, boolean losesMessages, long nextEpoch, long end) {
+        return findBases()
+                .thenCompose(found -> forgotten.find(log, bucket -> isStranded(bucket, log)))
+                .thenCompose(found -> replay(log, losesMessages || forgotten.countForgottenMessages(), nextEpoch, end));
+    }
+
+    /** Whether a bucket has lost its checkpoint, and the slices that are left do not bring its base up to date. */
+    private boolean isStranded(int bucket, EpochSalvage log) {
+        RecordRef last = latest.of(bucket).ref();
+        return damaged.get(bucket)
+                && (last.equals(NOWHERE) || remains.lacking().lacks(last))
+                && bases[bucket].epoch() < Math.max(log.firstEpoch(), unbrokenFrom[bucket])
+                && bases[bucket].epoch() <= latest.epochOf(bucket);
+    }
+
+    private CompletableFuture<Void> replay(EpochSalvage log, boolean losesMessages, long nextEpoch, long end) {
         boolean recounts = losesMessages && remains.cluster().view().hasFormat(3);
         mark(loaded, bucket -> recounts || damaged.get(bucket));
         if (loaded.isEmpty()) {
             return completedFuture(null);
         }
-        return findBases()
-                .thenCompose(
-                        found -> Steps.forEach(loop, loaded.stream().boxed().toList(), this::load))
+        return Steps.forEach(loop, loaded.stream().boxed().toList(), this::load)
                 .thenCompose(done -> {
                     setBackAt(0, bucket -> bases[bucket].epoch() < log.firstEpoch());
                     long from = loaded.stream()
@@ -213,6 +240,9 @@ public final class BucketSalvage {
             damaged.stream()
                     .filter(bucket -> bases[bucket].epoch() > nextEpoch)
                     .forEach(bucket -> salvage.onLaterMessages(bucket, report.end() - end));
+            damaged.stream()
+                    .filter(bucket -> forgotten.forgottenMessages(bucket) > 0)
+                    .forEach(bucket -> salvage.onForgottenMessages(bucket, forgotten.forgottenMessages(bucket)));
             counts = salvage.finish(names::put);
         });
     }
@@ -227,6 +257,12 @@ public final class BucketSalvage {
     }
 
     private CompletableFuture<?> load(int bucket) {
+        if (forgotten.has(bucket)) {
+            forgotten.load(bucket, buckets).forEach(group -> groups.put(group, SetBack.GONE));
+            setBack.set(bucket);
+            countedEnds[bucket] = forgotten.countedEnd(bucket);
+            return completedFuture(null);
+        }
         Checkpoint base = bases[bucket];
         Consumer<ByteBuf> load =
                 payload -> CheckpointRecord.load(payload, new Checkpoints.Run(bucket, bucket + 1, base), buckets);

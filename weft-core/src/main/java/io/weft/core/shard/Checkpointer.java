@@ -1,6 +1,8 @@
 package io.weft.core.shard;
 
+import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.ShardInfo;
+import io.weft.core.epoch.Propose;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.net.Loop;
@@ -95,12 +97,17 @@ final class Checkpointer {
             step.record.add(bucket);
         }
         cursor = step.end == buckets.end() ? buckets.first() : step.end;
-        step.sliceNumber = slices.sealFor(new SealedSlice.Waiter(grant -> onGranted(step, grant.epoch()), () -> {}));
+        step.sliceNumber = slices.sealFor(new SealedSlice.Waiter(grant -> onGranted(step, grant), () -> {}));
     }
 
-    private void onGranted(Step step, long epoch) {
+    private void onGranted(Step step, Propose.Grant grant) {
         if (unstored.size() < MAX_UNSTORED) {
-            byte[] bytes = step.record.finish(step.first, step.end, shard.generation(), step.sliceNumber, epoch);
+            long epoch = grant.epoch();
+            Lineage lineage = context.cluster().view().fact(Lineage.class);
+            CheckpointRecord.Place place = new CheckpointRecord.Place(
+                    lineage == null ? 0 : lineage.number(),
+                    Math.max(grant.firstPosition(), slices.grants().endPosition()));
+            byte[] bytes = step.record.finish(step.first, step.end, shard.generation(), step.sliceNumber, epoch, place);
             unstored.put(step.sliceNumber, new Unstored(step.first, step.end, epoch));
             writer.append(bytes, step.sliceNumber);
             context.metrics().checkpointBytes().increment(bytes.length);

@@ -18,6 +18,7 @@ import io.weft.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Checkpoints implements RootPart {
     private static final int VERSION = 1;
+
+    /** Where the empty state is. */
+    static final RecordRef NOWHERE = new RecordRef(0, 0, 0);
 
     private final Catalog catalog;
     private final @Nullable Checkpoint[] byBucket = new Checkpoint[Buckets.COUNT];
@@ -62,11 +66,23 @@ public final class Checkpoints implements RootPart {
     /** In order of their buckets. A bucket that is in no run has no checkpoint, and is replayed from epoch 0. */
     public record Latest(List<Run> runs) {
         public long epochOf(int bucket) {
+            return of(bucket).epoch;
+        }
+
+        /** The lowest segment that has a bucket's checkpoint, or 0 while a bucket has none. */
+        public long oldestSegment() {
+            return IntStream.range(0, Buckets.COUNT)
+                    .mapToLong(bucket -> of(bucket).ref.segment())
+                    .min()
+                    .orElseThrow();
+        }
+
+        Checkpoint of(int bucket) {
             return runs.stream()
                     .filter(run -> run.firstBucket <= bucket && bucket < run.endBucket)
-                    .mapToLong(run -> run.checkpoint.epoch)
+                    .map(Run::checkpoint)
                     .findAny()
-                    .orElse(0);
+                    .orElseGet(() -> Checkpoint.before(bucket, 0, NOWHERE));
         }
     }
 

@@ -35,6 +35,11 @@ final class Grants {
         return endOffset;
     }
 
+    /** The position after the last of them, or 0. */
+    long endPosition() {
+        return offsets.isEmpty() ? 0 : resolve(provisional(endOffset - 1)) + 1;
+    }
+
     void add(long firstPosition, int messages) {
         if (messages > 0) {
             offsets.add(endOffset);

@@ -29,6 +29,7 @@ final class NameSalvage implements EpochSalvage.Visitor {
     /** The buckets that have had a slice which is now given up, and how many messages their lost slices have had since. */
     private final BitSet doubted = new BitSet();
 
+    private final BitSet forgetful = new BitSet();
     private final long[] unattributed = new long[Buckets.COUNT];
 
     /** The messages of one name that the slices show. */
@@ -111,6 +112,13 @@ final class NameSalvage implements EpochSalvage.Visitor {
         unattributed[bucket] += messages;
     }
 
+    /** After the walk: a bucket's state may count so many messages beyond its counted end, which are forgotten. */
+    void onForgottenMessages(int bucket, long messages) {
+        doubted.set(bucket);
+        forgetful.set(bucket);
+        unattributed[bucket] += messages;
+    }
+
     /** After the walk: tells of each name that goes back, and returns them all. */
     CountsSetBack finish(ObjLongConsumer<String> onSetBack) {
         SortedMap<Long, Long> counts = new TreeMap<>();
@@ -140,7 +148,10 @@ final class NameSalvage implements EpochSalvage.Visitor {
     private long safeCount(Tally tally, long ordered) {
         int bucket = tally.bucket.number;
         long unseen = ordered - tally.seen;
-        if (unseen == 0) {
+        if (forgetful.get(bucket) && earlier.segments().length > 0) {
+            // An earlier recovery may have set the name back, so that the slices show more than it counts.
+            return Math.max(0, tally.beforeDoubt + unseen - unattributed[bucket]);
+        } else if (unseen == 0) {
             return tally.beforeLoss;
         } else if (!tally.hasLost && !doubted.get(bucket)) {
             return ordered;

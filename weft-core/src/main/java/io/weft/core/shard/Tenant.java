@@ -45,6 +45,12 @@ public interface Tenant<S extends Tenant.State<S>> {
         Map<String, Long> positions();
 
         /**
+         * For a recovery: this state knows of messages from a position on that have been forgotten. It goes back to there, and
+         * drops and names what cannot.
+         */
+        List<String> cutAt(long position);
+
+        /**
          * Runs about every 100 ms on the owner alone, for timeouts, except while the root does not confirm it. Soft state
          * starts afresh with each owner.
          */

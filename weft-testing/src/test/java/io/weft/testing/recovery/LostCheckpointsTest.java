@@ -3,25 +3,17 @@ package io.weft.testing.recovery;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.weft.client.PlannedRecovery;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
-import io.weft.core.host.Disk;
 import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
 import java.io.IOException;
-import java.util.HexFormat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every checkpoint of a log that was never trimmed is lost, so its buckets are rebuilt from the first epoch on. */
 class LostCheckpointsTest {
-    private static final ByteBuf END_OF_A_CHECKPOINT =
-            Unpooled.wrappedBuffer(HexFormat.of().parseHex("C4EC90177A110001"));
-
     private final SimCluster cluster = new SimCluster(37, 1);
     private final Site site = new Site(cluster);
 
@@ -64,22 +56,11 @@ class LostCheckpointsTest {
     private void loseCheckpoints() throws IOException {
         site.killAll();
         for (int node : cluster.ids()) {
-            Disk folder = site.disk(node).folder("data/segments");
-            for (String name : folder.list()) {
-                if ((name.endsWith(".segment") || name.endsWith(".open")) && hasCheckpoint(folder, name)) {
-                    folder.delete(name);
-                }
+            for (String name : site.filesWithCheckpoints(node).keySet()) {
+                site.disk(node).folder("data/segments").delete(name);
             }
         }
         cluster.ids().forEach(cluster::start);
         cluster.world().run(ofSeconds(5));
-    }
-
-    private static boolean hasCheckpoint(Disk folder, String name) throws IOException {
-        try (Disk.File file = folder.open(name)) {
-            ByteBuf bytes = Unpooled.buffer((int) file.size());
-            file.read(0, bytes, (int) file.size());
-            return ByteBufUtil.indexOf(END_OF_A_CHECKPOINT, bytes) >= 0;
-        }
     }
 }

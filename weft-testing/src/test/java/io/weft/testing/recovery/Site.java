@@ -4,11 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
+import io.weft.core.host.Disk;
 import io.weft.core.recovery.Backup;
 import io.weft.core.recovery.BackupFolder;
 import io.weft.core.recovery.Restore;
+import io.weft.core.replica.SegmentFiles;
 import io.weft.protocol.admin.RecoveryMessages.Snapshot;
 import io.weft.protocol.net.History;
 import io.weft.testing.cluster.SimCluster;
@@ -16,6 +21,7 @@ import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -23,6 +29,9 @@ import java.util.TreeMap;
 
 /** What an operator does to a cluster's folders, and messages of one length by which to tell its logs apart. */
 final class Site {
+    private static final ByteBuf END_OF_A_CHECKPOINT =
+            Unpooled.wrappedBuffer(HexFormat.of().parseHex("C4EC90177A110001"));
+
     final SimCluster cluster;
     private int clients;
 
@@ -78,6 +87,25 @@ final class Site {
         return disk(node).paths().stream()
                 .filter(path -> path.endsWith(".segment") || path.contains("/log-"))
                 .toList();
+    }
+
+    /** The names of a broker's files that hold checkpoints, with their segments. */
+    SortedMap<String, Long> filesWithCheckpoints(int node) throws IOException {
+        SortedMap<String, Long> found = new TreeMap<>();
+        Disk folder = disk(node).folder("data/segments");
+        for (String name : folder.list()) {
+            if (name.endsWith(".segment") || name.endsWith(".open")) {
+                try (Disk.File file = folder.open(name)) {
+                    ByteBuf bytes = Unpooled.buffer((int) file.size());
+                    file.read(0, bytes, (int) file.size());
+                    long segment = SegmentFiles.readHeader(file);
+                    if (segment != 0 && ByteBufUtil.indexOf(END_OF_A_CHECKPOINT, bytes) >= 0) {
+                        found.put(name, segment);
+                    }
+                }
+            }
+        }
+        return found;
     }
 
     /** Runs until a node that {@link SimMachine#expectHalt may halt} has, and returns why. */
