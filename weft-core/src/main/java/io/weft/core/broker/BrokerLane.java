@@ -58,6 +58,7 @@ final class BrokerLane {
     private final SegmentWriter writer;
     private final ShardLinks shards;
     private final KnownTopics topics;
+    private final SizeLimit size;
     private final RecentBatches recent;
     private final GrowthLimit growth = new GrowthLimit();
     private final BodyCheck bodies;
@@ -66,7 +67,6 @@ final class BrokerLane {
     private final Records checksums = new Records();
     private final Function<Session, Client> newClient;
     private final Runnable tick = this::onTick;
-    private long maxBatchBytes;
     private boolean tagging;
     private boolean ticking;
     private long nextSampleNs = Long.MIN_VALUE;
@@ -103,10 +103,11 @@ final class BrokerLane {
         });
         this.shards = new ShardLinks(loop, ring, this::onAnswer);
         this.topics = new KnownTopics(cluster);
+        this.size = new SizeLimit(cluster);
         this.metrics = new LaneMetrics(host.metrics(), number, ring);
         this.newClient = session -> new Client(loop, session.connection(), this::writeReportsHeader);
         SettingsInForce.follow(cluster, settings, inForce -> {
-            maxBatchBytes = inForce.get(BrokerSettings.BATCH_MAX_BYTES);
+            size.set(inForce.get(BrokerSettings.BATCH_MAX_BYTES));
             topics.setQuota(inForce.get(BrokerSettings.TOPICS_MAX));
         });
         cluster.onChange(this::onView);
@@ -142,11 +143,12 @@ final class BrokerLane {
         long confirmed = Submissions.confirmed(frame, at);
         long principal = client.principal().id();
         ShardLink shard = shards.of(publisher);
-        if (refuse(client, batchBytes)) {
+        boolean sizeInDoubt = size.awaitsRoot(batchBytes);
+        if (!sizeInDoubt && refuse(client, batchBytes)) {
             metrics.refused++;
             return;
         }
-        boolean awaitsRoot = topics.awaitsRoot(batch);
+        boolean awaitsRoot = sizeInDoubt || topics.awaitsRoot(batch);
         if (awaitsRoot
                 || !growth.admits(publisher, batchBytes, nowNs)
                 || !ring.admitsBatch(principal, publisher, sequence == confirmed, shard)) {
@@ -183,8 +185,8 @@ final class BrokerLane {
 
     /** Tells the client if the current batch cannot be taken however long it waits, and returns whether it did. */
     private boolean refuse(Client client, int batchBytes) {
-        if (batchBytes > maxBatchBytes) {
-            return refuse(client, BrokerOutcomes.TOO_LARGE, maxBatchBytes);
+        if (batchBytes > size.bytes()) {
+            return refuse(client, BrokerOutcomes.TOO_LARGE, size.bytes());
         }
         if (writer.isFull()) {
             return refuse(client, BrokerOutcomes.DISKS_FULL, 0);
