@@ -12,7 +12,7 @@
   <properties>
     <!-- Each fork runs three simulations at once, or one cluster of real nodes. -->
     <forkCount>0.25C</forkCount>
-    <argLine>-XX:+UseParallelGC -XX:ParallelGCThreads=3 -Xms1g</argLine>
+    <argLine>-XX:+UseParallelGC -XX:ParallelGCThreads=3 -Xms1g -Xmx5g</argLine>
   </properties>
 
   <dependencies>
