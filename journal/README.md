@@ -107,22 +107,14 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [clients3-kafkajs-equal-sends-lost-at-restart](clients3-kafkajs-equal-sends-lost-at-restart.md) | An idempotent kafkajs lost an acknowledged record after a restart, if its records were equal |
 | [clients3-routing-no-longer-gives-partition](clients3-routing-no-longer-gives-partition.md) | A copy with a Kafka record's routing number can land in another partition |
 | [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` can still pass messages that were not handled |
-| [fix11-rollback-unseen-when-clocks-go-back](fix11-rollback-unseen-when-clocks-go-back.md) | A rollback goes unseen if the voters' clocks go back with their disks |
-| [fix12-kafkajs-sendbatch-split-between-homes](fix12-kafkajs-sendbatch-split-between-homes.md) | kafkajs loses a topic of a `sendBatch()` if its home changes while it connects |
-| [fix12-large-messages-stop-all-publishers-in-retention](fix12-large-messages-stop-all-publishers-in-retention.md) | With large messages in the log, retention that was behind stopped every publisher |
+| [fix14-lower-value-never-adopted](fix14-lower-value-never-adopted.md) | A lower value that comes with replaced nodes is not taken |
 | [fix7-kafkajs-loses-after-upgrade](fix7-kafkajs-loses-after-upgrade.md) | kafkajs lost sent records until it had fetched metadata after an upgrade |
 | [fix9-commit-after-trim-seek-stores-nothing](fix9-commit-after-trim-seek-stores-nothing.md) | Just after the seek that follows a trim, a commit of earlier work succeeded and stored nothing |
-| [kafkajs-overtaken-retry-stored-twice](kafkajs-overtaken-retry-stored-twice.md) | An idempotent kafkajs stores a retry twice if another send has overtaken it |
+| [forgotten-leader-of-replaced-voters](forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
+| [kafkajs-stays-at-hung-home](kafkajs-stays-at-hung-home.md) | kafkajs stays at a home that hangs |
 | [kleads-held-request-lands-after-later-record](kleads-held-request-lands-after-later-record.md) | Without idempotence, a request that the network held landed after a later record |
 | [kleads-trimmed-before-kafka-skips-untold](kleads-trimmed-before-kafka-skips-untold.md) | Records that were trimmed before Kafka's clients used their topic are passed untold |
 | [review-kafkajs-third-try-stored-twice](review-kafkajs-third-try-stored-twice.md) | An idempotent kafkajs stored a send twice if it had not heard that a retry was refused |
-| [stale-tail-file-replayed](stale-tail-file-replayed.md) | After a power cut, a tail file can put old damage back into a mended copy |
-
-### Kept as the cost of another fix
-
-| Id | What happened |
-| --- | --- |
-| [fix14-lower-value-never-adopted](fix14-lower-value-never-adopted.md) | A lower value that comes with replaced nodes is not taken |
 | [review-trim-of-stopped-log-refused](review-trim-of-stopped-log-refused.md) | A trim of a log whose brokers are all down is refused |
 
 ### Not reproduced
@@ -177,6 +169,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [clients2-trim-of-02-forgotten](clients2-trim-of-02-forgotten.md) | What release 0.2 had trimmed was still forgotten after the upgrade |
 | [clients2-trim-untold-beyond-summaries](clients2-trim-untold-beyond-summaries.md) | Beyond the root's room for summaries, Kafka's consumers passed trimmed records untold |
 | [clients3-kafkajs-send-after-failed-send-dropped](clients3-kafkajs-send-after-failed-send-dropped.md) | A new send of an idempotent kafkajs was dropped, if its last one had failed and had equal records |
+| [clients4-finished-workers-leave-messages-unread](clients4-finished-workers-leave-messages-unread.md) | All workers of a batch job finished, and some messages had been handed to none |
+| [clients4-first-latest-offset-too-high-sarama-replays](clients4-first-latest-offset-too-high-sarama-replays.md) | A topic's first latest offsets were too high, and then fell |
+| [clients4-librdkafka-time-search-skips-to-end](clients4-librdkafka-time-search-skips-to-end.md) | A librdkafka consumer that started at a time started at the end, if the search was slow |
+| [clients4-python-clients-cannot-log-in](clients4-python-clients-cannot-log-in.md) | aiokafka and kafka-python 2.0.2 could not log in with a token |
 | [closed-sockets-counted-twice](closed-sockets-counted-twice.md) | A flood of refused clients let some more in than the node had files to spare for |
 | [core-failed-publish-drops-or-blanks-others](core-failed-publish-drops-or-blanks-others.md) | An error while a batch was built damaged or dropped other messages |
 | [core-idle-publishers-refused-as-too-many](core-idle-publishers-refused-as-too-many.md) | Idle publishers lost messages as "too many publishers", below the limit |
@@ -193,6 +189,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [core3-hung-disk-leaks-descriptors](core3-hung-disk-leaks-descriptors.md) | While a broker's disk hung, readiness probes used up its files, and the whole node stopped |
 | [core3-ready-while-needed-disk-hangs](core3-ready-while-needed-disk-hangs.md) | Status and `/ready` said ready while a needed broker's disk hung |
 | [core3-survives-ignores-brokers](core3-survives-ignores-brokers.md) | Status said that the cluster survives f failures when one stopped it, or took every copy |
+| [core4-dead-connection-stops-repair](core4-dead-connection-stops-repair.md) | A connection that had gone silent stopped repair |
+| [core4-dead-index-connections-hang-client](core4-dead-index-connections-hang-client.md) | A client whose connections had gone silent could not ask for bounds or open readers |
 | [deletion-races](deletion-races.md) | A record can arrive while its Kafka topic is deleted, and a topic beyond topics.max can take a message |
 | [different-seeds-form-two-roots](different-seeds-form-two-roots.md) | First voters with different seeds formed two roots, which gave positions twice |
 | [drain-counts-dead-disk](drain-counts-dead-disk.md) | A drain counted a broker whose disk had failed, and stopped all publishing |
@@ -203,14 +201,21 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix10-latest-disks-of-later-era-destroyed](fix10-latest-disks-of-later-era-destroyed.md) | After a rollback to before a recovery, the voters' latest disks were overwritten |
 | [fix10-one-slow-name-starves-lookups](fix10-one-slow-name-starves-lookups.md) | One host name that got no answer held up the lookups of all others |
 | [fix11-rollback-of-commits-unseen](fix11-rollback-of-commits-unseen.md) | A rollback over a time in which only groups committed was not found |
+| [fix11-rollback-unseen-when-clocks-go-back](fix11-rollback-unseen-when-clocks-go-back.md) | A rollback goes unseen if the voters' clocks go back with their disks |
 | [fix11-running-brokers-delete-for-rolled-back-root](fix11-running-brokers-delete-for-rolled-back-root.md) | Running brokers deleted the forgotten segments just before they found a rollback |
 | [fix11-spares-never-start-after-latest-disks](fix11-spares-never-start-after-latest-disks.md) | A spare that had started beside the old disks stopped at every start once the latest were back |
+| [fix12-kafkajs-sendbatch-split-between-homes](fix12-kafkajs-sendbatch-split-between-homes.md) | kafkajs lost a topic of a `sendBatch()` if its home changed while it connected |
+| [fix12-large-messages-stop-all-publishers-in-retention](fix12-large-messages-stop-all-publishers-in-retention.md) | With large messages in the log, retention that was behind stopped every publisher |
 | [fix13-mended-root-log-gives-up-its-spare](fix13-mended-root-log-gives-up-its-spare.md) | A voter on a full disk gives up its spare after its log was mended, and then cannot start |
 | [fix13-root-log-fill-keeps-small-disk-full](fix13-root-log-fill-keeps-small-disk-full.md) | The root's padded log takes the broker's room, and a small disk stays full |
 | [fix14-drain-warning-ignores-full-broker](fix14-drain-warning-ignores-full-broker.md) | A drain that took `survives` to 0 said nothing if another broker was full |
 | [fix14-removal-in-upgrade-lowers-retention](fix14-removal-in-upgrade-lowers-retention.md) | Removing a dead node to end an upgrade lowered retention, and deleted the log |
 | [fix14-removal-lowers-common-retention-bytes](fix14-removal-lowers-common-retention-bytes.md) | Removing the largest broker lowered the limit for its replacements |
 | [fix14-survives-all-clear-with-full-broker](fix14-survives-all-clear-with-full-broker.md) | During an upgrade, `survives` was 1 though a broker was full |
+| [fix15-failed-disk-unlisted-in-upgrade](fix15-failed-disk-unlisted-in-upgrade.md) | During an upgrade, status said that no disk had failed |
+| [fix15-removal-advice-erases-brokers-limits](fix15-removal-advice-erases-brokers-limits.md) | The command that a refused removal named erased the brokers' own limits |
+| [fix15-removal-in-upgrade-still-lowers-retention](fix15-removal-in-upgrade-still-lowers-retention.md) | During an upgrade, a removal under an old leader or a dropped role still lowered retention |
+| [fix15-spare-seated-by-stopped-root-never-starts](fix15-spare-seated-by-stopped-root-never-starts.md) | A spare that the stopped root had seated stops at every start once the latest disks are back |
 | [fix6-one-thin-broker-holds-publisher](fix6-one-thin-broker-holds-publisher.md) | A thin link to one broker held a publisher for 15 s, and two lost its messages |
 | [fix7-kafkajs-equal-send-dropped](fix7-kafkajs-equal-send-dropped.md) | A new send of an idempotent kafkajs was dropped, if one that failed had equal records |
 | [fix7-kafkajs-sends-nothing-after-hang](fix7-kafkajs-sends-nothing-after-hang.md) | After a listener hung and died, kafkajs reported thousands of sends as done, and none was stored |
@@ -225,6 +230,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [kafka-latest-below-earliest](kafka-latest-below-earliest.md) | After a trim and a crash, a partition's latest offset was below its earliest |
 | [kafka-librdkafka-fatal-after-pause](kafka-librdkafka-fatal-after-pause.md) | One paused node ended librdkafka's idempotent producers |
 | [kafka-librdkafka-fatal-unknown-producer](kafka-librdkafka-fatal-unknown-producer.md) | A failed listener and a refused first batch ended librdkafka's idempotent producer |
+| [kafka-librdkafka-unstable-commit-resets](kafka-librdkafka-unstable-commit-resets.md) | librdkafka reset a partition whose committed offset could not be read |
 | [kafka-producer-leads](kafka-producer-leads.md) | Four leads on Kafka's producers |
 | [kafka-queued-record-outlives-recovery](kafka-queued-record-outlives-recovery.md) | A Kafka record that waited in a listener was ordered after a recovery |
 | [kafka-reset-to-earliest-goes-to-end](kafka-reset-to-earliest-goes-to-end.md) | kafkajs's reset to the earliest offset sent a group to the end of the topic |
@@ -232,6 +238,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [kafka-trim-forgotten-later](kafka-trim-forgotten-later.md) | A partition's earliest offset fell after a trim, and consumers passed trimmed records untold |
 | [kafka-trim-untold-many-partitions](kafka-trim-untold-many-partitions.md) | Above 32,768 partitions, a trim left some topics' consumers untold |
 | [kafkajs-and-sarama-share-a-writer](kafkajs-and-sarama-share-a-writer.md) | kafkajs and sarama with one client id fenced each other |
+| [kafkajs-large-send-fails-unclearly](kafkajs-large-send-fails-unclearly.md) | A send of kafkajs above 32 MiB failed late, with a connection error |
+| [kafkajs-overtaken-retry-stored-twice](kafkajs-overtaken-retry-stored-twice.md) | An idempotent kafkajs stored a retry twice if another send had overtaken it |
 | [kleads-deleted-topic-skips-untold](kleads-deleted-topic-skips-untold.md) | After a topic is deleted and made again, a Kafka consumer passes its unread, trimmed records untold |
 | [kleads-describe-configs-stops-nodes](kleads-describe-configs-stops-nodes.md) | One Kafka request of legal size stopped the node that got it |
 | [kleads-header-name-changed](kleads-header-name-changed.md) | A header's name that was not UTF-8 was acknowledged and stored changed |
@@ -299,12 +307,18 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [ops3-drain-leaves-one-machine-status-survives](ops3-drain-leaves-one-machine-status-survives.md) | A drain moved every copy onto one machine, and status still said that the cluster survives f failures |
 | [ops3-rollback-unseen-by-running-brokers](ops3-rollback-unseen-by-running-brokers.md) | A rollback of a few minutes was not found, and positions were given again |
 | [ops3-rolled-back-root-destroys-brokers-data](ops3-rolled-back-root-destroys-brokers-data.md) | While the log was stopped for a rollback, brokers cut and deleted acknowledged messages |
+| [ops4-accepting-rollback-needs-two-starts](ops4-accepting-rollback-needs-two-starts.md) | On nodes with all roles, a rollback cannot be accepted without many restarts |
+| [ops4-kafka-topic-shrinks-after-recovery](ops4-kafka-topic-shrinks-after-recovery.md) | After a recovery, a Kafka topic was shown with the default number of partitions |
+| [ops4-untrimmed-log-loses-all-groups](ops4-untrimmed-log-loses-all-groups.md) | A recovery gives up every group and name if only checkpoints are lost, though the log was never trimmed |
+| [ops4-voter-plan-hides-loss-of-groups](ops4-voter-plan-hides-loss-of-groups.md) | The plan of a recovery of voters says "all up to there is kept", and every group and name is lost |
 | [order-callback-error-hangs-close](order-callback-error-hangs-close.md) | After a callback threw an Error, flush and close waited for ever |
 | [order-cold-start-forgets-seated-spare](order-cold-start-forgets-seated-spare.md) | A cold start passed over a spare that had just been seated, and lost acknowledged messages with one lost disk |
 | [order-leader-dies-during-drain](order-leader-dies-during-drain.md) | One kill during the drain of a healthy voter stopped the cluster until that node was back |
 | [order-only-voter-never-drains](order-only-voter-never-drains.md) | With f = 0, the drain of the only voter waited for ever |
 | [order-paused-broker-refuses-existing-topic](order-paused-broker-refuses-existing-topic.md) | A broker that missed a change of topics.max refused a topic that exists |
 | [order-retired-voters-fork-the-log](order-retired-voters-fork-the-log.md) | Voters that were replaced long ago started a root of their own after one outdated disk |
+| [page-shows-unknown-as-healthy](page-shows-unknown-as-healthy.md) | The page said "healthy" with a failed or full disk, and when it could not ask |
+| [readers-behind-starve](readers-behind-starve.md) | Of several readers that were behind, some stood still for 15 s |
 | [readers-closed-readers-keep-filters](readers-closed-readers-keep-filters.md) | The filters of closed readers filled the nodes, and the next reader hung |
 | [readers-commit-each-overflows](readers-commit-each-overflows.md) | The manual's loop with `commitAsync` lost most commits, and a join then repeated thousands of messages |
 | [readers-commit-stores-nothing](readers-commit-stores-nothing.md) | Commits succeeded and stored nothing for keys that had just been gained |
@@ -337,6 +351,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [resume-trusts-stale-note](resume-trusts-stale-note.md) | publish --resume skipped lines for messages that another program had published |
 | [retention-outrun-by-partitioned-load](retention-outrun-by-partitioned-load.md) | With a Kafka listener, a heavy load could outrun retention |
 | [review-leader-dies-when-name-leads-to-other-voter](review-leader-dies-when-name-leads-to-other-voter.md) | The root's leader died when a running voter's name led to another voter |
+| [review-plan-lists-kept-groups](review-plan-lists-kept-groups.md) | A recovery's plan says that a group goes back, though it keeps its last commit |
 | [revoked-still-works](revoked-still-works.md) | A node that was cut off honoured revoked tokens for as long as that lasted |
 | [rights-idle-kafka-sockets-lock-users-out](rights-idle-kafka-sockets-lock-users-out.md) | Silent sockets on the Kafka port locked every user out |
 | [rights-lag-counts-unreadable-topic](rights-lag-counts-unreadable-topic.md) | A user could count any topic by the lag of its own group |
@@ -352,8 +367,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [rollback-untold-if-followers-answer-first](rollback-untold-if-followers-answer-first.md) | A voter or spare that found a rollback stopped without telling the root |
 | [root-log-takes-trimmed-room](root-log-takes-trimmed-room.md) | The root's log took the room that a trim had freed |
 | [seating-waits-for-ticks](seating-waits-for-ticks.md) | With a long election timeout, a restarted voter was seated slowly |
+| [seen-view-lost-in-power-cut](seen-view-lost-in-power-cut.md) | A power cut takes back a broker's note of the last view, so a rollback can go unseen |
 | [slow-leader-blames-a-peer](slow-leader-blames-a-peer.md) | A leader whose own link was capped blamed a healthy voter |
 | [spare-undoes-accepted-rollback](spare-undoes-accepted-rollback.md) | A spare that came back with its log undid an accepted rollback |
+| [stale-tail-file-replayed](stale-tail-file-replayed.md) | After a power cut, a tail file can put old damage back into a mended copy |
 | [standby-finished-after-rewind](standby-finished-after-rewind.md) | A reader with an end could say that it had finished, though its group had been set back |
 | [static-member-fenced-after-outage](static-member-fenced-after-outage.md) | A static member was fenced after an outage, though it had no rival |
 | [storage-bad-block-keeps-node-down](storage-bad-block-keeps-node-down.md) | One unreadable block kept a node from starting |
@@ -367,11 +384,18 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [swapped-folder-is-marked](swapped-folder-is-marked.md) | A broker marks another cluster's folder as its own, if that is swapped in while it runs |
 | [tests-asking-less](tests-asking-less.md) | Some tests were changed or left out after they failed |
 | [timelines-forgotten-after-many-elections](timelines-forgotten-after-many-elections.md) | Long after a rollback, a latest disk that comes back alone is not recognised |
+| [totals-around-an-upgrade](totals-around-an-upgrade.md) | Around an upgrade from 0.1, totals left topics out or failed with "malformed HELLO" |
 | [trim-seek-skips-dropped-work](trim-seek-skips-dropped-work.md) | A member that dropped its work in hand at a trim never got it again |
 | [two-refused-topics-lose-good-messages](two-refused-topics-lose-good-messages.md) | Two refused topics in one batch made its good messages time out |
 | [unarchived-epochs-unreadable-on-full-disks](unarchived-epochs-unreadable-on-full-disks.md) | Messages from just before the disks filled could be neither read nor trimmed |
+| [unjoined-voter-not-absent](unjoined-voter-not-absent.md) | A first voter that never joined was not listed as absent |
+| [unreadable-tail-file-reused](unreadable-tail-file-reused.md) | A tail file that was deleted, or has a bad block, is used until the node restarts |
 | [untold-trims-elsewhere](untold-trims-elsewhere.md) | Kafka consumers pass trimmed records untold after a trim of a stopped or full log, and in two more cases |
 | [upgrade-never-repairs](upgrade-never-repairs.md) | A broker that was lost during an upgrade was never repaired, so the upgrade could not end |
+| [variants-cut-off-broker-refuses-by-old-size-limit](variants-cut-off-broker-refuses-by-old-size-limit.md) | A broker that was cut off refused messages by a size limit that had been raised |
+| [variants-standby-with-changed-rights-skips-topic](variants-standby-with-changed-rights-skips-topic.md) | A member that stayed joined while its user's rights changed made its group skip a topic |
+| [variants-voter-without-root-role-blocks-cold-start](variants-voter-without-root-role-blocks-cold-start.md) | A cold start waited for a voter that ran without its role, and gave the wrong advice |
+| [waiting-brokers-shown-as-failed](waiting-brokers-shown-as-failed.md) | Status says "DISK FAILED" of brokers that wait in a rollback |
 | [writers-move-after-a-loss](writers-move-after-a-loss.md) | Writers left more replicas after a loss than their test allows |
 
 ## Entries by number
