@@ -45,7 +45,11 @@ final class TopicsCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Prints JSON.")
     private boolean json;
 
-    record Rate(String topic, long perSecond, long total, boolean exact) {}
+    record Rate(String topic, long perSecond, long total, boolean exact) {
+        List<?> row() {
+            return List.of(topic, perSecond, (exact ? "" : "at least ") + total);
+        }
+    }
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -86,10 +90,7 @@ final class TopicsCommand implements Callable<Integer> {
         } else {
             Output.table(
                     "TOPIC PER_SECOND TOTAL",
-                    all.stream()
-                            .map(rate ->
-                                    List.of(rate.topic, rate.perSecond, (rate.exact ? "" : "at least ") + rate.total))
-                            .toList());
+                    all.stream().map(Rate::row).toList());
         }
     }
 

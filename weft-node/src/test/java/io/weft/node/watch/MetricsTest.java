@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.weft.client.TopicTotal;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,5 +39,20 @@ class MetricsTest {
         value.complete(7);
 
         assertThat(scrape.join()).contains("weft_shard_holds{shard=\"1\"} 7");
+    }
+
+    @Test
+    void aTopicsTotalThatMayBeTooLowIsMarked() {
+        Survey.Totals totals =
+                new Survey.Totals(0, Map.of("trimmed", new TopicTotal(5, false), "whole", new TopicTotal(9, true)));
+
+        String scrape = Metrics.scrapeCluster(Optional.empty(), new Survey.Consumption(List.of(), Map.of(), totals));
+
+        assertThat(scrape.lines())
+                .contains(
+                        "weft_topic_messages_total{topic=\"trimmed\"} 5.0",
+                        "weft_topic_inexact{topic=\"trimmed\"} 1.0",
+                        "weft_topic_messages_total{topic=\"whole\"} 9.0",
+                        "weft_topic_inexact{topic=\"whole\"} 0.0");
     }
 }
