@@ -88,9 +88,7 @@ final class TopicsCommand implements Callable<Integer> {
         if (json) {
             Output.json(all);
         } else {
-            Output.table(
-                    "TOPIC PER_SECOND TOTAL",
-                    all.stream().map(Rate::row).toList());
+            Output.table("TOPIC PER_SECOND TOTAL", all.stream().map(Rate::row).toList());
         }
     }
 
