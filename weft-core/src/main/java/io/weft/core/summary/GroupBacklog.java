@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,9 @@ final class GroupBacklog {
     final Map<String, List<Backlog>> shares = new LinkedHashMap<>();
 
     private final String name;
+
+    /** Those of Kafka's topics whose numbers of partitions are not known, which count whole, from their lowest offsets. */
+    private final List<Backlog> unpartitioned = new ArrayList<>();
 
     /** Whether it is known which topics the group reads. Otherwise all are counted. */
     private final boolean topicsKnown;
@@ -55,8 +59,18 @@ final class GroupBacklog {
         Map<String, Offset> offsets = KafkaGroups.byName(state.offsets());
         hasMembers = state.members().length > 0 || !KafkaGroups.members(offsets).isEmpty();
         if (Arrays.stream(state.positions()).allMatch(position -> position == NO_POSITION)) {
-            KafkaGroups.partitionOffsets(offsets)
-                    .forEach((partition, offset) -> addPartition(partition, offset, partitionCounts, backlogs));
+            Map<String, Long> lowest = new TreeMap<>();
+            KafkaGroups.partitionOffsets(offsets).forEach((partition, offset) -> {
+                String topic = partition.substring(0, partition.indexOf('/'));
+                if (topic.equals(KafkaGroups.WHOLE_LOG) || partitionCounts.containsKey(topic)) {
+                    addPartition(topic, partition, offset, partitionCounts, backlogs);
+                } else if (Topics.isValid(topic)) {
+                    lowest.merge(topic, offset, Math::min);
+                }
+            });
+            lowest.forEach((topic, offset) ->
+                    unpartitioned.add(backlogs.apply(new Key(new Partitioned(topic, 1), 0, Marks.of(offset)))));
+            whole.addAll(unpartitioned);
             shares.keySet().removeIf(any -> !withShares);
             positioned = !whole.isEmpty();
             return;
@@ -93,13 +107,12 @@ final class GroupBacklog {
         return new Lag(
                 name,
                 sum(whole),
-                whole.stream().allMatch(Backlog::isExact) && (topicsKnown || sum(whole) == 0),
+                whole.stream().allMatch(Backlog::isExact) && (topicsKnown || sum(whole) == 0) && sum(unpartitioned) == 0,
                 counts);
     }
 
     private void addPartition(
-            String partition, long offset, Map<String, Offset> counts, Function<Key, Backlog> backlogs) {
-        String topic = partition.substring(0, partition.indexOf('/'));
+            String topic, String partition, long offset, Map<String, Offset> counts, Function<Key, Backlog> backlogs) {
         int index = Integer.parseInt(partition.substring(topic.length() + 1));
         boolean isWholeLog = topic.equals(KafkaGroups.WHOLE_LOG);
         long count =

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.weft.client.GroupInfo;
+import io.weft.client.KafkaGroups;
 import io.weft.client.Lag;
 import io.weft.client.Weft;
 import io.weft.protocol.batch.Routing;
@@ -11,6 +12,7 @@ import io.weft.protocol.feed.Slots;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -60,6 +62,23 @@ class LagTest {
                     .containsEntry("g", new Lag(Math.max(0, all - unread(below, sent -> true)), true, Map.of()));
         }
         assertThat(lag().messages()).isEqualTo(all);
+    }
+
+    @Test
+    void aKafkaTopicWhosePartitionsAreNotKnownCountsAsAnEstimate() {
+        scene.publish(1_000);
+        Map<String, GroupInfo.Offset> offsets = new TreeMap<>(Map.of(KafkaGroups.IDLE, new GroupInfo.Offset(0, "")));
+        TOPICS.forEach(topic -> offsets.put(topic + "/0", new GroupInfo.Offset(400, "")));
+        TOPICS.forEach(topic -> offsets.put(topic + "/1", new GroupInfo.Offset(700, "")));
+        offsets.put(KafkaGroups.WHOLE_LOG + "/0", new GroupInfo.Offset(scene.log.size(), ""));
+        scene.cluster.await(weft.groups().commitOffsetsAsync("g", 1, offsets));
+
+        assertThat(lag().messages()).isPositive().isEqualTo(unread(400, sent -> true));
+        assertThat(lag().exact()).isFalse();
+
+        scene.cluster.await(weft.admin().trim(scene.log.size()));
+        assertThat(lag().messages()).isZero();
+        assertThat(lag().exact()).isTrue();
     }
 
     @Test
