@@ -33,6 +33,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The {@code FRONT} service, which every node runs from its start: a client's first stop, and the operator's. */
 public final class Front implements FrontRoutes {
@@ -175,19 +176,22 @@ public final class Front implements FrontRoutes {
         });
     }
 
-    /** Clients are steered away from draining nodes for as long as there is another broker. */
+    /** Clients are steered away from draining nodes for as long as there is another broker, and Kafka's while there is another listener. */
     private Describe.Topology describe() {
         ClusterView view = cluster.view();
         if (view.members() != described) {
             described = view.members();
             boolean hasOthers = described.values().stream().anyMatch(member -> member.takes(Role.BROKER));
+            Predicate<Member> isOffered = member -> member.up() && !(member.draining() && hasOthers);
+            Predicate<Member> listens = member -> member.up() && !member.kafkaAddress().isEmpty();
+            boolean hasListener = described.values().stream().anyMatch(isOffered.and(listens));
             servers = described.values().stream()
-                    .filter(member -> member.up() && !(member.draining() && hasOthers))
+                    .filter(hasListener ? isOffered : isOffered.or(listens))
                     .map(member -> new Describe.Server(
                             member.id(),
                             member.address(),
-                            member.has(Role.BROKER),
-                            member.has(Role.RELAY),
+                            member.has(Role.BROKER) && isOffered.test(member),
+                            member.has(Role.RELAY) && isOffered.test(member),
                             member.kafkaAddress()))
                     .toList();
         }
