@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The root's record of the TLS key that each node runs with. A key is revoked, for good, once the last node that used it has
  * been removed or has joined with another. The revoked keys are a fact of the view, so every node hears of them.
+ *
+ * <p>A restore may put each node on another's host, with that host's key. So the keys of a backup stay good until all of its
+ * nodes have joined or been removed.
  */
 public final class NodeKeys implements RootPart {
     /** An operator's revocations are refused beyond this. Those of removed and replaced keys never are. */
@@ -31,6 +34,9 @@ public final class NodeKeys implements RootPart {
 
     private final RootState state;
     private final SortedMap<Integer, KeyId> keys = new TreeMap<>();
+
+    /** The keys that nodes had before a restore. A snapshot has them under the negative ids. */
+    private final SortedMap<Integer, KeyId> restored = new TreeMap<>();
 
     /** The fact. */
     @Tag(0xA4CB5A7E)
@@ -68,8 +74,15 @@ public final class NodeKeys implements RootPart {
     }
 
     @Override
+    public void onRestored() {
+        restored.putAll(keys);
+        keys.clear();
+    }
+
+    @Override
     public void onMemberRemoved(int node) {
         retire(keys.remove(node));
+        endRestore();
     }
 
     Done use(UseKey command) {
@@ -81,7 +94,16 @@ public final class NodeKeys implements RootPart {
                     Failure.Code.DENIED, "this node's key was revoked. Get a new one with `weft certificate`");
         }
         retire(keys.put(command.node, command.key));
+        endRestore();
         return new Done();
+    }
+
+    private void endRestore() {
+        if (restored.keySet().stream()
+                .allMatch(node -> keys.containsKey(node) || !state.view().members().containsKey(node))) {
+            restored.values().forEach(this::retire);
+            restored.clear();
+        }
     }
 
     Done revoke(Revoke command) {
@@ -118,12 +140,14 @@ public final class NodeKeys implements RootPart {
     public void save(ByteBuf out) {
         List<Use> uses = new ArrayList<>();
         keys.forEach((node, key) -> uses.add(new Use(node, key)));
+        restored.forEach((node, key) -> uses.add(new Use(-node, key)));
         Wire.write(out, Saved.class, new Saved(uses));
     }
 
     @Override
     public void load(ByteBuf in) {
         keys.clear();
-        Wire.read(in, Saved.class).uses.forEach(use -> keys.put(use.node, use.key));
+        restored.clear();
+        Wire.read(in, Saved.class).uses.forEach(use -> (use.node < 0 ? restored : keys).put(Math.abs(use.node), use.key));
     }
 }

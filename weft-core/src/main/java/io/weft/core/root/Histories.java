@@ -86,6 +86,7 @@ final class Histories implements RootPart {
         requests.command(BeginRecoveredHistory.class, this::beginRecovered);
         requests.command(SetOrigin.class, command -> {
             machine.change(ViewChange.FactSet.of(command.origin));
+            machine.parts().forEach(RootPart::onRestored);
             return new Done();
         });
         requests.command(AcceptRollback.class, this::accept);

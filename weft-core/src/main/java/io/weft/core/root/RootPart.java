@@ -73,6 +73,9 @@ public interface RootPart {
     /** Runs after a node has started or stopped draining. */
     default void onDrainingChanged(Member member) {}
 
+    /** Runs in the first entry of a log that has been restored from a backup. */
+    default void onRestored() {}
+
     /** Runs after a node has left the cluster for good. */
     default void onMemberRemoved(int node) {}
 

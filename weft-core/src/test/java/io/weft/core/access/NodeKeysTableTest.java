@@ -47,6 +47,26 @@ class NodeKeysTableTest {
         assertThat(NodeKeys.revoked(root.view())).containsExactly(OLD);
     }
 
+    @Test
+    void afterARestoreNodesMaySwapKeysAndThoseThatNobodyTakesAreRevoked() {
+        KeyId third = new KeyId(3, 3);
+        keys.use(join(1, 1, OLD));
+        keys.use(join(2, 2, NEW));
+        keys.use(join(3, 3, third));
+        keys.onRestored();
+        keys.use(join(1, 4, NEW));
+
+        ByteBuf snapshot = Unpooled.buffer();
+        keys.save(snapshot);
+        NodeKeys loaded = new NodeKeys(root);
+        loaded.load(snapshot);
+        loaded.use(join(2, 5, OLD));
+        assertThat(NodeKeys.revoked(root.view())).isEmpty();
+
+        loaded.use(join(3, 6, new KeyId(4, 4)));
+        assertThat(NodeKeys.revoked(root.view())).containsExactly(third);
+    }
+
     private UseKey join(int node, long incarnation, KeyId key) {
         root.change(new ViewChange.MemberSet(
                 new Member(node, incarnation, "n:" + node, "", "", "", List.of(), true, false, false)));
