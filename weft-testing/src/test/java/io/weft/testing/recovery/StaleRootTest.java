@@ -1,5 +1,6 @@
 package io.weft.testing.recovery;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -130,12 +131,17 @@ class StaleRootTest {
     }
 
     @Test
-    void checkpointsBeyondWhatTheOldLogKnowsOfASegmentAreKept() {
+    void checkpointsBeyondWhatTheOldLogKnowsOfASegmentAreKept() throws IOException {
         cluster.world().run(ofSeconds(12));
-        cluster.await(site.client().admin().reshard(2));
-        copyVotersAfter(3);
+        Collection<Long> first = site.filesWithCheckpoints(4).values();
+        while (first.containsAll(site.filesWithCheckpoints(4).values())) {
+            cluster.world().run(ofMillis(100));
+        }
+        // The old log is from within the round in which a shard went on to its next segment, and that is still open at the end.
+        cluster.world().run(ofMillis(200));
+        copyVotersAfter(0);
 
-        goBackAfter(25, false);
+        goBackAfter(4, false);
 
         assertAllIsKept();
     }
