@@ -54,7 +54,7 @@ final class StatusCommand implements Callable<Integer> {
         Optional<UnfitBrokers> disks;
         Optional<Boolean> behind;
         try (Caller caller = server.caller()) {
-            report = caller.askAny(server.servers(), new Status(), TIMEOUT);
+            report = caller.askAny(server.servers(), new Status(), TIMEOUT).corrected();
             history =
                     caller.history().isKnown() ? named(caller.history(), report).toString() : "";
             settings =

@@ -78,7 +78,7 @@ public final class Admin {
 
     /** The state of the cluster. A cluster that has no leader answers too, and says what it waits for. */
     public CompletableFuture<Status.Report> status() {
-        return ask(new Status(), STATUS_TIMEOUT_NS);
+        return ask(new Status(), STATUS_TIMEOUT_NS).thenApply(Status.Report::corrected);
     }
 
     /** For Weft's own commands: fails as {@code DENIED} without the admin right, and changes nothing. */

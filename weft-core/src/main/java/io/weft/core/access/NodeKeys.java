@@ -100,7 +100,8 @@ public final class NodeKeys implements RootPart {
 
     private void endRestore() {
         if (restored.keySet().stream()
-                .allMatch(node -> keys.containsKey(node) || !state.view().members().containsKey(node))) {
+                .allMatch(node ->
+                        keys.containsKey(node) || !state.view().members().containsKey(node))) {
             restored.values().forEach(this::retire);
             restored.clear();
         }
@@ -148,6 +149,8 @@ public final class NodeKeys implements RootPart {
     public void load(ByteBuf in) {
         keys.clear();
         restored.clear();
-        Wire.read(in, Saved.class).uses.forEach(use -> (use.node < 0 ? restored : keys).put(Math.abs(use.node), use.key));
+        Wire.read(in, Saved.class)
+                .uses
+                .forEach(use -> (use.node < 0 ? restored : keys).put(Math.abs(use.node), use.key));
     }
 }

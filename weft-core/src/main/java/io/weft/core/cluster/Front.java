@@ -183,7 +183,8 @@ public final class Front implements FrontRoutes {
             described = view.members();
             boolean hasOthers = described.values().stream().anyMatch(member -> member.takes(Role.BROKER));
             Predicate<Member> isOffered = member -> member.up() && !(member.draining() && hasOthers);
-            Predicate<Member> listens = member -> member.up() && !member.kafkaAddress().isEmpty();
+            Predicate<Member> listens =
+                    member -> member.up() && !member.kafkaAddress().isEmpty();
             boolean hasListener = described.values().stream().anyMatch(isOffered.and(listens));
             servers = described.values().stream()
                     .filter(hasListener ? isOffered : isOffered.or(listens))

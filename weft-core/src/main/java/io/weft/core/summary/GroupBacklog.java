@@ -107,7 +107,9 @@ final class GroupBacklog {
         return new Lag(
                 name,
                 sum(whole),
-                whole.stream().allMatch(Backlog::isExact) && (topicsKnown || sum(whole) == 0) && sum(unpartitioned) == 0,
+                whole.stream().allMatch(Backlog::isExact)
+                        && (topicsKnown || sum(whole) == 0)
+                        && sum(unpartitioned) == 0,
                 counts);
     }
 

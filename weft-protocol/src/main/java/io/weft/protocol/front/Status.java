@@ -31,15 +31,28 @@ public record Status() implements Request<Status.Report> {
             int wantedShards,
             long underReplicatedSegments,
             List<Integer> absentVoters) {
+        /**
+         * Without a leader, releases before 0.3 say that no voter is absent and no segment is short of copies. This takes that back.
+         * They may know no voter, so then the node that answered stands for them.
+         */
+        public Report corrected() {
+            if (rootLeader != 0 || underReplicatedSegments < 0) {
+                return this;
+            }
+            List<Integer> voters =
+                    nodes.stream().filter(Node::voter).map(Node::id).toList();
+            return with(ready, waitingFor, -1, voters.isEmpty() ? List.of(answeredBy) : voters);
+        }
+
         public Report withAbsentVoters(List<Integer> absent) {
-            return with(ready, waitingFor, absent);
+            return with(ready, waitingFor, underReplicatedSegments, absent);
         }
 
         public Report notReady(String reason) {
-            return with(false, reason, absentVoters);
+            return with(false, reason, underReplicatedSegments, absentVoters);
         }
 
-        private Report with(boolean isReady, String reason, List<Integer> absent) {
+        private Report with(boolean isReady, String reason, long shortOfCopies, List<Integer> absent) {
             return new Report(
                     clusterId,
                     answeredBy,
@@ -52,7 +65,7 @@ public record Status() implements Request<Status.Report> {
                     nodes,
                     shards,
                     wantedShards,
-                    underReplicatedSegments,
+                    shortOfCopies,
                     absent);
         }
     }

@@ -137,7 +137,8 @@ class StaleRootTest {
         while (first.containsAll(site.filesWithCheckpoints(4).values())) {
             cluster.world().run(ofMillis(100));
         }
-        // The old log is from within the round in which a shard went on to its next segment, and that is still open at the end.
+        // The old log is from within the round in which a shard went on to its next segment, and that is still open at
+        // the end.
         cluster.world().run(ofMillis(200));
         copyVotersAfter(0);
 
