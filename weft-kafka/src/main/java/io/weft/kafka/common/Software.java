@@ -9,6 +9,8 @@ public enum Software {
     /** It has asked without naming itself. */
     UNNAMED,
     JAVA,
+    /** sarama or kafka-python, under its own name. */
+    SARAMA_OR_PYTHON,
     /** Any other that names itself. Programs built on librdkafka may give any name. */
     PERHAPS_LIBRDKAFKA;
 
@@ -19,10 +21,19 @@ public enum Software {
         if (name.isEmpty()) {
             return request.version() == KAFKAJS_API_VERSIONS ? PERHAPS_KAFKAJS : UNNAMED;
         }
-        return name.equals("apache-kafka-java") ? JAVA : PERHAPS_LIBRDKAFKA;
+        return switch (name) {
+            case "apache-kafka-java" -> JAVA;
+            case "sarama", "kafka-python" -> SARAMA_OR_PYTHON;
+            default -> PERHAPS_LIBRDKAFKA;
+        };
     }
 
     public boolean isNamed() {
+        return this != PERHAPS_KAFKAJS && this != UNNAMED;
+    }
+
+    /** Whether it may keep a leader epoch with each offset. From any other, the epoch 0 is a field that was left unset. */
+    public boolean mayKeepEpochs() {
         return this == JAVA || this == PERHAPS_LIBRDKAFKA;
     }
 }

@@ -72,7 +72,7 @@ public final class Offsets {
                         ? Errors.OFFSET_METADATA_TOO_LARGE
                         : topics.check(caller.principal(), Right.READ, topic.name(), partition.partitionIndex());
                 if (error == Errors.NONE
-                        && partition.committedOffset() > known.sharedEnd(partition.committedLeaderEpoch())) {
+                        && partition.committedOffset() > known.sharedEnd(epochOf(caller, partition))) {
                     // It was reached in another history, and would make the group skip records of this one.
                     error = Errors.OFFSET_OUT_OF_RANGE;
                 }
@@ -110,6 +110,11 @@ public final class Offsets {
                 .handle((group, thrown) -> thrown == null
                         ? answer(caller, request, group.map(GroupInfo::offsets).orElse(Map.of()), Errors.NONE)
                         : answer(caller, request, Map.of(), fetchError(thrown)));
+    }
+
+    private static int epochOf(Caller caller, OffsetCommitRequestPartition partition) {
+        int epoch = partition.committedLeaderEpoch();
+        return epoch == 0 && !caller.software().mayKeepEpochs() ? -1 : epoch;
     }
 
     /** librdkafka retries a commit under the id that it had then, and a fence for that would end it. A heartbeat tells of a real one. */
