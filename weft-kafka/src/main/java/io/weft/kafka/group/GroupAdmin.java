@@ -3,6 +3,7 @@ package io.weft.kafka.group;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
@@ -10,6 +11,7 @@ import io.weft.kafka.common.Operations;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.wire.Failure;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -20,6 +22,7 @@ import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupRe
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroupMember;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
@@ -28,6 +31,8 @@ import org.apache.kafka.common.protocol.Errors;
 /** Lists, describes and deletes groups for Kafka's tools, on the control loop. Each listener answers for its own. */
 public final class GroupAdmin {
     private static final int MAX_GROUPS_PER_REQUEST = 10_000;
+    private static final int READS_AT_ONCE = 8;
+    private static final int FIRST_LIST_WITH_STATES = 4;
 
     private final Groups store;
     private final Coordinator coordinator;
@@ -39,15 +44,18 @@ public final class GroupAdmin {
 
     public CompletableFuture<ListGroupsResponseData> list(Caller caller, ListGroupsRequestData request) {
         return store.listAsync()
-                .thenApply(names -> new ListGroupsResponseData()
-                        .setGroups(names.stream()
-                                .filter(name -> !GroupMessages.isReserved(name) && coordinator.coordinates(name))
-                                .filter(name -> caller.principal().may(Right.GROUP, name))
-                                .map(this::listed)
-                                .filter(group -> request.statesFilter().isEmpty()
-                                        || request.statesFilter().stream()
-                                                .anyMatch(group.groupState()::equalsIgnoreCase))
-                                .toList()));
+                .thenApply(names -> names.stream()
+                        .filter(name -> !GroupMessages.isReserved(name) && coordinator.coordinates(name))
+                        .filter(name -> caller.principal().may(Right.GROUP, name))
+                        .map(name -> new ListedGroup().setGroupId(name))
+                        .toList())
+                .thenCompose(groups -> fillIn(caller, groups)
+                        .thenApply(done -> new ListGroupsResponseData()
+                                .setGroups(groups.stream()
+                                        .filter(group -> request.statesFilter().isEmpty()
+                                                || request.statesFilter().stream()
+                                                        .anyMatch(group.groupState()::equalsIgnoreCase))
+                                        .toList())));
     }
 
     public CompletableFuture<DescribeGroupsResponseData> describe(Caller caller, DescribeGroupsRequestData request) {
@@ -88,7 +96,7 @@ public final class GroupAdmin {
                     && seen.filter(info -> !info.offsets().containsKey(Roster.NAME))
                             .isPresent();
             return onlyRead
-                    ? completedFuture(new DescribedGroup().setGroupState("Empty"))
+                    ? completedFuture(asStored(seen.orElseThrow().members()))
                     : coordinator.with(caller, name, false, group -> completedFuture(group.describe()));
         });
     }
@@ -103,13 +111,36 @@ public final class GroupAdmin {
                         Futures.is(thrown, Failure.Code.INVALID) ? Errors.NON_EMPTY_GROUP.exception() : thrown));
     }
 
-    private ListedGroup listed(String name) {
+    /** A few at a time, since each may have to be read with all its offsets. */
+    private CompletableFuture<?> fillIn(Caller caller, List<ListedGroup> groups) {
+        CompletableFuture<?>[] chains = new CompletableFuture<?>[READS_AT_ONCE];
+        Arrays.fill(chains, completedFuture(null));
+        for (int i = 0; i < groups.size(); i++) {
+            ListedGroup listed = groups.get(i);
+            chains[i % chains.length] = chains[i % chains.length].thenCompose(before -> glance(caller, listed.groupId())
+                    .thenAccept(seen -> listed.setProtocolType(seen.protocolType()).setGroupState(seen.groupState())));
+        }
+        return CompletableFuture.allOf(chains);
+    }
+
+    private CompletableFuture<DescribedGroup> glance(Caller caller, String name) {
         Group group = coordinator.held(name);
-        DescribedGroup described = group == null ? new DescribedGroup().setGroupState("Empty") : group.describe();
-        return new ListedGroup()
-                .setGroupId(name)
-                .setProtocolType(described.protocolType())
-                .setGroupState(described.groupState());
+        if (group != null) {
+            return completedFuture(group.describe());
+        }
+        return caller.version() < FIRST_LIST_WITH_STATES
+                ? completedFuture(new DescribedGroup())
+                : Coordinator.read(store, caller, name)
+                        .thenApply(seen -> asStored(seen.map(GroupInfo::members).orElse(List.of())));
+    }
+
+    /** It names no protocol, as for consumers that assign themselves. Java's tools would not describe one of another. */
+    private static DescribedGroup asStored(List<GroupInfo.Member> members) {
+        return new DescribedGroup()
+                .setGroupState(members.isEmpty() ? "Empty" : "Stable")
+                .setMembers(members.stream()
+                        .map(member -> new DescribedGroupMember().setMemberId(Long.toHexString(member.id())))
+                        .toList());
     }
 
     private static <T> CompletableFuture<List<T>> each(

@@ -26,6 +26,9 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import io.weft.client.Reader;
+import org.apache.kafka.common.GroupState;
+import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +99,28 @@ class KafkaAdminTest extends OnThreeListeners {
             }
         }
         assertThat(cluster.values(topic)).containsExactly("fits", "fits", "fits");
+    }
+
+    @Test
+    void aGroupOfWeftsReadersIsEmptyOnlyOnceTheyHaveLeft() throws Exception {
+        try (Admin admin = cluster.admin()) {
+            Reader reader = cluster.weft.reader().group("own").open();
+            try (reader) {
+                assertThat(stateOf(admin, "own")).containsExactly(GroupState.STABLE, GroupState.STABLE, 1);
+            }
+            assertThat(stateOf(admin, "own")).containsExactly(GroupState.EMPTY, GroupState.EMPTY, 0);
+        }
+    }
+
+    /** As listed, as described, and its number of members. */
+    private static List<Object> stateOf(Admin admin, String name) throws Exception {
+        ConsumerGroupDescription described = admin.describeConsumerGroups(List.of(name)).all().get().get(name);
+        GroupState listed = admin.listGroups().all().get().stream()
+                .filter(group -> group.groupId().equals(name))
+                .flatMap(group -> group.groupState().stream())
+                .findAny()
+                .orElseThrow();
+        return List.of(listed, described.groupState(), described.members().size());
     }
 
     @Test
