@@ -3,6 +3,7 @@ package io.weft.client;
 import io.weft.client.GroupInfo.Member;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.protocol.group.GroupMessages;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -27,6 +28,11 @@ public final class KafkaGroups {
     /** The read-only topic that has every message. */
     public static final String WHOLE_LOG = "__weft_log";
 
+    /** Its note stands for the rights of whoever last committed in {@link #WHOLE_LOG}, if those are limited. */
+    private static final String READ_SCOPE = "#scope";
+
+    private static final String WHOLE_LOG_PARTITION = WHOLE_LOG + "/0";
+
     private static final Pattern OWNER = Pattern.compile("([0-9a-f]{1,16}):(\\d{1,9})");
     private static final Pattern PARTITION = Pattern.compile("[^/#]+/\\d{1,9}");
 
@@ -45,6 +51,23 @@ public final class KafkaGroups {
 
     public static boolean hasDeletionMark(String note) {
         return DELETION_MARK.matcher(note).lookingAt();
+    }
+
+    /** Adds to a commit which topics its sender sees in {@link #WHOLE_LOG}, if it has an offset there. */
+    public static Map<String, Offset> withReadScope(Map<String, Offset> commit, long readScope) {
+        Map<String, Offset> all = new HashMap<>(commit);
+        Offset inWholeLog = commit.get(WHOLE_LOG_PARTITION);
+        if (inWholeLog != null) {
+            boolean limited = readScope != 0 && inWholeLog.offset() >= 0;
+            all.put(READ_SCOPE, limited ? new Offset(0, "%016x".formatted(readScope)) : new Offset(-1, ""));
+        }
+        return all;
+    }
+
+    /** 0 unless the group reads {@link #WHOLE_LOG} with limited rights. */
+    public static long readScope(Map<String, Offset> offsets) {
+        Offset scope = offsets.get(READ_SCOPE);
+        return scope != null && scope.note().matches("\\p{XDigit}{16}") ? Long.parseUnsignedLong(scope.note(), 16) : 0;
     }
 
     public static Offset owners(long generation, List<Member> members) {

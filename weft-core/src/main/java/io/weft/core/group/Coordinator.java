@@ -146,7 +146,12 @@ public final class Coordinator implements Tenant<GroupTable> {
         route(routes, lane, DescribeGroup.class, Coordinator::describe);
         route(routes, lane, DescribeReading.class, (bucket, describe) -> {
             Group group = existing(bucket, describe.group());
-            return new Reading(group.state(), group.readScope());
+            GroupState state = group.state();
+            return new Reading(
+                    state,
+                    group.generation() > 0
+                            ? group.readScope()
+                            : KafkaGroups.readScope(KafkaGroups.byName(state.offsets())));
         });
         route(
                 routes,

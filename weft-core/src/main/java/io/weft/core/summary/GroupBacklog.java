@@ -43,7 +43,7 @@ final class GroupBacklog {
     private final boolean positioned;
 
     /**
-     * @param readable what its rights allow, if they are limited and it names no topics
+     * @param readable what its rights allow, if they are limited and it names no topics, or reads Kafka's whole log
      * @param partitionCounts the offsets of {@link KafkaGroups#PARTITION_COUNTS}
      * @param backlogs gives equal keys the same backlog
      */
@@ -58,12 +58,13 @@ final class GroupBacklog {
         this.topicsKnown = readable == null || readable.known();
         Map<String, Offset> offsets = KafkaGroups.byName(state.offsets());
         hasMembers = state.members().length > 0 || !KafkaGroups.members(offsets).isEmpty();
+        List<String> ofWholeLog = readable != null && topicsKnown ? readable.topics() : List.of(WHOLE_LOG);
         if (Arrays.stream(state.positions()).allMatch(position -> position == NO_POSITION)) {
             Map<String, Long> lowest = new TreeMap<>();
             KafkaGroups.partitionOffsets(offsets).forEach((partition, offset) -> {
                 String topic = partition.substring(0, partition.indexOf('/'));
                 if (topic.equals(KafkaGroups.WHOLE_LOG) || partitionCounts.containsKey(topic)) {
-                    addPartition(topic, partition, offset, partitionCounts, backlogs);
+                    addPartition(topic, partition, offset, ofWholeLog, partitionCounts, backlogs);
                 } else if (Topics.isValid(topic)) {
                     lowest.merge(topic, offset, Math::min);
                 }
@@ -71,8 +72,8 @@ final class GroupBacklog {
             lowest.forEach((topic, offset) ->
                     unpartitioned.add(backlogs.apply(new Key(new Partitioned(topic, 1), 0, Marks.of(offset)))));
             whole.addAll(unpartitioned);
+            positioned = !whole.isEmpty() || !shares.isEmpty();
             shares.keySet().removeIf(any -> !withShares);
-            positioned = !whole.isEmpty();
             return;
         }
         positioned = true;
@@ -114,16 +115,17 @@ final class GroupBacklog {
     }
 
     private void addPartition(
-            String topic, String partition, long offset, Map<String, Offset> counts, Function<Key, Backlog> backlogs) {
+            String topic, String partition, long offset, List<String> ofWholeLog, Map<String, Offset> counts, Function<Key, Backlog> backlogs) {
         int index = Integer.parseInt(partition.substring(topic.length() + 1));
         boolean isWholeLog = topic.equals(KafkaGroups.WHOLE_LOG);
         long count =
                 isWholeLog ? 1 : counts.getOrDefault(topic, new Offset(0, "")).offset();
         if (index < count && count <= MAX_PARTITIONS && Topics.isValid(topic)) {
-            Partitioned partitioned = new Partitioned(isWholeLog ? WHOLE_LOG : topic, (int) count);
-            Backlog backlog = backlogs.apply(new Key(partitioned, index, Marks.of(offset)));
-            whole.add(backlog);
-            shares.put(partition, List.of(backlog));
+            List<Backlog> own = (isWholeLog ? ofWholeLog : List.of(topic)).stream()
+                    .map(each -> backlogs.apply(new Key(new Partitioned(each, (int) count), index, Marks.of(offset))))
+                    .toList();
+            whole.addAll(own);
+            shares.put(partition, own);
         }
     }
 

@@ -179,7 +179,7 @@ final class Group {
         } else if (!order.admit(offsets, caller.connectedNs())) {
             throw caller.refuseAsLate();
         }
-        return write(offsets);
+        return write(KafkaGroups.withReadScope(offsets, caller.principal().readScope()));
     }
 
     /** Refuses a deletion of a group with members, or one that may have been sent before the last commit. */

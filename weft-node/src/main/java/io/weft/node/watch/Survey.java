@@ -1,5 +1,6 @@
 package io.weft.node.watch;
 
+import io.weft.client.KafkaGroups;
 import io.weft.client.Lag;
 import io.weft.client.TopicTotal;
 import io.weft.client.Weft;
@@ -174,7 +175,7 @@ final class Survey {
                 .describeAsync(name)
                 .thenComposeAsync(
                         group -> group.position().isEmpty() || !group.topics().isEmpty()
-                                ? CompletableFuture.completedFuture(Optional.of(WatchedGroup.of(group, 0)))
+                                ? CompletableFuture.completedFuture(Optional.of(WatchedGroup.of(group, KafkaGroups.readScope(group.offsets()))))
                                 : ask(ownAddress, new AskReadScope(name), STATUS_NS)
                                         .thenApply(read -> read.map(known -> WatchedGroup.of(group, known.scope()))),
                         loop)

@@ -35,6 +35,7 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -141,6 +142,28 @@ class KafkaSecurityTest {
                     .extracting(ConsumerRecord::value)
                     .containsExactly("kept");
             assertThat(consumer.beginningOffsets(List.of(whole))).containsEntry(whole, lost + 1);
+        }
+    }
+
+    @Test
+    void theLagOfALimitedGroupInTheWholeLogCountsOnlyWhatItMayRead() throws Exception {
+        String token = token("narrow --read narrow-* --group narrow");
+        TopicPartition whole = new TopicPartition("__weft_log", 0);
+        try (Publisher publisher = cluster.weft.publisher().open();
+                KafkaConsumer<String, String> limited = cluster.consumer(login(token, "group.id=narrow"))) {
+            long read = publisher.publish("narrow-a", new byte[1]).join();
+            Map<TopicPartition, OffsetAndMetadata> commit = Map.of(whole, new OffsetAndMetadata(read + 1));
+            limited.commitSync(commit);
+            Stream.of("narrow-a", "payroll", "narrow-b", "payroll", "payroll")
+                    .forEach(topic -> publisher.publish(topic, new byte[1]).join());
+
+            assertThat(cluster.weft.groups().lag("narrow").orElseThrow().messages()).isEqualTo(2);
+
+            try (KafkaConsumer<String, String> full =
+                    cluster.consumer(login(token("broad --read * --group narrow"), "group.id=narrow"))) {
+                full.commitSync(commit);
+            }
+            assertThat(cluster.weft.groups().lag("narrow").orElseThrow().messages()).isGreaterThanOrEqualTo(5);
         }
     }
 
