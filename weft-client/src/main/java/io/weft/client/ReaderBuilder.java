@@ -100,7 +100,7 @@ public final class ReaderBuilder {
         return this;
     }
 
-    /** Starts at the first message that was ordered at or after a time. */
+    /** Starts at the first message that was ordered at or after a time, or at the end if there is none yet. */
     public ReaderBuilder from(Instant time) {
         this.from = (log, bounds, groupName) -> log.positionAtAsync(time);
         return this;

@@ -12,10 +12,18 @@ import java.util.function.UnaryOperator;
 public final class Place {
     public static final String LABEL = "start|end|POSITION|TIME";
 
+    private static final long PAUSE_MS = 50;
+
     private final UnaryOperator<ReaderBuilder> start;
     private final ToLongFunction<Log> position;
+    private final Instant time;
 
     private Place(UnaryOperator<ReaderBuilder> start, ToLongFunction<Log> position) {
+        this(start, position, Instant.MIN);
+    }
+
+    private Place(UnaryOperator<ReaderBuilder> start, ToLongFunction<Log> position, Instant time) {
+        this.time = time;
         this.start = start;
         this.position = position;
     }
@@ -33,7 +41,7 @@ public final class Place {
         }
         try {
             Instant time = Instant.parse(text);
-            return new Place(builder -> builder.from(time), log -> log.positionAt(time));
+            return new Place(builder -> builder.from(time), log -> log.positionAt(time), time);
         } catch (DateTimeParseException e) {
             throw new UsageException(option + " takes start, end, a position or a time such as 2027-01-05T12:00:00Z");
         }
@@ -41,6 +49,16 @@ public final class Place {
 
     public long find(Log log) {
         return position.applyAsLong(log);
+    }
+
+    /** A time that is still to come has no position yet. */
+    void awaitTime() throws InterruptedException {
+        if (time.isAfter(Instant.now())) {
+            System.err.println("weft: waiting until " + time);
+        }
+        while (time.isAfter(Instant.now())) {
+            Thread.sleep(PAUSE_MS);
+        }
     }
 
     ReaderBuilder startHere(ReaderBuilder builder) {

@@ -70,15 +70,14 @@ public final class ReadCommand implements Callable<Integer> {
     }
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         UsageException.require(count >= 0, "--count cannot be negative");
         UsageException.require(group != null || !shared, "--shared needs --group");
         Place start = Place.parse("--from", Objects.requireNonNullElse(from, "start"));
         FileOutputStream out = new FileOutputStream(FileDescriptor.out);
         CompletableFuture<Boolean> left = new CompletableFuture<>();
         try (Weft weft = server.connect();
-                Reader reader = UsageException.checked(() -> start.startHere(builder(weft)))
-                        .open()) {
+                Reader reader = open(weft, start)) {
             if (group != null) {
                 Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(reader, left)));
             }
@@ -93,15 +92,24 @@ public final class ReadCommand implements Callable<Integer> {
         return 0;
     }
 
+    private Reader open(Weft weft, Place start) throws InterruptedException {
+        ReaderBuilder builder = UsageException.checked(() -> start.startHere(builder(weft)));
+        GroupInfo known = group == null
+                ? null
+                : weft.groups().describeAsync(group).exceptionally(isNew -> null).join();
+        if (known != null) {
+            noteSurprises(known);
+        }
+        if (follow && (known == null || known.position().isEmpty())) {
+            start.awaitTime();
+        }
+        return builder.open();
+    }
+
     private ReaderBuilder builder(Weft weft) {
         ReaderBuilder builder = weft.reader().topics(topics);
         if (group != null) {
             builder.group(group);
-            weft.groups()
-                    .describeAsync(group)
-                    .thenAccept(this::noteSurprises)
-                    .exceptionally(isNew -> null)
-                    .join();
         }
         if (shared) {
             builder.sharedByKey();

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
+import java.util.ArrayList;
+import java.time.Instant;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -93,6 +95,21 @@ class PipeCommandsTest {
         assertThat(reader.inputReader().readLine()).isEqualTo("two");
         Cli.finish(reader).expect(0);
         assertThat(weft.run("read --topic live").expect(0).out()).isEqualTo("one\ntwo\n");
+    }
+
+    @Test
+    void followingFromALaterTimePrintsNothingFromBeforeIt() throws IOException {
+        Instant time = Instant.now().plusSeconds(10);
+        Process reader = weft.start("read --follow --topic later --count 1 --from " + time);
+        List<String> earlier = new ArrayList<>();
+        for (int i = 0; reader.isAlive(); i++) {
+            weft.feed(i + "\n", "publish --topic later").expect(0);
+            if (Instant.now().plusMillis(10).isBefore(time)) {
+                earlier.add(Integer.toString(i));
+            }
+        }
+
+        assertThat(Cli.finish(reader).expect(0).out().strip()).containsOnlyDigits().matches(line -> !earlier.contains(line));
     }
 
     @Test
