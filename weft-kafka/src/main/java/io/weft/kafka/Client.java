@@ -350,7 +350,7 @@ final class Client extends ChannelInboundHandlerAdapter {
             framer.resume();
             return answered;
         } else if (request.data() instanceof FetchRequestData fetch) {
-            return fetcher.fetch(principal, fetch, exchange::encode);
+            return fetcher.fetch(caller(exchange, principal), fetch, exchange::encode);
         } else if (request.data() instanceof ListOffsetsRequestData list) {
             return new OffsetFinder(lane.fetching(), caller(exchange, principal))
                     .find(list)

@@ -96,7 +96,10 @@ public final class ReadCommand implements Callable<Integer> {
         ReaderBuilder builder = UsageException.checked(() -> start.startHere(builder(weft)));
         GroupInfo known = group == null
                 ? null
-                : weft.groups().describeAsync(group).exceptionally(isNew -> null).join();
+                : weft.groups()
+                        .describeAsync(group)
+                        .exceptionally(isNew -> null)
+                        .join();
         if (known != null) {
             noteSurprises(known);
         }

@@ -1,6 +1,7 @@
 package io.weft.kafka.common;
 
 import io.weft.protocol.net.Principal;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -20,6 +21,13 @@ public record Caller(
         Runnable hangUp) {
     /** The listener itself. */
     public static final Caller SELF = new Caller(Principal.TRUSTED, Software.UNNAMED, (short) 0, "", "", 0, () -> {});
+
+    private static final Pattern OLD_KAFKA_PYTHON = Pattern.compile("kafka-python-(1\\.\\d+\\.\\d+|2\\.0\\.[0-2])");
+
+    /** kafka-python up to 2.0.2 throws on a batch with no records. Only its default client id tells it from others. */
+    public boolean takesEmptyBatches() {
+        return !OLD_KAFKA_PYTHON.matcher(clientId).matches();
+    }
 
     /** Refuses a request that its sender may have given up. A client that means it sends it again, on a new connection. */
     public ApiException refuseAsLate() {

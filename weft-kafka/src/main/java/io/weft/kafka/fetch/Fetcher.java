@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.weft.client.Bounds;
 import io.weft.client.Log;
 import io.weft.kafka.common.Budget;
+import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.topic.TopicTable;
@@ -64,6 +65,7 @@ public final class Fetcher {
     private @Nullable Known known;
     private @Nullable Walk walk;
     private boolean closed;
+    private boolean takesEmptyBatches;
 
     /** When the client first named an epoch above {@code aheadOf}. */
     private long aheadSinceNs;
@@ -111,8 +113,9 @@ public final class Fetcher {
     }
 
     /** The response is valid only during the call of {@code encode}. */
-    public <T> CompletableFuture<T> fetch(
-            Principal principal, FetchRequestData request, Function<ApiMessage, T> encode) {
+    public <T> CompletableFuture<T> fetch(Caller caller, FetchRequestData request, Function<ApiMessage, T> encode) {
+        Principal principal = caller.principal();
+        takesEmptyBatches = caller.takesEmptyBatches();
         if (request.sessionEpoch() > 0) {
             return completedFuture(
                     encode.apply(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code())));
@@ -365,7 +368,8 @@ public final class Fetcher {
             long guessedEnd = Math.max(
                     context.cache().searched.guessedEnd(partition.name),
                     contents.known().end());
-            if (!partition.isDone()
+            if (takesEmptyBatches
+                    && !partition.isDone()
                     && partition.isEmpty()
                     && partition.nextOffset() < guessedEnd
                     && guessedEnd <= partition.cursor) {

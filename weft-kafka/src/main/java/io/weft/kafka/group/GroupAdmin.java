@@ -118,7 +118,8 @@ public final class GroupAdmin {
         for (int i = 0; i < groups.size(); i++) {
             ListedGroup listed = groups.get(i);
             chains[i % chains.length] = chains[i % chains.length].thenCompose(before -> glance(caller, listed.groupId())
-                    .thenAccept(seen -> listed.setProtocolType(seen.protocolType()).setGroupState(seen.groupState())));
+                    .thenAccept(
+                            seen -> listed.setProtocolType(seen.protocolType()).setGroupState(seen.groupState())));
         }
         return CompletableFuture.allOf(chains);
     }

@@ -71,8 +71,7 @@ public final class Offsets {
                 Errors error = note.length() > MAX_NOTE_CHARS
                         ? Errors.OFFSET_METADATA_TOO_LARGE
                         : topics.check(caller.principal(), Right.READ, topic.name(), partition.partitionIndex());
-                if (error == Errors.NONE
-                        && partition.committedOffset() > known.sharedEnd(epochOf(caller, partition))) {
+                if (error == Errors.NONE && partition.committedOffset() > known.sharedEnd(epochOf(caller, partition))) {
                     // It was reached in another history, and would make the group skip records of this one.
                     error = Errors.OFFSET_OUT_OF_RANGE;
                 }

@@ -175,7 +175,8 @@ final class Survey {
                 .describeAsync(name)
                 .thenComposeAsync(
                         group -> group.position().isEmpty() || !group.topics().isEmpty()
-                                ? CompletableFuture.completedFuture(Optional.of(WatchedGroup.of(group, KafkaGroups.readScope(group.offsets()))))
+                                ? CompletableFuture.completedFuture(
+                                        Optional.of(WatchedGroup.of(group, KafkaGroups.readScope(group.offsets()))))
                                 : ask(ownAddress, new AskReadScope(name), STATUS_NS)
                                         .thenApply(read -> read.map(known -> WatchedGroup.of(group, known.scope()))),
                         loop)

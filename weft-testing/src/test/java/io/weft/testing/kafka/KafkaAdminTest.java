@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
 import io.weft.client.Publisher;
+import io.weft.client.Reader;
 import io.weft.testing.process.Cli;
 import java.time.Duration;
 import java.util.List;
@@ -14,21 +15,20 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TopicExistsException;
-import io.weft.client.Reader;
-import org.apache.kafka.common.GroupState;
-import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,7 +114,8 @@ class KafkaAdminTest extends OnThreeListeners {
 
     /** As listed, as described, and its number of members. */
     private static List<Object> stateOf(Admin admin, String name) throws Exception {
-        ConsumerGroupDescription described = admin.describeConsumerGroups(List.of(name)).all().get().get(name);
+        ConsumerGroupDescription described =
+                admin.describeConsumerGroups(List.of(name)).all().get().get(name);
         GroupState listed = admin.listGroups().all().get().stream()
                 .filter(group -> group.groupId().equals(name))
                 .flatMap(group -> group.groupState().stream())

@@ -33,7 +33,8 @@ class KafkaCommitEpochTest extends OnThreeListeners {
         try (Line line = line(coordinator(coordinator(1, 0, name), 0, name))) {
             line.call(hello, software.isEmpty() ? 0 : 3, ApiVersionsResponseData.class);
 
-            assertThat(error(line.call(commit, 8, OffsetCommitResponseData.class))).isEqualTo(expected);
+            assertThat(error(line.call(commit, 8, OffsetCommitResponseData.class)))
+                    .isEqualTo(expected);
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.weft.testing.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
@@ -15,17 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.SslConfigs;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.message.SaslHandshakeRequestData;
-import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,31 +62,12 @@ class KafkaLoginTest {
             admin.run("admin revoke " + file(name + ".pem")).expect(0);
             admin.run("tokens revoke " + name).expect(0);
         }
-        return secureLine(Map.of(
-                SslConfigs.SSL_KEYSTORE_TYPE_CONFIG, "PEM",
-                SslConfigs.SSL_KEYSTORE_CERTIFICATE_CHAIN_CONFIG, Files.readString(file(name + ".pem")),
-                SslConfigs.SSL_KEYSTORE_KEY_CONFIG, Files.readString(file(name + ".key"))));
-    }
-
-    private static Line secureLine(Map<String, String> key) throws Exception {
-        Map<String, String> given = new HashMap<>(key);
-        given.put(SslConfigs.SSL_TRUSTSTORE_TYPE_CONFIG, "PEM");
-        given.put(SslConfigs.SSL_TRUSTSTORE_CERTIFICATES_CONFIG, Files.readString(file("ca.pem")));
-        Map<String, Object> settings = new ConfigDef().withClientSslSupport().parse(given);
-        try (DefaultSslEngineFactory tls = new DefaultSslEngineFactory()) {
-            tls.configure(settings);
-            return new Line(tls.sslContext().getSocketFactory().createSocket("127.0.0.1", cluster.port(1)));
-        }
-    }
-
-    /** As aiokafka and kafka-python 2.0 do. */
-    private static Line sendBareToken(String token) throws Exception {
-        Line line = secureLine(Map.of());
-        SaslHandshakeRequestData handshake = new SaslHandshakeRequestData().setMechanism("PLAIN");
-        assertThat(line.call(handshake, 0, SaslHandshakeResponseData.class).errorCode())
-                .isZero();
-        line.sendFrame(("any\0any\0" + token).getBytes(UTF_8));
-        return line;
+        return SecureLines.open(
+                cluster,
+                Map.of(
+                        SslConfigs.SSL_KEYSTORE_TYPE_CONFIG, "PEM",
+                        SslConfigs.SSL_KEYSTORE_CERTIFICATE_CHAIN_CONFIG, Files.readString(file(name + ".pem")),
+                        SslConfigs.SSL_KEYSTORE_KEY_CONFIG, Files.readString(file(name + ".key"))));
     }
 
     @Test
@@ -100,7 +75,8 @@ class KafkaLoginTest {
         MetadataRequestData request = new MetadataRequestData().setAllowAutoTopicCreation(false);
         request.topics().add(new MetadataRequestData.MetadataRequestTopic().setName("open"));
         request.topics().add(new MetadataRequestData.MetadataRequestTopic().setName("hidden"));
-        try (Line line = sendBareToken(
+        try (Line line = SecureLines.sendBareToken(
+                cluster,
                 admin.run("tokens create bare --read open").expect(0).out().strip())) {
             assertThat(line.receiveFrame()).isEmpty();
 
@@ -113,7 +89,7 @@ class KafkaLoginTest {
     @ParameterizedTest
     @ValueSource(strings = {"wrong", "", "one\0more"})
     void aWrongOneClosesTheConnection(String token) throws Exception {
-        try (Line line = sendBareToken(token)) {
+        try (Line line = SecureLines.sendBareToken(cluster, token)) {
             assertThat(line.isClosedByListener()).isTrue();
         }
     }

@@ -24,6 +24,7 @@ import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -35,7 +36,6 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -157,13 +157,15 @@ class KafkaSecurityTest {
             Stream.of("narrow-a", "payroll", "narrow-b", "payroll", "payroll")
                     .forEach(topic -> publisher.publish(topic, new byte[1]).join());
 
-            assertThat(cluster.weft.groups().lag("narrow").orElseThrow().messages()).isEqualTo(2);
+            assertThat(cluster.weft.groups().lag("narrow").orElseThrow().messages())
+                    .isEqualTo(2);
 
             try (KafkaConsumer<String, String> full =
                     cluster.consumer(login(token("broad --read * --group narrow"), "group.id=narrow"))) {
                 full.commitSync(commit);
             }
-            assertThat(cluster.weft.groups().lag("narrow").orElseThrow().messages()).isGreaterThanOrEqualTo(5);
+            assertThat(cluster.weft.groups().lag("narrow").orElseThrow().messages())
+                    .isGreaterThanOrEqualTo(5);
         }
     }
 

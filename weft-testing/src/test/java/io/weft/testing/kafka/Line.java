@@ -26,6 +26,7 @@ final class Line implements AutoCloseable {
     private final Socket socket;
     private final ArrayDeque<RequestHeader> sent = new ArrayDeque<>();
     private int correlationId;
+    private String clientId = "test";
 
     Line(int port) throws IOException {
         this(new Socket("127.0.0.1", port));
@@ -45,9 +46,13 @@ final class Line implements AutoCloseable {
         return request;
     }
 
+    void setClientId(String id) {
+        clientId = id;
+    }
+
     void send(ApiMessage request, int version) throws IOException {
         RequestHeader header =
-                new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "test", ++correlationId);
+                new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, clientId, ++correlationId);
         sent.add(header);
         sendFrame(
                 Utils.toArray(RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version)));

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** A search by time while the log cannot be read. Only the right answer may come, since librdkafka takes a refusal for the end. */
 class SlowSearchTest {
     private static final String TOPIC = "orders";
+    private static final Duration STEP = Duration.ofMillis(100);
 
     private final SimCluster cluster = new SimCluster(1, 1).start();
     private final Publisher publisher =
@@ -60,17 +61,32 @@ class SlowSearchTest {
         assertThat(cluster.await(search(200)).offset()).isEqualTo(sought);
     }
 
+    /** The record comes while the search's last read is on its way back. */
     @Test
     void itFindsARecordThatCameMeanwhile() {
-        publish(100);
-        cluster.await(publisher.publish(TOPIC, 1, 300, null, List.of(), new byte[1]));
-        delayReads(1);
-        CompletableFuture<ListOffsetsPartitionResponse> answer = search(200);
-        cluster.world().run(Duration.ofMillis(500));
+        int steps = new SlowSearchTest().stepsOfAFruitlessSearch();
+        CompletableFuture<ListOffsetsPartitionResponse> answer = beginFruitlessSearch();
+        cluster.world().run(STEP.multipliedBy(steps - 5L));
         long sought = publish(400);
         assertThat(answer).isNotDone();
 
         assertThat(cluster.await(answer).offset()).isEqualTo(sought);
+    }
+
+    private int stepsOfAFruitlessSearch() {
+        CompletableFuture<?> answer = beginFruitlessSearch();
+        int steps = 0;
+        for (; !answer.isDone(); steps++) {
+            cluster.world().run(STEP);
+        }
+        return steps;
+    }
+
+    private CompletableFuture<ListOffsetsPartitionResponse> beginFruitlessSearch() {
+        publish(100);
+        cluster.await(publisher.publish(TOPIC, 1, 300, null, List.of(), new byte[1]));
+        delayReads(1);
+        return search(200);
     }
 
     private long publish(long timestampMs) {

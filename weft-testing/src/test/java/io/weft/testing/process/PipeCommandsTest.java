@@ -11,13 +11,13 @@ import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
-import java.util.ArrayList;
-import java.time.Instant;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -109,7 +109,9 @@ class PipeCommandsTest {
             }
         }
 
-        assertThat(Cli.finish(reader).expect(0).out().strip()).containsOnlyDigits().matches(line -> !earlier.contains(line));
+        assertThat(Cli.finish(reader).expect(0).out().strip())
+                .containsOnlyDigits()
+                .matches(line -> !earlier.contains(line));
     }
 
     @Test
