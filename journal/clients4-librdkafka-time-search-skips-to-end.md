@@ -18,7 +18,8 @@ The clients' sources show this of the other answers:
 | OffsetFetch with an error | librdkafka | See [its own entry](kafka-librdkafka-unstable-commit-resets.md) |
 | OffsetForLeaderEpoch with an error | Not librdkafka, which asks again after every error | Unchanged |
 
-**Test.** `SlowSearchTest`, `FirstLatestOffsetTest.oneThatIsPutOffHasAnOffsetThatSkipsNothing` and `KafkaOutageTest`. `KafkaSearchTest.aSearchThatCannotFinishGivesNoOffsetUntilItCan` demanded the refusal. It now demands no answer at all.
+**Test.** `FirstLatestOffsetTest.oneThatIsPutOffHasAnOffsetThatSkipsNothing` and `KafkaOutageTest`. `KafkaSearchTest.aSearchThatCannotFinishGivesNoOffsetUntilItCan` demanded the refusal. It now demands no answer at all, and then the right one.
+Going on to the new end has no test of its own. A search cannot run in the simulator, since the listener reads the log on real threads.
 
 **Cost.** A search holds back its connection's other requests for up to 25 s, where it was 5 s. sarama sends heartbeats on that connection, so a member that searches for long may have to join again. A search that finds nothing asks for the bounds and summaries twice.
 kafka-python 2.3 still throws `AttributeError` from `end_offsets` on a latest offset that is put off, as on any error that it means to retry.

@@ -16,7 +16,8 @@ import io.weft.testing.sim.SimHost;
 import java.util.List;
 import java.util.Objects;
 
-/** A listener's side for consumers, without sockets, on the simulator's first node. Topics get two partitions. */
+/** A listener's side for consumers, without sockets, on the simulator's first node. Topics get two partitions. It
+ * must not be made to fetch or search, which takes real threads. */
 final class SimFetching {
     private SimFetching() {}
 
