@@ -115,15 +115,22 @@ final class GroupBacklog {
     }
 
     private void addPartition(
-            String topic, String partition, long offset, List<String> ofWholeLog, Map<String, Offset> counts, Function<Key, Backlog> backlogs) {
+            String topic,
+            String partition,
+            long offset,
+            List<String> ofWholeLog,
+            Map<String, Offset> counts,
+            Function<Key, Backlog> backlogs) {
         int index = Integer.parseInt(partition.substring(topic.length() + 1));
         boolean isWholeLog = topic.equals(KafkaGroups.WHOLE_LOG);
         long count =
                 isWholeLog ? 1 : counts.getOrDefault(topic, new Offset(0, "")).offset();
         if (index < count && count <= MAX_PARTITIONS && Topics.isValid(topic)) {
-            List<Backlog> own = (isWholeLog ? ofWholeLog : List.of(topic)).stream()
-                    .map(each -> backlogs.apply(new Key(new Partitioned(each, (int) count), index, Marks.of(offset))))
-                    .toList();
+            List<Backlog> own = (isWholeLog ? ofWholeLog : List.of(topic))
+                    .stream()
+                            .map(each -> backlogs.apply(
+                                    new Key(new Partitioned(each, (int) count), index, Marks.of(offset))))
+                            .toList();
             whole.addAll(own);
             shares.put(partition, own);
         }

@@ -66,7 +66,9 @@ class KafkaEmptyBatchTest {
                     .setTopic("__weft_log")
                     .setPartitions(List.of(new FetchPartition().setFetchOffset(last)));
             FetchResponseData.PartitionData answer = line.call(
-                            new FetchRequestData().setMaxWaitMs(30_000).setTopics(List.of(rest)), 4, FetchResponseData.class)
+                            new FetchRequestData().setMaxWaitMs(30_000).setTopics(List.of(rest)),
+                            4,
+                            FetchResponseData.class)
                     .responses()
                     .get(0)
                     .partitions()
