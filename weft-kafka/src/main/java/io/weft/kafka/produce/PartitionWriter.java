@@ -122,6 +122,10 @@ final class PartitionWriter extends AppendQueue {
 
     private void open(Append append) {
         if (!leads(append)) {
+            if (partition.clientId() != null) {
+                // It may know this listener as a former stand-in, and keep the connection though that id has moved.
+                queue.forEach(refused -> refused.origin.retire.run());
+            }
             failQueue(Errors.NOT_LEADER_OR_FOLLOWER, "another listener leads the partition");
             return;
         }

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A repeat of one that is in doubt is not stored, unless this connection has already {@linkplain Ending ended} a send of it.
  *   <li>It gets the first offset only if that is right for a new send too: the client has heard of no other success with that
  *       offset, and nothing has followed it in the partition. Any other repeat gets an error, which ends its send.
- *   <li>Numbers cannot show that a batch was given up, so its connection must be younger than any other's last write.
+ *   <li>Numbers cannot show that a batch was given up. So its connection must be younger than any other's last write, or its
+ *       number must be the name's count, which shows that nothing was stored after it was sent.
  * </ul>
  */
 final class RenumberedSequence extends Sequence {
@@ -46,10 +47,11 @@ final class RenumberedSequence extends Sequence {
         Publisher current = openFor(append);
         if (inFlight > 0) {
             return false;
-        } else if (current == null) {
+        } else if (current == null || (append.batch.baseSequence() > next && append.opensBefore == opens)) {
             open(append);
             return false;
-        } else if (foundEnd > Math.max(append.follows, ownEnd)) {
+        } else if (foundEnd > Math.max(append.follows, ownEnd)
+                && !(append.batch.baseSequence() == next && hasOneLeader(append))) {
             refuseAsLate();
             return true;
         } else if (append != numbered) {
@@ -110,9 +112,12 @@ final class RenumberedSequence extends Sequence {
      * holds unless it knew other leaders before an upgrade. Its number then never runs ahead of what is stored, either.
      */
     private boolean sendsInTurn(Append append) {
-        return append.batch.baseSequence() + (long) append.count() <= next
-                && !ProducerIds.mayPredate(
-                        append.batch.producerId(), context.upgradeEndedMs().getAsLong());
+        return append.batch.baseSequence() + (long) append.count() <= next && hasOneLeader(append);
+    }
+
+    private boolean hasOneLeader(Append append) {
+        return !ProducerIds.mayPredate(
+                append.batch.producerId(), context.upgradeEndedMs().getAsLong());
     }
 
     private void refuseAsRepeat() {

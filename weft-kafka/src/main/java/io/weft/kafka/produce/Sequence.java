@@ -52,9 +52,10 @@ class Sequence extends AppendQueue {
     /** The last note that this connection wrote, or for which it has had its batches sent again. */
     private GapNote heeded = GapNote.NONE;
 
+    long opens;
+
     private int term;
     private int stamp;
-    private long opens;
     private boolean closed;
     /** How many more gaps are put down to a failure here. A client told of a gap may renumber what it has in flight, and
      * librdkafka ends if it was told that the missing batch may have been written. */

@@ -8,6 +8,7 @@ import io.weft.kafka.topic.TopicTable;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.kafka.SimListener.Connection;
 import java.util.Map;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,17 @@ class KafkaJsHomeTest {
             assertThat(kafkaJs.append("orders", partition, batchOf("js" + i))).isInstanceOf(Long.class);
         }
         assertThat(home.values("orders")).containsExactly("go0", "js0", "go1", "js1");
+    }
+
+    /** Java's client 2.0 is taken for kafkajs, but keeps its connection when the leader's id gets another address. */
+    @Test
+    void aFormerHomeClosesTheConnectionOfAClientThatItRefuses() {
+        int partition = home.listeners.leads("orders", 0, 2) ? 0 : 1;
+        Connection stayed = other.connect(Software.PERHAPS_KAFKAJS);
+
+        assertThat(stayed.append("orders", partition, KafkaJsTest.batchOf(-1, (short) -1, 0, "a")))
+                .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(stayed.retired).isTrue();
     }
 
     private static MemoryRecords batchOf(String value) {

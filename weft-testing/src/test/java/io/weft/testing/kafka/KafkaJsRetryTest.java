@@ -2,6 +2,7 @@ package io.weft.testing.kafka;
 
 import static java.time.Duration.ofSeconds;
 import static org.apache.kafka.common.protocol.Errors.DUPLICATE_SEQUENCE_NUMBER;
+import static org.apache.kafka.common.protocol.Errors.NOT_LEADER_OR_FOLLOWER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.GroupInfo.Offset;
@@ -96,6 +97,29 @@ class KafkaJsRetryTest {
 
         assertThat(send(2, "a")).isInstanceOf(Long.class);
         assertThat(listener.values("t")).containsExactly("a", "b", "c", "a");
+    }
+
+    /** When a connection closes, the sends that waited for it open it again, and later ones open another. */
+    @Test
+    void twoConnectionsCanTakeTurns() {
+        Connection second = listener.connect(Software.PERHAPS_KAFKAJS);
+        for (int sequence = 1; sequence < 5; sequence++) {
+            Connection used = sequence % 2 == 0 ? connection : second;
+            assertThat(used.append("t", 0, KafkaJsTest.batchOf(ID, sequence, "v" + sequence)))
+                    .isInstanceOf(Long.class);
+        }
+        assertThat(listener.values("t")).containsExactly("a", "v1", "v2", "v3", "v4");
+    }
+
+    @Test
+    void butABatchThatWasSentBeforeTheOthersLastIsLate() {
+        Connection second = listener.connect(Software.PERHAPS_KAFKAJS);
+        assertThat(second.append("t", 0, KafkaJsTest.batchOf(ID, 1, "b"))).isInstanceOf(Long.class);
+        Connection third = listener.connect(Software.PERHAPS_KAFKAJS);
+        assertThat(third.append("t", 0, KafkaJsTest.batchOf(ID, 2, "c"))).isInstanceOf(Long.class);
+
+        assertThat(send(2, "given up")).isEqualTo(NOT_LEADER_OR_FOLLOWER);
+        assertThat(listener.values("t")).containsExactly("a", "b", "c");
     }
 
     private Object send(int sequence, String value) {
