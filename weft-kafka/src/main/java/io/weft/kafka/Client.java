@@ -19,7 +19,6 @@ import io.weft.kafka.fetch.OffsetFinder;
 import io.weft.kafka.produce.Origin;
 import io.weft.kafka.produce.PartitionWriters;
 import io.weft.kafka.produce.Producer;
-import io.weft.kafka.topic.DeletionFence;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
@@ -340,11 +339,7 @@ final class Client extends ChannelInboundHandlerAdapter {
         if (closed) {
             return completedFuture(Unpooled.EMPTY_BUFFER);
         } else if (request.data() instanceof ProduceRequestData produce) {
-            DeletionFence fence = new DeletionFence(lane.control().topics, Apis.topics(produce));
             CompletableFuture<ByteBuf> answered = producer.produce(caller(exchange, principal), produce)
-                    .thenCompose(response -> produce.acks() == 0 || fence.holds()
-                            ? completedFuture(response)
-                            : onLane(lane.control().mend(fence, response)))
                     .thenApply(response -> produce.acks() == 0 ? silence(response) : exchange.encode(response));
             holding = null;
             framer.resume();

@@ -11,7 +11,6 @@ import io.weft.kafka.group.GroupAdmin;
 import io.weft.kafka.group.Offsets;
 import io.weft.kafka.group.Sweeper;
 import io.weft.kafka.group.Takeovers;
-import io.weft.kafka.topic.DeletionFence;
 import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.TopicAdmin;
 import io.weft.kafka.topic.TopicTable;
@@ -30,7 +29,6 @@ import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
-import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -74,11 +72,6 @@ final class Control {
     /** From any thread. */
     CompletableFuture<?> resolve(List<String> names) {
         return Futures.on(loop, () -> topics.resolve(names));
-    }
-
-    /** From any thread. */
-    CompletableFuture<ProduceResponseData> mend(DeletionFence fence, ProduceResponseData response) {
-        return Futures.on(loop, () -> fence.mend(response));
     }
 
     /** From any thread. */

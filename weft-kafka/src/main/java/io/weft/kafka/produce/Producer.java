@@ -7,6 +7,7 @@ import io.weft.kafka.common.KafkaJs;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.common.Software;
+import io.weft.kafka.topic.DeletionFence;
 import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
@@ -104,6 +105,16 @@ public final class Producer {
 
     /** The request's bytes are in use until the result is complete, which it always becomes. */
     public CompletableFuture<ProduceResponseData> produce(Caller caller, ProduceRequestData request) {
+        DeletionFence fence = new DeletionFence(
+                context.topics(), request.topicData().stream().map(TopicProduceData::name));
+        boolean isAwaited = request.acks() != 0;
+        return storeOrRedirect(caller, request)
+                .thenCompose(response -> !isAwaited || fence.holds()
+                        ? CompletableFuture.completedFuture(response)
+                        : fence.mend(response).whenCompleteAsync((mended, thrown) -> {}, context.loop()::execute));
+    }
+
+    private CompletableFuture<ProduceResponseData> storeOrRedirect(Caller caller, ProduceRequestData request) {
         long nowNs = context.loop().nowNs();
         Optional<DefaultRecordBatch> ofKafkaJs = firstBatchOfKafkaJs(caller, request);
         StaleLeaders.Step step = ofKafkaJs.isPresent()

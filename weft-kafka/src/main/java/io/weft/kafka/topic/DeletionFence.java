@@ -1,5 +1,6 @@
 package io.weft.kafka.topic;
 
+import io.weft.kafka.common.Futures;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,10 +31,14 @@ public final class DeletionFence {
         return counts.keySet().stream().allMatch(topic -> table.isResolved(topic) && isUnchanged(topic));
     }
 
-    /** On the control loop. A topic that has been deleted comes back as it was, and the records of one that cannot are not acknowledged. */
+    /**
+     * From any thread. A topic that has been deleted comes back as it was, and the records of one that cannot are not acknowledged.
+     */
     public CompletableFuture<ProduceResponseData> mend(ProduceResponseData response) {
-        return table.refresh()
-                .thenCompose(read -> holds() ? CompletableFuture.completedFuture(response) : revive(response));
+        return Futures.on(
+                table.loop(),
+                () -> table.refresh()
+                        .thenCompose(read -> holds() ? CompletableFuture.completedFuture(response) : revive(response)));
     }
 
     private CompletableFuture<ProduceResponseData> revive(ProduceResponseData response) {

@@ -100,6 +100,10 @@ public final class TopicTable {
         loop.execute(this::renew);
     }
 
+    Loop loop() {
+        return loop;
+    }
+
     /** Whether {@link #resolve} has nothing to do for a topic. */
     public boolean isResolved(String topic) {
         return topic.equals(WHOLE_LOG) || (isLeased() && shapes.containsKey(topic));

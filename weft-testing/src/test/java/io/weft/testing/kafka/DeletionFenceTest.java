@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
-import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.common.Software;
 import io.weft.kafka.topic.DeletionFence;
 import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimNetwork.Verdict;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -94,15 +95,36 @@ class DeletionFenceTest {
                 .isEqualTo(routing == 4 ? offset : Errors.UNKNOWN_SERVER_ERROR);
     }
 
+    @Test
+    void aListenerDoesNotAcknowledgeABatchThatWasHeldUpWhileItsTopicGotOtherPartitions() {
+        SimListener listener = new SimListener(cluster, 2);
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.type() == FrameType.BATCHES ? Verdict.DROP : Verdict.DELIVER);
+        CompletableFuture<Object> answer =
+                listener.connect(Software.JAVA).appendAsync("orders", 4, KafkaJsTest.batchOf(7, 0, "late"));
+        delete();
+        store(2, 1L << 40);
+        assertThat(answer).isNotDone();
+        cluster.world().network().intercept(frame -> Verdict.DELIVER);
+
+        assertThat(cluster.await(answer)).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+        assertThat(listener.values("orders")).containsExactly("late");
+    }
+
     private void delete() {
         assertThat(cluster.await(client.admin().deleteEmptyTopics(List.of("orders"))))
                 .containsExactly("orders");
     }
 
     private void create(int partitions, long tableFence) {
+        store(partitions, tableFence);
+        cluster.world().run(ofSeconds(2));
+    }
+
+    private void store(int partitions, long tableFence) {
         cluster.await(client.groups()
                 .commitOffsetsAsync(TopicTable.GROUP, tableFence, Map.of("orders", new Offset(partitions, ""))));
-        cluster.world().run(ofSeconds(2));
     }
 
     private Errors orderAndAnswer() {
@@ -113,7 +135,7 @@ class DeletionFenceTest {
         ProduceResponseData response = new ProduceResponseData();
         response.responses().add(new TopicProduceResponse().setName("orders").setPartitionResponses(List.of(answer)));
         assertThat(fence.holds()).isFalse();
-        cluster.await(Futures.on(loop, () -> fence.mend(response)));
+        cluster.await(fence.mend(response));
         return Errors.forCode(answer.errorCode());
     }
 }
