@@ -105,8 +105,8 @@ public final class Producer {
 
     /** The request's bytes are in use until the result is complete, which it always becomes. */
     public CompletableFuture<ProduceResponseData> produce(Caller caller, ProduceRequestData request) {
-        DeletionFence fence = new DeletionFence(
-                context.topics(), request.topicData().stream().map(TopicProduceData::name));
+        DeletionFence fence =
+                new DeletionFence(context.topics(), request.topicData().stream().map(TopicProduceData::name));
         boolean isAwaited = request.acks() != 0;
         return storeOrRedirect(caller, request)
                 .thenCompose(response -> !isAwaited || fence.holds()
