@@ -1,6 +1,7 @@
 package io.weft.core.consensus;
 
 import io.weft.core.cluster.OneCall;
+import io.weft.core.consensus.Messages.Standing;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.protocol.net.Endpoint;
@@ -13,7 +14,11 @@ import io.weft.protocol.wire.Tag;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's word, to first voters that run with empty folders, that their log is new. It is not stored, so no start of
@@ -64,6 +69,25 @@ public final class NewLog {
                 ? ""
                 : "faults=" + faults + " takes " + (2 * faults + 1) + " root voters, but seeds names " + voters
                         + ". List the first " + (2 * faults + 1) + " nodes in seeds, or set faults=" + (voters - 1) / 2;
+    }
+
+    /** Why a voter may not take a new log, given its own standing and those that it has just heard, or null. */
+    static @Nullable Failure refusal(int voters, int faults, Standing own, Map<Integer, Standing> heard) {
+        if (Stream.concat(heard.values().stream(), Stream.of(own))
+                .anyMatch(standing -> standing.log() != null && standing.log().isFormed())) {
+            return EXISTS;
+        }
+        String shortage = shortage(voters, faults);
+        if (!shortage.isEmpty()) {
+            return new Failure(Failure.Code.INVALID, shortage);
+        }
+        List<Integer> missing = IntStream.rangeClosed(1, voters)
+                .filter(node -> !heard.containsKey(node))
+                .boxed()
+                .toList();
+        return missing.isEmpty()
+                ? null
+                : new Failure(Failure.Code.UNAVAILABLE, "root voters " + missing + " have not answered. Start them");
     }
 
     private void tell() {

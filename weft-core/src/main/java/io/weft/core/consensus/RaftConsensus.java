@@ -143,6 +143,9 @@ public final class RaftConsensus implements Consensus {
                 .onRequest(Survey.class, this::onSurvey)
                 .onRequest(OriginCheck.AskOrigin.class, origins::onAsked)
                 .onRequest(VoterSearch.AskVoters.class, (ask, reply) -> reply.send(knownVoters()))
+                .onRequest(
+                        FaultsCheck.AskFaults.class,
+                        (ask, reply) -> reply.send(new FaultsCheck.Faults(settings.get(NodeSettings.FAULTS))))
                 .onRequest(JoinVoters.class, this::onJoin)
                 .onRequest(NewLog.Declare.class, this::onDeclare)
                 .onRequest(FetchImage.class, (request, reply) -> ImageCopy.serve(request, reply, this::image));

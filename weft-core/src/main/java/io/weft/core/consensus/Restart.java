@@ -25,8 +25,6 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,6 +70,7 @@ final class Restart {
     private final Consensus.Voter self;
     private final List<String> seeds;
     private final int faults;
+    private final FaultsCheck faultsCheck;
 
     /** Otherwise another process may answer at this node's address. */
     private final boolean listensWhereAdvertised;
@@ -113,6 +112,7 @@ final class Restart {
         this.self = new Consensus.Voter(settings.get(NodeSettings.NODE_ID), NodeSettings.address(settings));
         this.seeds = settings.get(NodeSettings.SEEDS);
         this.faults = settings.get(NodeSettings.FAULTS);
+        this.faultsCheck = new FaultsCheck(self.node(), faults, ANSWER_TICKS * context.tickNs());
         this.listensWhereAdvertised = self.address().equals(settings.get(NodeSettings.LISTEN));
         this.onDone = onDone;
         this.image = own.image;
@@ -199,26 +199,12 @@ final class Restart {
     /** Takes a new cluster's log if every first voter has just shown that it has none. Returns why not, or null. */
     @Nullable
     Failure declareNew() {
-        if (Stream.concat(previous.values().stream(), Stream.of(standing()))
-                .anyMatch(standing -> standing.log() != null && standing.log().isFormed())) {
-            return NewLog.EXISTS;
-        }
-        String shortage = NewLog.shortage(seeds.size(), faults);
-        if (!shortage.isEmpty()) {
-            return new Failure(Failure.Code.INVALID, shortage);
-        }
-        List<Integer> missing = IntStream.rangeClosed(1, seeds.size())
-                .filter(node -> !previous.containsKey(node))
-                .boxed()
-                .toList();
-        if (!missing.isEmpty()) {
-            return new Failure(Failure.Code.UNAVAILABLE, "root voters " + missing + " have not answered. Start them");
-        }
-        if (image == null) {
+        Failure refusal = NewLog.refusal(seeds.size(), faults, standing(), previous);
+        if (refusal == null && image == null) {
             image = Image.first(seeds);
             lost = false;
         }
-        return null;
+        return refusal;
     }
 
     private void learnContacts(Summary log) {
@@ -327,6 +313,8 @@ final class Restart {
         Identity seat = best.members().seatOf(self.node());
         String shortage =
                 best.isFormed() ? "" : NewLog.shortage(best.members().voters().size(), faults);
+        String disagreement =
+                best.isFormed() || seat == null ? "" : faultsCheck.obstacle(best.members(), heard.keySet());
         if (seat == null) {
             sleep();
         } else if (!shortage.isEmpty()) {
@@ -336,6 +324,8 @@ final class Restart {
         } else if (!start.obstacle().isEmpty() && (consent.leftNs() == 0 || !start.isRecoverable())) {
             search(start.missing());
             waitFor(start.obstacle());
+        } else if (!disagreement.isEmpty()) {
+            waitFor(disagreement);
         } else if (!listensWhereAdvertised
                 && !wasCalled
                 && best.members().voters().size() > 1) {
@@ -417,11 +407,14 @@ final class Restart {
             session.call(
                     new Survey(self.node(), self.address(), consent.leftNs()),
                     ANSWER_TICKS * context.tickNs(),
-                    standing -> origins.check(
-                            session,
-                            address,
-                            standing,
-                            (verdict, descent) -> onChecked(address, standing, verdict, descent)),
+                    standing -> {
+                        faultsCheck.onAnswer(session, standing);
+                        origins.check(
+                                session,
+                                address,
+                                standing,
+                                (verdict, descent) -> onChecked(address, standing, verdict, descent));
+                    },
                     failure -> {
                         if (failure.code() == Failure.Code.FENCED) {
                             doubled.add(self.node());
