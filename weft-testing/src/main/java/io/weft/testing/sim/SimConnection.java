@@ -81,7 +81,7 @@ final class SimConnection implements Connection {
 
     private void accept(Endpoint endpoint, History expected) {
         SimNetwork network = world.network();
-        if (!network.carries(peer().machine, machine) || !network.carries(machine, peer().machine)) {
+        if (!network.connects(peer().machine, machine)) {
             if (!peer().closed) {
                 network.whenChanged(() -> accept(endpoint, expected));
             }

@@ -22,6 +22,7 @@ public final class SimNetwork {
 
     private final SimWorld world;
     private final Set<Link> cut = new HashSet<>();
+    private final Set<Link> undialable = new HashSet<>();
     private final Map<SimMachine, Long> extraDelaysNs = new HashMap<>();
     private final Map<SimMachine, Integer> lossPercents = new HashMap<>();
     private final Map<SimMachine, Cap> caps = new HashMap<>();
@@ -59,6 +60,11 @@ public final class SimNetwork {
         cut.add(new Link(from, to));
     }
 
+    /** Drops one machine's attempts to connect to another. The connections that they have go on. */
+    public void dropDials(SimMachine from, SimMachine to) {
+        undialable.add(new Link(from, to));
+    }
+
     /** Cuts two groups off from each other, both ways. */
     public void partition(Collection<SimMachine> left, Collection<SimMachine> right) {
         for (SimMachine one : left) {
@@ -72,6 +78,7 @@ public final class SimNetwork {
     /** Ends all cuts and slowness. */
     public void heal() {
         cut.clear();
+        undialable.clear();
         extraDelaysNs.clear();
         lossPercents.clear();
         caps.clear();
@@ -120,6 +127,10 @@ public final class SimNetwork {
 
     boolean carries(SimMachine from, SimMachine to) {
         return from.isPowered() && to.isPowered() && (from == to || cut.isEmpty() || !cut.contains(new Link(from, to)));
+    }
+
+    boolean connects(SimMachine from, SimMachine to) {
+        return carries(from, to) && carries(to, from) && (from == to || !undialable.contains(new Link(from, to)));
     }
 
     /** Tries again once a link may have come back. */
