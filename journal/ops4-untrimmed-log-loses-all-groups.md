@@ -11,4 +11,4 @@ An accepted rollback does that too, since the old root names checkpoints that ha
 
 **Test.** `LostCheckpointsTest`.
 
-**Cost.** A log with no message keeps its epochs, which hold only opens of names and commits, as one with a single message did already.
+**Cost.** A log with no message keeps its epochs too, [up to 16 MiB](fix17-empty-log-fills-disks-for-good.md).

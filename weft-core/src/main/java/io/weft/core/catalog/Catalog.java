@@ -118,6 +118,11 @@ public final class Catalog implements RootPart {
         return losses;
     }
 
+    /** The bytes of all closed segments, each counted once. This goes through the whole catalog. */
+    public long closedBytes() {
+        return closed.distinctBytes();
+    }
+
     /** How many segments have no copy left that the catalog knows of. */
     public int lostSegments() {
         return closed.orphans();

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,6 +193,15 @@ final class ClosedSegments {
     int orphans() {
         Holders nobody = groups.get(IntList.of());
         return nobody == null ? 0 : nobody.size();
+    }
+
+    /** The bytes of all segments, however many copies they have. This goes through the whole table. */
+    long distinctBytes() {
+        return pages.values().stream()
+                .flatMapToLong(page -> IntStream.range(0, page.lengths.length)
+                        .filter(row -> page.holders[row] != null)
+                        .mapToLong(row -> page.lengths[row]))
+                .sum();
     }
 
     /** The bytes of all batches, however many copies they have. */

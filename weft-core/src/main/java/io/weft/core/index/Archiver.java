@@ -166,13 +166,10 @@ final class Archiver {
                 });
     }
 
-    /**
-     * Keeps the epoch that holds the trim point, and all later ones. Until the log is first trimmed it keeps those before the first
-     * message too, from which a recovery rebuilds buckets that have lost their checkpoints.
-     */
+    /** Keeps the epoch that holds the trim point, and all later ones. */
     private void trim() {
         EpochMessages.Directory directory = log.directory();
-        if (!leadership.isActive() || log.start() == 0 || log.trimLimit() <= directory.firstEpoch()) {
+        if (!leadership.isActive() || log.trimLimit() <= directory.firstEpoch() || log.keepsFirstEpochs()) {
             return;
         }
         long keep = directory.endEpoch();

@@ -50,6 +50,7 @@ public final class EpochLog implements RootPart {
     /** Beyond this much that waits for the archive, the root grants nothing. Logs are replayed by it, so it cannot change. */
     private static final long MOST_UNARCHIVED_BYTES = 128L << 20;
 
+    private static final long MOST_BYTES_WHILE_EMPTY = 16 << 20;
     private static final long HEARTBEAT_NS = 50_000_000;
 
     private static final Failure UNWRITTEN =
@@ -224,6 +225,14 @@ public final class EpochLog implements RootPart {
 
     long start() {
         return state.view().start();
+    }
+
+    /**
+     * Until the log is first trimmed, the epochs before its first message are kept too. A recovery rebuilds from them the buckets
+     * that have lost their checkpoints. But no trim can free a log with no message, so that keeps only so much.
+     */
+    boolean keepsFirstEpochs() {
+        return start() == 0 && firstEpoch == 0 && (state.end() > 0 || catalog.closedBytes() < MOST_BYTES_WHILE_EMPTY);
     }
 
     /** The highest epoch below which all could be trimmed, as far as shards and the archive are concerned. */

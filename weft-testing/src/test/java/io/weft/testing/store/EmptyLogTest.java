@@ -1,0 +1,48 @@
+package io.weft.testing.store;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.GroupInfo.Offset;
+import io.weft.client.Weft;
+import io.weft.testing.cluster.SimCluster;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Groups commit, and nothing has been published, so no trim can free what the commits take. */
+class EmptyLogTest {
+    private final SimCluster cluster =
+            new SimCluster(1, 1).set("segment.bytes", "1MiB").start();
+    private final Weft weft = cluster.client("app");
+
+    @Test
+    void whatTheCommitsTakeDoesNotGrowWithoutBound() {
+        commit30Megabytes();
+        long before = usedBytes();
+        commit30Megabytes();
+
+        assertThat(usedBytes() - before).isLessThan(10 << 20);
+        assertThat(cluster.await(weft.groups().describeAsync("g")).offsets()).isEqualTo(offsets(599, 50));
+    }
+
+    private void commit30Megabytes() {
+        for (int i = 0; i < 600; i++) {
+            cluster.await(weft.groups().commitOffsetsAsync("g", 0, offsets(i, 50)));
+        }
+        cluster.world().run(ofSeconds(60));
+    }
+
+    private static Map<String, Offset> offsets(long value, int count) {
+        return IntStream.range(0, count)
+                .boxed()
+                .collect(Collectors.toMap(name -> "o" + name, name -> new Offset(value, (value + "x".repeat(990)))));
+    }
+
+    private long usedBytes() {
+        return cluster.machines().stream()
+                .mapToLong(node -> node.disk().usedBytes())
+                .sum();
+    }
+}
