@@ -3,6 +3,7 @@ package io.weft.core.root;
 import io.micrometer.core.instrument.Counter;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Member;
+import io.weft.core.cluster.SlowNodes;
 import io.weft.core.cluster.MemberMessages.Accuse;
 import io.weft.core.cluster.MemberMessages.DeclareDead;
 import io.weft.core.cluster.MemberMessages.Heard;
@@ -183,6 +184,10 @@ final class FailureDetector {
         for (Map.Entry<Long, Set<Integer>> accusation : cases) {
             Member accused = up().get(accusation.getKey());
             accusation.getValue().removeIf(deadNodes::contains);
+            if (!accusation.getValue().contains(consensus.leader())) {
+                // The links of these are known to be bad, so they only second the leader.
+                SlowNodes.in(state.view()).nodes().forEach(accusation.getValue()::remove);
+            }
             if (accused != null
                     && (accusation.getValue().size() >= WITNESSES || longSilent.contains(accused.incarnation()))) {
                 dead.add(accused);
