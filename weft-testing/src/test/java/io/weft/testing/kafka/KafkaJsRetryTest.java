@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An idempotent kafkajs has not heard that "a" was stored under the number 0. */
 class KafkaJsRetryTest {
@@ -120,6 +121,15 @@ class KafkaJsRetryTest {
 
         assertThat(send(2, "given up")).isEqualTo(NOT_LEADER_OR_FOLLOWER);
         assertThat(listener.values("t")).containsExactly("a", "b", "c");
+    }
+
+    /** kafkajs retries a send that went to two brokers while one still answers, so the retry takes the next number. */
+    @Test
+    @ExpectedToFail("fix16-kafkajs-sendbatch-stored-twice-at-move")
+    void aRetryThatFollowsItsOwnAcknowledgementIsNotStored() {
+        send(1, "a");
+
+        assertThat(listener.values("t")).containsExactly("a");
     }
 
     private Object send(int sequence, String value) {

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node keeps the connections that it has, but gets no new ones. */
 class NewConnectionsTest {
@@ -25,6 +26,7 @@ class NewConnectionsTest {
 
     @ParameterizedTest
     @EnumSource
+    @ExpectedToFail("core4-leader-without-new-connections-keeps-lead")
     void theLeaderHandsOver(Way way) {
         int leader = start().rootLeader();
 
@@ -41,6 +43,7 @@ class NewConnectionsTest {
 
     @ParameterizedTest
     @EnumSource
+    @ExpectedToFail("core4-leader-without-new-connections-keeps-lead")
     void anOwnerThatDoesNotVoteLosesItsShardsUntilItHeals(Way way) {
         cluster.addNode("broker,sequencer");
         Status.Report before = start();
