@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.kafka.produce.StaleLeaders.Step;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StaleLeadersTest {
     private static final long MS = 1_000_000;
@@ -32,6 +33,16 @@ class StaleLeadersTest {
             assertThat(connection.next(true, 15_000, round * 30_000 * MS)).isEqualTo(Step.REFUSE);
         }
         assertThat(connection.next(true, 15_000, 120_000 * MS)).isEqualTo(Step.ANSWER);
+    }
+
+    @Test
+    @ExpectedToFail("fix18-kafkajs-runs-out-of-retries-after-upgrade")
+    void aSendThatReachesANewHomeAtItsFourthAttemptIsAnsweredByItsSixth() {
+        // Each error is held for 500 ms, and kafkajs then pauses for 2.4 s and 4.8 s.
+        Step fourth = connection.next(true, 25_000, 0);
+        Step fifth = connection.next(true, 27_900, 2_900 * MS);
+        Step sixth = connection.next(true, 33_200, 8_200 * MS);
+        assertThat(new Step[] {fourth, fifth, sixth}).contains(Step.ANSWER);
     }
 
     @Test
