@@ -8,4 +8,4 @@
 
 **Open.** No fix was tried. The listener cannot tell that retry from a new send with equal records.
 
-**Test.** None yet.
+**Test.** `KafkaJsRetryTest.aRetryThatFollowsItsOwnAcknowledgementIsNotStored`, which is expected to fail. A new send of equal records makes the same requests.

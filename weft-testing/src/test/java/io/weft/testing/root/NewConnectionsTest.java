@@ -8,8 +8,6 @@ import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node keeps the connections that it has, but gets no new ones. */
@@ -24,10 +22,25 @@ class NewConnectionsTest {
         BOTH
     }
 
-    @ParameterizedTest
-    @EnumSource
+    @Test
     @ExpectedToFail("core4-leader-without-new-connections-keeps-lead")
-    void theLeaderHandsOver(Way way) {
+    void theLeaderHandsOverWithoutDialsIn() {
+        theLeaderHandsOver(Way.IN);
+    }
+
+    @Test
+    @ExpectedToFail("core4-leader-without-new-connections-keeps-lead")
+    void theLeaderHandsOverWithoutDialsOut() {
+        theLeaderHandsOver(Way.OUT);
+    }
+
+    @Test
+    @ExpectedToFail("core4-leader-without-new-connections-keeps-lead")
+    void theLeaderHandsOverWithoutEither() {
+        theLeaderHandsOver(Way.BOTH);
+    }
+
+    private void theLeaderHandsOver(Way way) {
         int leader = start().rootLeader();
 
         dropDials(leader, way);
@@ -41,10 +54,25 @@ class NewConnectionsTest {
         assertThat(owners(cluster.status())).doesNotContain(leader);
     }
 
-    @ParameterizedTest
-    @EnumSource
+    @Test
     @ExpectedToFail("core4-leader-without-new-connections-keeps-lead")
-    void anOwnerThatDoesNotVoteLosesItsShardsUntilItHeals(Way way) {
+    void anOwnerLosesItsShardsWithoutDialsIn() {
+        anOwnerThatDoesNotVoteLosesItsShardsUntilItHeals(Way.IN);
+    }
+
+    @Test
+    @ExpectedToFail("core4-leader-without-new-connections-keeps-lead")
+    void anOwnerLosesItsShardsWithoutDialsOut() {
+        anOwnerThatDoesNotVoteLosesItsShardsUntilItHeals(Way.OUT);
+    }
+
+    @Test
+    @ExpectedToFail("core4-leader-without-new-connections-keeps-lead")
+    void anOwnerLosesItsShardsWithoutEither() {
+        anOwnerThatDoesNotVoteLosesItsShardsUntilItHeals(Way.BOTH);
+    }
+
+    private void anOwnerThatDoesNotVoteLosesItsShardsUntilItHeals(Way way) {
         cluster.addNode("broker,sequencer");
         Status.Report before = start();
         assertThat(owners(before)).contains(4);
