@@ -14,4 +14,4 @@ So nothing is committed under rights that no join has noted. The member's next o
 
 **Cost.** A standby whose rights change ends, as an active member does. The two requests are new between nodes, and wait for format 3. Clients of every release are covered.
 
-**Left.** A member whose user gets the right to all topics goes on. It drops nothing, but takes back a topic that was dropped earlier without the refusal.
+This left out a member whose user gets the right to all topics, which was [fixed later](fix18-member-widened-to-all-not-ended.md).

@@ -73,9 +73,9 @@ public final class Coordinator implements Tenant<GroupTable> {
     @Tag(0x8372352B)
     record ListBuckets(int firstBucket, int endBucket) implements Request<GroupNames> {}
 
-    /** The heartbeat of a member that may read only some topics now. Nodes send it from format 3 on. */
+    /** A member's heartbeat, with what it may read now. Nodes send it from format 3 on. */
     @Tag(0x3B9E51D7)
-    record KeepLimited(KeepMember keep, long readScope) implements GroupRequest<News> {
+    public record KeepLimited(KeepMember keep, long readScope) implements GroupRequest<News> {
         @Override
         public String group() {
             return keep.group();
@@ -84,7 +84,7 @@ public final class Coordinator implements Tenant<GroupTable> {
 
     /** The same for its commit. */
     @Tag(0x58C40A6F)
-    record CommitLimited(CommitSlots commit, long readScope) implements GroupRequest<Done> {
+    public record CommitLimited(CommitSlots commit, long readScope) implements GroupRequest<Done> {
         @Override
         public String group() {
             return commit.group();

@@ -134,11 +134,10 @@ public final class GroupRoutes {
         HistoryMark mark = HistoryMark.of(cluster, reply);
         if (mark.admits(keep.generation(), reply)) {
             KeepMember plain = new KeepMember(keep.group(), keep.member(), mark.unmarked(keep.generation()));
-            long scope = limitedScope(cluster, reply);
             ask(
                     cluster,
                     Right.GROUP,
-                    scope == 0 ? plain : new Coordinator.KeepLimited(plain, scope),
+                    checksRights(cluster) ? new Coordinator.KeepLimited(plain, scopeOf(reply)) : plain,
                     reply,
                     news -> reply.send(news.assignment() == null ? news : new News(mark.marked(news.assignment()))));
         }
@@ -153,21 +152,22 @@ public final class GroupRoutes {
                     commit.sequence(),
                     mark.unmarked(commit.generation()),
                     commit.progress());
-            long scope = limitedScope(cluster, reply);
             ask(
                     cluster,
                     Right.GROUP,
-                    scope == 0 ? plain : new Coordinator.CommitLimited(plain, scope),
+                    checksRights(cluster) ? new Coordinator.CommitLimited(plain, scopeOf(reply)) : plain,
                     reply,
                     reply::send);
         }
     }
 
-    /** 0 if the sender may read all topics, or if a shard may not know of such limits yet. */
-    private static long limitedScope(Cluster cluster, Reply<?> reply) {
-        return cluster.view().hasFormat(3)
-                ? reply.session().connection().principal().readScope()
-                : 0;
+    /** Before format 3, a shard may not know the requests that carry a member's rights. */
+    private static boolean checksRights(Cluster cluster) {
+        return cluster.view().hasFormat(3);
+    }
+
+    private static long scopeOf(Reply<?> reply) {
+        return reply.session().connection().principal().readScope();
     }
 
     private void readScope(Cluster cluster, AskReadScope request, Reply<ReadScope> reply) {

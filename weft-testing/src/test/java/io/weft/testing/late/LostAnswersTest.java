@@ -8,6 +8,8 @@ import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
+import io.weft.core.group.Coordinator.CommitLimited;
+import io.weft.core.group.Coordinator.KeepLimited;
 import io.weft.protocol.admin.ChangeMessages.ChangeCluster;
 import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.protocol.group.GroupMessages.Attempt;
@@ -99,8 +101,8 @@ class LostAnswersTest {
         // Its heartbeats and the repeats of its commit stay away until the group has dropped it.
         operator.cluster.world().network().intercept(frame -> {
             boolean ofMember = frame.type() == FrameType.REQUEST
-                    && List.of(Wire.tag(KeepMember.class), Wire.tag(CommitSlots.class))
-                            .contains(frame.body().getInt(0));
+                    && Stream.of(KeepMember.class, KeepLimited.class, CommitSlots.class, CommitLimited.class)
+                            .anyMatch(type -> Wire.tag(type) == frame.body().getInt(0));
             return thief.struck && muted[0] && ofMember && frame.service() == lostOn
                     ? Verdict.DROP
                     : thief.apply(frame);
@@ -242,6 +244,7 @@ class LostAnswersTest {
                         CommitOffsets.class,
                         ChangeCluster.class,
                         CommitSlots.class,
+                        CommitLimited.class,
                         DeleteName.class)
                 .map(Wire::tag)
                 .collect(Collectors.toSet());

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** A member's user loses the right to one of two topics, and the member stays in its group. */
+/** A member's user loses the right to one of two topics, or gets that to all, and the member stays in its group. */
 class ChangedRightsTest {
     private final Scene scene =
             new Scene(1, 0).topics(batch -> batch % 2 == 0 ? "a" : "b").start();
@@ -56,6 +56,18 @@ class ChangedRightsTest {
         scene.run(1_000);
 
         assertThat(member.failure).isNull();
+    }
+
+    @Test
+    void oneThatMayNowReadAllTopicsEndsToo() {
+        App member = narrowed(builder -> builder.group("g"));
+        member.machine.actAs(Principal.TRUSTED);
+
+        assertThatThrownBy(() -> scene.cluster.await(member.reader.commitAsync()))
+                .hasStackTraceContaining("rights");
+        scene.run(1_000);
+
+        assertThat(member.failure.code()).isEqualTo(Failure.Code.DENIED);
     }
 
     private App narrowed(UnaryOperator<ReaderBuilder> terms) {
