@@ -16,6 +16,10 @@ final class Pass {
     final long number;
     private final long start;
     private final long[] floors;
+
+    /** For each slot, from where it has been handed over without a gap, in this pass or in finished ones before it. */
+    private final long[] unbrokenFrom;
+
     private final TreeSet<Long> told = new TreeSet<>();
     private Slots slots;
 
@@ -33,6 +37,7 @@ final class Pass {
         this.number = number;
         this.slots = slots;
         this.floors = floors.clone();
+        this.unbrokenFrom = floors.clone();
         this.start = start;
         this.low = start;
         this.end = start;
@@ -93,7 +98,19 @@ final class Pass {
 
     /** Whether a commit from this pass speaks for all of a slot's messages from a position on. */
     boolean covers(int slot, long from) {
-        return slots.has(slot) && !abandoned.has(slot) && from >= floors[slot];
+        return slots.has(slot) && !abandoned.has(slot) && from >= unbrokenFrom[slot];
+    }
+
+    boolean abandoned(int slot) {
+        return abandoned.has(slot);
+    }
+
+    /** The pass before is done with, so this one speaks for its messages too, in the slots where no gap lies between. */
+    void follow(Pass before) {
+        slots.stream()
+                .filter(slot -> before.had(slot) && !before.abandoned(slot))
+                .filter(slot -> floors[slot] <= Math.max(before.end, before.floors[slot]))
+                .forEach(slot -> unbrokenFrom[slot] = Math.min(floors[slot], before.unbrokenFrom[slot]));
     }
 
     /** Stands for the next pass too from now on, and so only for the slots that have been held since this one. */

@@ -65,7 +65,8 @@ final class Passes {
     /** Everything before a position of a pass is done with. */
     void finishUpTo(Pass pass, long position) {
         while (passes.element() != pass) {
-            passes.remove();
+            Pass finished = passes.remove();
+            passes.element().follow(finished);
         }
         pass.finishUpTo(position);
     }

@@ -183,8 +183,9 @@ public final class Share {
 
     /**
      * What to commit when all that was returned before a position was passed has been dealt with. It is empty if each slot
-     * that it had then has gone, or has begun again and not got that far. So it is if the position counts for no slot,
-     * unless a refusal would take the application out of a handler, or out of a loop over later messages.
+     * that it had then has gone, or has begun again and not got that far. So it is if slots were lost with that work
+     * in hand and the position counts for none, unless a refusal would take the application out of a handler, or out of
+     * a loop over later messages.
      */
     public List<Progress> finishUpTo(long position, long reached, boolean inHandler) {
         Slots held = slots.without(lost);
@@ -201,7 +202,8 @@ public final class Share {
                         readSince[slot] <= pass.number || pass.covers(slot, Math.max(done[slot], committed[slot])))
                 .forEach(slot -> done[slot] = Math.max(done[slot], position));
         boolean counted = meant.stream().anyMatch(slot -> done[slot] >= position);
-        return counted || inHandler || position <= lastHanded ? commit(meant) : List.of();
+        boolean refused = !counted && meant.stream().anyMatch(pass::abandoned) && !inHandler && position > lastHanded;
+        return refused ? List.of() : commit(meant);
     }
 
     private boolean hasReached(int slot, long position) {

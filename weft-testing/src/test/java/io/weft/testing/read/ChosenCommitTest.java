@@ -232,9 +232,40 @@ class ChosenCommitTest {
         app.reader.seek(0);
         scene.awaitEnd(app);
 
-        assertFenced(app.reader.commitAsync(scene.end()));
+        scene.cluster.await(app.reader.commitAsync(scene.end()));
 
-        assertThat(leftAfter(app)).first().isEqualTo(0L);
+        assertThat(leftAfter(app)).containsExactlyElementsOf(scene.log.keySet());
+    }
+
+    /** It makes the same calls as the member above, but has done all that came since the rewind. */
+    @Test
+    @ExpectedToFail("fix18-commit-after-rewind-fenced")
+    void aPromptOneStoresWhatASeekLeftOutAndARewindBroughtBack() {
+        scene.publish(300);
+        App app = member("app").polling(false);
+        app.reader.seek(100);
+        scene.awaitEnd(app.polling(true));
+        app.reader.seek(0);
+        scene.awaitEnd(app);
+
+        scene.cluster.await(app.reader.commitAsync(scene.end()));
+
+        assertThat(leftAfter(app)).isEmpty();
+    }
+
+    @Test
+    void aCommitAfterARewindCountsForKeysHeldAllAlongAndForThoseGainedBeforeIt() {
+        App worker = besideALaggard();
+        scene.cluster.await(laggard.close());
+        scene.runUntil("it has all keys", () -> worker.reader.slots().size() == 256);
+        scene.publish(100);
+        scene.runUntil("it has everything", () -> worker.messages.size() == scene.end());
+        worker.reader.seek(0);
+        scene.runUntil("it has everything again", () -> worker.messages.size() == 2 * scene.end());
+
+        scene.cluster.await(worker.reader.commitAsync(scene.end()));
+
+        assertThat(leftAfter(worker)).isEmpty();
     }
 
     @ParameterizedTest

@@ -29,6 +29,7 @@ final class LaggingMember implements GroupListener {
     private int idleSteps;
     private int stuckSteps;
     private boolean running = true;
+    private boolean rewound;
 
     /** A message to work on, if any, and what may be committed after it. */
     private static final class Task {
@@ -73,6 +74,18 @@ final class LaggingMember implements GroupListener {
         running = false;
     }
 
+    /** Seeks back, and either drops the work in hand or goes on with it. */
+    void rewind(long position) {
+        if (app.reader.isActive() && position <= app.reader.position()) {
+            app.reader.seek(app.reader.slots(), position);
+            rewound = true;
+            if (random.nextBoolean()) {
+                tasks.clear();
+                lastCommitted = -1;
+            }
+        }
+    }
+
     void close() {
         stop();
         app.reader.closeAsync();
@@ -114,7 +127,7 @@ final class LaggingMember implements GroupListener {
             work(tasks.remove());
         }
         if (lastCommitted >= 0 && random.nextInt(30) == 0) {
-            app.reader.commitAsync(lastCommitted);
+            commit(lastCommitted);
         }
         scene.cluster.world().after(Duration.ofMillis(10), this::step);
     }
@@ -173,7 +186,17 @@ final class LaggingMember implements GroupListener {
         }
         if (random.nextInt(100) < percentCommitted) {
             lastCommitted = task.position;
-            app.reader.commitAsync(task.position);
+            commit(task.position);
+        }
+    }
+
+    private void commit(long position) {
+        try {
+            app.reader.commitAsync(position);
+        } catch (IllegalArgumentException notReachedAgain) {
+            if (!rewound) {
+                throw notReachedAgain;
+            }
         }
     }
 

@@ -38,6 +38,49 @@ class MemberModelTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void noCommitPassesUnfinishedWork(long seed) {
+        driveLaggingMembers(seed, false);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void norIfMembersSeekBackToTheGroupsCommit(long seed) {
+        driveLaggingMembers(seed, true);
+    }
+
+    /** A sink gathers a batch while others join and it seeks back, fails to save it, reads it again and commits. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aRetriedBatchIsStored(long seed) {
+        start(seed);
+        new GroupProbe(scene.cluster, "g", state -> System.arraycopy(state.positions(), 0, checked, 0, Slots.COUNT));
+        App sink = scene.app("sink", builder -> builder.group("g").sharedByKey());
+        long saved = 0;
+        for (int batch = 0; batch < 4; batch++) {
+            for (int move = random.nextInt(4); move >= 0; move--) {
+                scene.publish(100 + random.nextInt(100));
+                scene.awaitEnd(sink);
+                if (random.nextInt(3) == 0) {
+                    scene.app(
+                            "m-" + batch + "-" + move,
+                            builder -> builder.group("g").sharedByKey());
+                    scene.run(1_000);
+                } else {
+                    sink.reader.seek(random.nextLong(saved, scene.end()));
+                }
+            }
+            scene.awaitEnd(sink);
+            sink.reader.seek(saved);
+            scene.awaitEnd(sink);
+            long next = sink.messages.get(sink.messages.size() - 1).position() + 1;
+            scene.cluster.await(sink.reader.commitAsync(next));
+            scene.run(500);
+
+            assertThat(sink.reader.slots()).isNotEmpty().allMatch(slot -> checked[slot] == next);
+            saved = next;
+        }
+    }
+
+    private void driveLaggingMembers(long seed, boolean rewinding) {
         start(seed);
         new GroupProbe(scene.cluster, "g", this::check);
         List<LaggingMember> members = new ArrayList<>();
@@ -56,6 +99,13 @@ class MemberModelTest {
             }
             publishSometimes();
             scene.run(random.nextInt(700));
+            if (rewinding && random.nextBoolean()) {
+                LaggingMember member = members.get(random.nextInt(members.size()));
+                member.rewind(member.app.reader.slots().stream()
+                        .mapToLong(slot -> checked[slot])
+                        .min()
+                        .orElse(0));
+            }
             assertThat(skipped).as("skipped by step %d", step).isEmpty();
         }
 
