@@ -106,8 +106,14 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [clients-kafka-producers-use-up-names](clients-kafka-producers-use-up-names.md) | Kafka producers that had gone used up the names that Weft's own publishers need |
 | [clients3-kafkajs-equal-sends-lost-at-restart](clients3-kafkajs-equal-sends-lost-at-restart.md) | An idempotent kafkajs lost an acknowledged record after a restart, if its records were equal |
 | [clients3-routing-no-longer-gives-partition](clients3-routing-no-longer-gives-partition.md) | A copy with a Kafka record's routing number can land in another partition |
+| [clients4-empty-batch-ends-kafka-python](clients4-empty-batch-ends-kafka-python.md) | The listener's empty batch ends the consumers of kafka-python 2.0.2 |
 | [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` can still pass messages that were not handled |
+| [core4-leader-without-new-connections-keeps-lead](core4-leader-without-new-connections-keeps-lead.md) | A leader that took no new connections kept the lead |
 | [fix14-lower-value-never-adopted](fix14-lower-value-never-adopted.md) | A lower value that comes with replaced nodes is not taken |
+| [fix16-kafkajs-sendbatch-stored-twice-at-move](fix16-kafkajs-sendbatch-stored-twice-at-move.md) | An idempotent kafkajs stores a `sendBatch()` twice if its home changes while it connects |
+| [fix17-large-batches-stall-retention](fix17-large-batches-stall-retention.md) | Retention all but stops if one batch takes the leader a second to read |
+| [fix18-commit-after-rewind-fenced](fix18-commit-after-rewind-fenced.md) | After a seek back to its last commit, a member's chosen position was refused or not stored |
+| [fix18-kafkajs-runs-out-of-retries-after-upgrade](fix18-kafkajs-runs-out-of-retries-after-upgrade.md) | kafkajs runs out of retries after an upgrade |
 | [fix7-kafkajs-loses-after-upgrade](fix7-kafkajs-loses-after-upgrade.md) | kafkajs lost sent records until it had fetched metadata after an upgrade |
 | [fix9-commit-after-trim-seek-stores-nothing](fix9-commit-after-trim-seek-stores-nothing.md) | Just after the seek that follows a trim, a commit of earlier work succeeded and stored nothing |
 | [forgotten-leader-of-replaced-voters](forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
@@ -151,6 +157,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [backup-restore-from-two-runs-splits-the-log](backup-restore-from-two-runs-splits-the-log.md) | Voters that were restored from two runs of one backup formed one cluster with two logs |
 | [backup-restore-never-starts-after-voters-moved](backup-restore-never-starts-after-voters-moved.md) | A restored cluster never elected a leader if two of its voters were not seeds |
 | [backup-rollback-refusal-wears-off](backup-rollback-refusal-wears-off.md) | A broker's refusal after a rollback of the voters wore off, and positions were given out again |
+| [badly-connected-witnesses-fell-healthy-nodes](badly-connected-witnesses-fell-healthy-nodes.md) | Two badly connected nodes had healthy ones declared dead, again and again |
 | [body-check-outside-the-budget](body-check-outside-the-budget.md) | Each lane's check of a compressed batch took up to 32 MiB outside the memory budget |
 | [clients-batch-default-timestamp](clients-batch-default-timestamp.md) | In a MessageBatch, the default timestamp was the one given to the first message |
 | [clients-close-commits-unhandled](clients-close-commits-unhandled.md) | With the manual's listener, an exception in the loop committed past messages that were never handled |
@@ -195,6 +202,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [different-seeds-form-two-roots](different-seeds-form-two-roots.md) | First voters with different seeds formed two roots, which gave positions twice |
 | [drain-counts-dead-disk](drain-counts-dead-disk.md) | A drain counted a broker whose disk had failed, and stopped all publishing |
 | [drain-counts-full-disk](drain-counts-full-disk.md) | A drain counted a broker whose disk was full |
+| [drain-hides-last-kafka-listener](drain-hides-last-kafka-listener.md) | A drain hides the last Kafka listener |
 | [far-client-starved](far-client-starved.md) | A client that was further away could never join a busy group, or make an admin's change |
 | [feed-heartbeats-pass-their-bound](feed-heartbeats-pass-their-bound.md) | A filtered reader on 256 relays got more frames than its test allows |
 | [fix10-failed-handover-fakes-rollback](fix10-failed-handover-fakes-rollback.md) | A leader whose hand-overs had failed reported a rollback that never happened, and the log stopped |
@@ -216,6 +224,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix15-removal-advice-erases-brokers-limits](fix15-removal-advice-erases-brokers-limits.md) | The command that a refused removal named erased the brokers' own limits |
 | [fix15-removal-in-upgrade-still-lowers-retention](fix15-removal-in-upgrade-still-lowers-retention.md) | During an upgrade, a removal under an old leader or a dropped role still lowered retention |
 | [fix15-spare-seated-by-stopped-root-never-starts](fix15-spare-seated-by-stopped-root-never-starts.md) | A spare that the stopped root had seated stops at every start once the latest disks are back |
+| [fix16-java-2-0-producer-stuck-at-stand-in](fix16-java-2-0-producer-stuck-at-stand-in.md) | After node 1's restart, a producer of Java's client 2.0 stayed at the stand-in |
+| [fix16-kafkajs-sends-fail-at-stand-in](fix16-kafkajs-sends-fail-at-stand-in.md) | While node 1 had no listener, an idempotent kafkajs's first sends could fail |
+| [fix17-empty-log-fills-disks-for-good](fix17-empty-log-fills-disks-for-good.md) | Commits on a log with no message filled the disks for good |
+| [fix18-member-widened-to-all-not-ended](fix18-member-widened-to-all-not-ended.md) | A member whose rights were widened to all topics went on, and its group later skipped a topic |
 | [fix6-one-thin-broker-holds-publisher](fix6-one-thin-broker-holds-publisher.md) | A thin link to one broker held a publisher for 15 s, and two lost its messages |
 | [fix7-kafkajs-equal-send-dropped](fix7-kafkajs-equal-send-dropped.md) | A new send of an idempotent kafkajs was dropped, if one that failed had equal records |
 | [fix7-kafkajs-sends-nothing-after-hang](fix7-kafkajs-sends-nothing-after-hang.md) | After a listener hung and died, kafkajs reported thousands of sends as done, and none was stored |
@@ -225,18 +237,21 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [hung-voter-unseen-beside-a-dead-one](hung-voter-unseen-beside-a-dead-one.md) | A voter whose disk hung was not listed as absent while a second was down |
 | [kafka-acks0-lost-long-after-move](kafka-acks0-lost-long-after-move.md) | With acks=0, records for the right leader were dropped at any time after their partition had moved |
 | [kafka-answers-that-end-clients](kafka-answers-that-end-clients.md) | Some answers to a passing failure ended a Kafka client, and a batch with acks=0 was lost at a close |
+| [kafka-commit-with-unset-epoch](kafka-commit-with-unset-epoch.md) | A Kafka commit whose leader epoch was left at 0 was refused |
 | [kafka-late-commit-undoes-rewind](kafka-late-commit-undoes-rewind.md) | A late commit undid a member's rewind and its later commit |
 | [kafka-late-delete-erases-offsets](kafka-late-delete-erases-offsets.md) | A listener that woke carried out an old DeleteGroups, and erased offsets that were committed since |
 | [kafka-latest-below-earliest](kafka-latest-below-earliest.md) | After a trim and a crash, a partition's latest offset was below its earliest |
 | [kafka-librdkafka-fatal-after-pause](kafka-librdkafka-fatal-after-pause.md) | One paused node ended librdkafka's idempotent producers |
 | [kafka-librdkafka-fatal-unknown-producer](kafka-librdkafka-fatal-unknown-producer.md) | A failed listener and a refused first batch ended librdkafka's idempotent producer |
 | [kafka-librdkafka-unstable-commit-resets](kafka-librdkafka-unstable-commit-resets.md) | librdkafka reset a partition whose committed offset could not be read |
+| [kafka-live-weft-group-shown-empty](kafka-live-weft-group-shown-empty.md) | Kafka's tools showed a group of Weft's readers as empty |
 | [kafka-producer-leads](kafka-producer-leads.md) | Four leads on Kafka's producers |
 | [kafka-queued-record-outlives-recovery](kafka-queued-record-outlives-recovery.md) | A Kafka record that waited in a listener was ordered after a recovery |
 | [kafka-reset-to-earliest-goes-to-end](kafka-reset-to-earliest-goes-to-end.md) | kafkajs's reset to the earliest offset sent a group to the end of the topic |
 | [kafka-static-member-fenced](kafka-static-member-fenced.md) | A static member was fenced when its coordinator failed, though it had no rival |
 | [kafka-trim-forgotten-later](kafka-trim-forgotten-later.md) | A partition's earliest offset fell after a trim, and consumers passed trimmed records untold |
 | [kafka-trim-untold-many-partitions](kafka-trim-untold-many-partitions.md) | Above 32,768 partitions, a trim left some topics' consumers untold |
+| [kafka-whole-log-lag-counts-hidden-topics](kafka-whole-log-lag-counts-hidden-topics.md) | A limited user's Kafka group on `__weft_log` had a lag of messages that it may not read |
 | [kafkajs-and-sarama-share-a-writer](kafkajs-and-sarama-share-a-writer.md) | kafkajs and sarama with one client id fenced each other |
 | [kafkajs-large-send-fails-unclearly](kafkajs-large-send-fails-unclearly.md) | A send of kafkajs above 32 MiB failed late, with a connection error |
 | [kafkajs-overtaken-retry-stored-twice](kafkajs-overtaken-retry-stored-twice.md) | An idempotent kafkajs stored a retry twice if another send had overtaken it |
@@ -247,6 +262,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [kleads-lowered-retention-skips-untold](kleads-lowered-retention-skips-untold.md) | Lowering retention.time made Kafka consumers pass trimmed records untold |
 | [kleads-raised-expiry-drops-offsets-early](kleads-raised-expiry-drops-offsets-early.md) | After `kafka.group.expiry` was raised, an idle group lost its offsets early |
 | [kleads-wide-group-cannot-commit](kleads-wide-group-cannot-commit.md) | A Kafka consumer of 9,000 partitions could not commit |
+| [lag-leaves-out-topic-without-partitions](lag-leaves-out-topic-without-partitions.md) | A Kafka group's lag leaves out a topic that has no number of partitions |
 | [large-cluster-does-not-form](large-cluster-does-not-form.md) | Connections between nodes had no bound, and clusters of 725 and 890 nodes did not form |
 | [last-block-rewritten](last-block-rewritten.md) | If more than f disks garble a torn block in one power cut, acknowledged messages in it are lost |
 | [late-fetches-hold-a-loop](late-fetches-hold-a-loop.md) | Fetches that waited for late brokers kept a reader from asking the others |
@@ -287,8 +303,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [leads-trickle-fills-catalog](leads-trickle-fills-catalog.md) | A trickle of messages took one segment each |
 | [leads-young-messages-lost-in-outage](leads-young-messages-lost-in-outage.md) | In an outage, messages were given up as little as 0.1 s into their 30 s |
 | [malformed-body-reads-empty](malformed-body-reads-empty.md) | A message with a malformed body was acknowledged, and read as an empty one |
+| [old-nodes-status-without-leader-looks-sound](old-nodes-status-without-leader-looks-sound.md) | A status without a leader looks sound when a node of release 0.2 answers |
 | [old-or-very-far-admin-starved](old-or-very-far-admin-starved.md) | An admin of an older release, or over a second away, lost every race against constant changes |
 | [old-segments-share-a-machine](old-segments-share-a-machine.md) | Copies stayed on one machine after others had joined |
+| [one-file-lowers-a-new-clusters-faults](one-file-lowers-a-new-clusters-faults.md) | One first voter's file could give a new cluster a lower f |
 | [one-wrong-folder-stops-the-log](one-wrong-folder-stops-the-log.md) | One broker on a folder of an earlier cluster stopped the whole log |
 | [ops-init-running-forks-live-cluster](ops-init-running-forks-live-cluster.md) | `weft init --running` was accepted by a healthy cluster once its seeds no longer voted |
 | [ops-moved-cluster-never-starts](ops-moved-cluster-never-starts.md) | With a raised `failure.timeout`, a cluster whose addresses had changed never started |
@@ -318,6 +336,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [order-paused-broker-refuses-existing-topic](order-paused-broker-refuses-existing-topic.md) | A broker that missed a change of topics.max refused a topic that exists |
 | [order-retired-voters-fork-the-log](order-retired-voters-fork-the-log.md) | Voters that were replaced long ago started a root of their own after one outdated disk |
 | [page-shows-unknown-as-healthy](page-shows-unknown-as-healthy.md) | The page said "healthy" with a failed or full disk, and when it could not ask |
+| [read-from-a-later-time](read-from-a-later-time.md) | `weft read --follow --from TIME` printed messages from before a time that was still to come |
 | [readers-behind-starve](readers-behind-starve.md) | Of several readers that were behind, some stood still for 15 s |
 | [readers-closed-readers-keep-filters](readers-closed-readers-keep-filters.md) | The filters of closed readers filled the nodes, and the next reader hung |
 | [readers-commit-each-overflows](readers-commit-each-overflows.md) | The manual's loop with `commitAsync` lost most commits, and a join then repeated thousands of messages |
@@ -347,6 +366,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [replays-overshoot-their-budget](replays-overshoot-their-budget.md) | Ten replays together raised publishers' tail by more than half |
 | [reports-token-file-with-byte-order-mark](reports-token-file-with-byte-order-mark.md) | A good token that was saved with a byte order mark was called unknown |
 | [restarted-seeds-never-join](restarted-seeds-never-join.md) | Seeds that no longer voted never joined after they restarted together |
+| [restore-with-swapped-keys-revokes-one](restore-with-swapped-keys-revokes-one.md) | A restore with the nodes on each other's hosts revokes a key that is still needed |
 | [resume-matches-across-topics](resume-matches-across-topics.md) | A resume skipped lines for messages that the name had on another topic |
 | [resume-trusts-stale-note](resume-trusts-stale-note.md) | publish --resume skipped lines for messages that another program had published |
 | [retention-outrun-by-partitioned-load](retention-outrun-by-partitioned-load.md) | With a Kafka listener, a heavy load could outrun retention |

@@ -59,7 +59,8 @@ class AdminCommandsTest {
         weft.run("read --group slow --count 1").expect(0);
         weft.run("read --group done").expect(0);
         try (Weft client = cluster.connect()) {
-            client.groups().commitOffsets("kafka", 1, Map.of("#idle", new Offset(0, ""), "default/0", new Offset(2, "")));
+            client.groups()
+                    .commitOffsets("kafka", 1, Map.of("#idle", new Offset(0, ""), "default/0", new Offset(2, "")));
             client.groups().commitOffsets("counters", 1, Map.of("any", new Offset(0, "")));
         }
         assertThat(weft.run("admin trim 3 --dry-run").expect(0).err())
