@@ -120,10 +120,10 @@ final class Delays {
         return server != null && server.state != State.IDLE;
     }
 
-    /** False if its last echo was so quick that no comparison could count against it. */
+    /** False if its last echoes were all so quick that no comparison could count against it. A starved server has quick ones too. */
     boolean mayBeSlow(String address) {
         Server server = servers.get(address);
-        return server != null && (server.state != State.IDLE || (server.count > 0 && server.latestNs() > MARGIN_NS));
+        return server != null && (server.state != State.IDLE || server.lateEchoes(0) > 0);
     }
 
     boolean isSlow(String address) {
