@@ -2,6 +2,7 @@ package io.weft.core.catalog;
 
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CatalogMessages.RetireSegments;
+import io.weft.core.cluster.Absences;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.cluster.SettingsInForce;
@@ -31,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,7 +69,8 @@ final class Repairs {
     private final Sessions sessions;
     private final SettingsInForce.Follower settings;
     private final long bytesPerSecond;
-    private final Map<Integer, Absence> absences = new HashMap<>();
+    /** A member is away while it drains or its copies do not count. */
+    private final Absences absences = new Absences();
 
     private final List<Order> orders = new ArrayList<>();
 
@@ -75,7 +78,6 @@ final class Repairs {
     private final Set<Member> resting = new HashSet<>();
 
     private Map<Integer, Member> members = Map.of();
-    private long followedNs;
     private long delayNs;
     /** When there was last no order to give or wait for. */
     private long idleNs;
@@ -86,12 +88,6 @@ final class Repairs {
 
     /** A group that lacks a copy, and those of its holders that will do. */
     private record Need(Holders group, List<Member> staying) {}
-
-    /**
-     * For how long a member has been draining or its copies have not counted, in all, and for how long that has been over. It is
-     * forgotten only after the delay, so the absences of a node that keeps restarting add up.
-     */
-    private record Absence(long totalNs, long overNs) {}
 
     Repairs(
             Leadership leadership,
@@ -105,8 +101,7 @@ final class Repairs {
         this.closed = closed;
         this.copies = copies;
         this.retention = retention;
-        this.followedNs = leadership.loop().nowNs();
-        this.idleNs = followedNs;
+        this.idleNs = leadership.loop().nowNs();
         this.sessions = new Sessions(leadership.loop(), new Routes());
         this.settings =
                 new SettingsInForce.Follower(settings, inForce -> delayNs = inForce.get(StoreSettings.REPAIR_DELAY));
@@ -155,19 +150,11 @@ final class Repairs {
     private void followMembers() {
         settings.onView(root.view());
         members = root.view().members();
-        long passedNs = leadership.loop().nowNs() - followedNs;
-        followedNs += passedNs;
-        absences.keySet().retainAll(members.keySet());
-        for (Member member : members.values()) {
-            Absence last = absences.get(member.id());
-            if (!isPresent(member)) {
-                absences.put(member.id(), new Absence(last == null ? 0 : last.totalNs + passedNs, 0));
-            } else if (last != null && last.overNs < delayNs) {
-                absences.put(member.id(), new Absence(last.totalNs, last.overNs + passedNs));
-            } else {
-                absences.remove(member.id());
-            }
-        }
+        Set<Integer> present = members.values().stream()
+                .filter(this::isPresent)
+                .map(Member::id)
+                .collect(Collectors.toSet());
+        absences.follow(leadership.loop().nowNs(), members.keySet(), present::contains, delayNs);
     }
 
     private void plan() {
@@ -266,9 +253,8 @@ final class Repairs {
     }
 
     private boolean isGone(Member member) {
-        Absence absence = absences.get(member.id());
         return (member.draining() && !member.departing())
-                || (!isPresent(member) && absence != null && absence.totalNs - RESTART_NS >= delayNs);
+                || (!isPresent(member) && absences.reach(member.id(), delayNs, RESTART_NS));
     }
 
     /** Whether a broker adds a machine or a rack to a group, if its rival does. */
@@ -298,8 +284,7 @@ final class Repairs {
     }
 
     private boolean isStaying(Member member) {
-        Absence absence = absences.get(member.id());
-        return isPresent(member) || absence == null || absence.totalNs < delayNs;
+        return isPresent(member) || !absences.reach(member.id(), delayNs, 0);
     }
 
     private Session storeOf(Member broker) {

@@ -285,8 +285,9 @@ final class LogStore {
             }
             return log.hasBadBlock() ? Condition.UNREADABLE : Condition.WRONG_BYTES;
         } catch (IOException e) {
-            LOG.warn("Cannot open the root's log to check it: {}", e.getMessage());
-            return Condition.INTACT;
+            LOG.warn("Cannot open the root's log to check it: {}", e.toString());
+            // The next start could not open it either, though appends still succeed, even if its folder is gone.
+            return Condition.UNREADABLE;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import io.weft.core.cluster.Absences;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.Rollback;
 import io.weft.core.consensus.Consensus;
@@ -42,7 +43,7 @@ final class VoterReplacer {
     private final RootState state;
     private final Members members;
     private final Consensus consensus;
-    private final Map<Integer, Long> downSinceNs = new HashMap<>();
+    private final Absences absences = new Absences();
     private final Map<Integer, Long> passedOverSinceNs = new HashMap<>();
     private List<Integer> stalled = List.of();
     private int calledSpare;
@@ -75,15 +76,14 @@ final class VoterReplacer {
             consensus.handOver(node -> !stalled.contains(node), done -> {});
         }
         passedOverSinceNs.values().removeIf(sinceNs -> nowNs - sinceNs > PASSED_OVER_NS);
-        downSinceNs.keySet().removeIf(node -> !voters.contains(node) || isUp(node));
-        voters.stream().filter(node -> !isUp(node)).forEach(node -> downSinceNs.putIfAbsent(node, nowNs));
-        boolean isWhole = downSinceNs.isEmpty() && state.view().hasFormat(3);
+        absences.follow(nowNs, voters, this::isUp, replaceAfterNs);
+        boolean isWhole = voters.stream().allMatch(this::isUp) && state.view().hasFormat(3);
         // A spare would keep the stopped root's log when the voters get their latest disks back.
         boolean isStopped = Rollback.in(state.view()) != null;
         Optional<Move> next = voters.stream()
                 .filter(node -> !isStopped)
                 .flatMap(node -> bestMove(node, voters).stream())
-                .filter(move -> isDue(move, nowNs) || (isWhole && move.after.compareTo(move.before) < 0))
+                .filter(move -> isDue(move) || (isWhole && move.after.compareTo(move.before) < 0))
                 .min(Comparator.comparing((Move move) -> isUp(move.node))
                         .thenComparing(move -> !members.isDrained(move.node))
                         .thenComparing(move -> move.node == consensus.leader()));
@@ -93,8 +93,8 @@ final class VoterReplacer {
         next.ifPresentOrElse(move -> make(move, voters.size(), nowNs), () -> calledSpare = 0);
     }
 
-    private boolean isDue(Move move, long nowNs) {
-        boolean isDead = downSinceNs.containsKey(move.node) && nowNs - downSinceNs.get(move.node) >= replaceAfterNs;
+    private boolean isDue(Move move) {
+        boolean isDead = !isUp(move.node) && absences.reach(move.node, replaceAfterNs, 0);
         return members.isDrained(move.node) || (isDead && move.after.machine <= move.before.machine);
     }
 

@@ -9,9 +9,12 @@ import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.front.Survival;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimDisk;
+import io.weft.testing.sim.SimMachine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes with the root role alone that run and answer, on a disk that stores nothing. Nodes 1 to 3 vote, and 4 and 5 are spares. */
@@ -47,6 +50,44 @@ class FailingVoterDiskTest {
 
         assertThat(Survival.of(cluster.awaitHealthy(), UnfitBrokers.NONE).voters())
                 .isOne();
+    }
+
+    /** As when its folder is deleted: the open file goes on taking writes. */
+    @Test
+    void aLogThatCannotBeOpenedIsWrittenAgain() {
+        cluster.set("root.snapshot.entries", "100000");
+        start();
+        SimDisk disk = cluster.machine(aFollower()).disk();
+        List<String> lost = logs(disk);
+        disk.failWhere((operation, path) -> operation == SimDisk.Operation.OPEN && lost.contains(path));
+
+        cluster.world().run(ofSeconds(22));
+
+        assertThat(cluster.metric("weft.root.damaged.logs")).isOne();
+        assertThat(logs(disk)).hasSize(1).doesNotContainAnyElementsOf(lost);
+        cluster.machines().forEach(SimMachine::cutPower);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+    }
+
+    private static List<String> logs(SimDisk disk) {
+        return disk.paths().stream().filter(path -> path.contains("/log-")).toList();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, true", "25, false"})
+    void absencesOfAVoterAddUpUnlessItStaysForTheDelay(int upSeconds, boolean isReplaced) {
+        start();
+        int node = aFollower();
+
+        for (int crash = 0; crash < 4; crash++) {
+            cluster.machine(node).kill();
+            cluster.world().run(ofSeconds(12));
+            cluster.start(node);
+            cluster.world().run(ofSeconds(upSeconds));
+        }
+
+        assertThat(voters(cluster.awaitHealthy()).contains(node)).isEqualTo(!isReplaced);
     }
 
     /** It would keep every entry in memory until its write ends. */
