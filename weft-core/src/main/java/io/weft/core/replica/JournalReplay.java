@@ -80,13 +80,25 @@ public final class JournalReplay {
             if (!failures.isEmpty()) {
                 throw failures.get(0);
             }
-            if (!pieces.isEmpty() && JournalFiles.isName(name)) {
-                JournalFiles.empty(file);
-                file.sync();
+            if (!pieces.isEmpty()) {
+                empty(file, name);
             }
         }
         if (TailFiles.isName(name)) {
             localCopies.deleteFile(name);
+        }
+    }
+
+    /** A tail file is deleted next. Either step keeps its bytes out of a copy that repair makes later, so one may fail. */
+    private static void empty(Disk.File file, String name) throws IOException {
+        try {
+            JournalFiles.empty(file);
+            file.sync();
+        } catch (IOException e) {
+            if (!TailFiles.isName(name)) {
+                throw e;
+            }
+            LOG.warn("Cannot empty the file {}: {}", name, e.toString());
         }
     }
 

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One copy on a disk that garbles every block that it was writing when it lost power. */
 class JournalReplayTest {
@@ -115,6 +116,49 @@ class JournalReplayTest {
         }
     }
 
+    @Test
+    void norIsItFromATailFileThatAStartCouldNotDelete() {
+        mendBesideALeftOverTailFile(List.of(Operation.DELETE));
+    }
+
+    @Test
+    @ExpectedToFail("left-over-tail-file-replayed")
+    void norFromOneThatItCouldNotOpenEither() {
+        mendBesideALeftOverTailFile(List.of(Operation.OPEN, Operation.DELETE));
+    }
+
+    private static void mendBesideALeftOverTailFile(List<Operation> failing) {
+        for (int seed = 0; seed < 20; seed++) {
+            Replica replica = new Replica(seed, false);
+            assertThat(replica.run(copies -> {
+                        replica.append(new CopyWriter(copies, SEGMENT, Use.BATCHES, true), 100);
+                        Copy copy = Objects.requireNonNull(copies.pin(SEGMENT));
+                        copies.open(copy).write(SegmentFiles.HEADER_BYTES, Unpooled.wrappedBuffer(new byte[10_000]));
+                        copies.seal(copy, 100);
+                        copies.syncFolder();
+                    }))
+                    .isTrue();
+            replica.machine.cutPower();
+            replica.disk.failWhere((operation, path) -> failing.contains(operation) && path.contains("/tail."));
+            replica.replayMayFail = failing.contains(Operation.OPEN);
+            assertThat(replica.run(copies -> {
+                        Copy mended = copies.create(SEGMENT, Use.REPAIR, true);
+                        copies.open(mended).write(SegmentFiles.HEADER_BYTES, Unpooled.wrappedBuffer(BYTES, 0, 100));
+                        copies.open(mended).write(0, SegmentFiles.header(SEGMENT));
+                        copies.open(mended).sync();
+                        copies.discard(SEGMENT);
+                        copies.onSynced(mended, 100);
+                        assertThat(copies.add(mended)).isTrue();
+                        copies.seal(mended, 100);
+                        copies.syncFolder();
+                    }))
+                    .isTrue();
+            replica.disk.failWhere((operation, path) -> false);
+            replica.replayMayFail = false;
+            replica.assertWholeAfterPowerCut();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aTailFileThatIsDeletedOrUnreadableIsReplaced(boolean deleted) {
@@ -147,6 +191,7 @@ class JournalReplayTest {
         private final SimMachine machine;
         private final SimDisk disk;
         private int confirmed;
+        private boolean replayMayFail;
 
         Replica(long seed) {
             this(seed, true);
@@ -167,7 +212,7 @@ class JournalReplayTest {
             machine.newLoop().execute(() -> {
                 try {
                     LocalCopies copies = new LocalCopies(disk.folder("data/segments"), new Settings(Map.of()));
-                    JournalReplay.run(copies);
+                    replay(copies);
                     work.run(copies);
                     done[0] = true;
                 } catch (IOException e) {
@@ -176,6 +221,16 @@ class JournalReplayTest {
             });
             world.runUntil("the work has ended", Duration.ofSeconds(1), () -> done[0] || !machine.isRunning());
             return done[0];
+        }
+
+        private void replay(LocalCopies copies) throws IOException {
+            try {
+                JournalReplay.run(copies);
+            } catch (IOException e) {
+                if (!replayMayFail) {
+                    throw e;
+                }
+            }
         }
 
         List<ByteBuf> next(int bytes) {
