@@ -117,9 +117,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix7-kafkajs-loses-after-upgrade](fix7-kafkajs-loses-after-upgrade.md) | kafkajs lost sent records until it had fetched metadata after an upgrade |
 | [fix9-commit-after-trim-seek-stores-nothing](fix9-commit-after-trim-seek-stores-nothing.md) | Just after the seek that follows a trim, a commit of earlier work succeeded and stored nothing |
 | [forgotten-leader-of-replaced-voters](forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
+| [interop-checks-fail-now-and-then](interop-checks-fail-now-and-then.md) | Two checks with other people's Kafka clients each failed once |
 | [kafkajs-stays-at-hung-home](kafkajs-stays-at-hung-home.md) | kafkajs stays at a home that hangs |
 | [kleads-held-request-lands-after-later-record](kleads-held-request-lands-after-later-record.md) | Without idempotence, a request that the network held landed after a later record |
 | [kleads-trimmed-before-kafka-skips-untold](kleads-trimmed-before-kafka-skips-untold.md) | Records that were trimmed before Kafka's clients used their topic are passed untold |
+| [left-over-tail-file-replayed](left-over-tail-file-replayed.md) | A tail file that a start leaves behind can put damage back |
 | [review-kafkajs-third-try-stored-twice](review-kafkajs-third-try-stored-twice.md) | An idempotent kafkajs stored a send twice if it had not heard that a retry was refused |
 | [review-trim-of-stopped-log-refused](review-trim-of-stopped-log-refused.md) | A trim of a log whose brokers are all down is refused |
 
@@ -198,6 +200,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [core3-survives-ignores-brokers](core3-survives-ignores-brokers.md) | Status said that the cluster survives f failures when one stopped it, or took every copy |
 | [core4-dead-connection-stops-repair](core4-dead-connection-stops-repair.md) | A connection that had gone silent stopped repair |
 | [core4-dead-index-connections-hang-client](core4-dead-index-connections-hang-client.md) | A client whose connections had gone silent could not ask for bounds or open readers |
+| [crashing-voter-keeps-its-seat](crashing-voter-keeps-its-seat.md) | A voter that keeps crashing keeps its seat |
 | [deletion-races](deletion-races.md) | A record can arrive while its Kafka topic is deleted, and a topic beyond topics.max can take a message |
 | [different-seeds-form-two-roots](different-seeds-form-two-roots.md) | First voters with different seeds formed two roots, which gave positions twice |
 | [drain-counts-dead-disk](drain-counts-dead-disk.md) | A drain counted a broker whose disk had failed, and stopped all publishing |
@@ -401,6 +404,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [storage-short-outage-leaves-cluster-full](storage-short-outage-leaves-cluster-full.md) | After a short outage, all publishes were refused as full |
 | [storage-trim-frees-nothing-after-start-on-full-disk](storage-trim-frees-nothing-after-start-on-full-disk.md) | A broker that started on a full disk could free nothing |
 | [stored-commit-called-refused](stored-commit-called-refused.md) | A member's commit, or the deletion of a name, was called refused after it had been stored |
+| [subscriber-slow-to-leave-a-starved-server](subscriber-slow-to-leave-a-starved-server.md) | A subscriber took over a second to leave a server that was short of a processor |
 | [swapped-folder-is-marked](swapped-folder-is-marked.md) | A broker marks another cluster's folder as its own, if that is swapped in while it runs |
 | [tests-asking-less](tests-asking-less.md) | Some tests were changed or left out after they failed |
 | [timelines-forgotten-after-many-elections](timelines-forgotten-after-many-elections.md) | Long after a rollback, a latest disk that comes back alone is not recognised |
@@ -409,6 +413,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [two-refused-topics-lose-good-messages](two-refused-topics-lose-good-messages.md) | Two refused topics in one batch made its good messages time out |
 | [unarchived-epochs-unreadable-on-full-disks](unarchived-epochs-unreadable-on-full-disks.md) | Messages from just before the disks filled could be neither read nor trimmed |
 | [unjoined-voter-not-absent](unjoined-voter-not-absent.md) | A first voter that never joined was not listed as absent |
+| [unopenable-root-log-counts-as-intact](unopenable-root-log-counts-as-intact.md) | A voter whose folder was deleted counts as healthy |
 | [unreadable-tail-file-reused](unreadable-tail-file-reused.md) | A tail file that was deleted, or has a bad block, is used until the node restarts |
 | [untold-trims-elsewhere](untold-trims-elsewhere.md) | Kafka consumers pass trimmed records untold after a trim of a stopped or full log, and in two more cases |
 | [upgrade-never-repairs](upgrade-never-repairs.md) | A broker that was lost during an upgrade was never repaired, so the upgrade could not end |
