@@ -96,6 +96,7 @@ public final class NodeAgent implements Agent {
                     finder.learn(compare.known());
                     reply.send(finder.toTell());
                 })
+                .onRequest(Dials.Dial.class, (dial, reply) -> Dials.answer(own, dial, reply::send))
                 .onRequest(
                         RoundTrips.MeasureDelays.class,
                         (measure, reply) -> RoundTrips.measure(own, measure, reply::send));

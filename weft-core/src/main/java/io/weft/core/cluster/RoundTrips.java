@@ -90,13 +90,9 @@ public final class RoundTrips {
         before.values().forEach(target -> target.session.close());
     }
 
-    /** Has a member measure. The pings' connection takes the request, since opening one would wait twice in a link's growing queue. */
-    public void ask(
-            Member member,
-            MeasureDelays request,
-            long timeoutNs,
-            Consumer<Measured> onReport,
-            Consumer<Failure> onFailure) {
+    /** Asks a member. The pings' connection takes the request, since opening one would wait twice in a link's growing queue. */
+    public <R> void ask(
+            Member member, Request<R> request, long timeoutNs, Consumer<R> onReport, Consumer<Failure> onFailure) {
         Target target = targets.get(member.incarnation());
         if (target != null && target.session.isOpen()) {
             target.session.call(request, timeoutNs, onReport, onFailure);

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -31,6 +32,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The leader's work on {@link SlowNodes}. It measures its delay to the voters and the shards' owners.
  * When one rises, it cannot tell whose fault that is, so it has all voters measure, and goes by their {@link DelayReports}.
+ *
+ * <p>A node that the {@link DialCheck} finds is listed likewise.
  *
  * <p>Nothing flaps: the lead never goes back by itself, only a few nodes are listed at once, and a node leaves the list only
  * by being found quick, after a wait that doubles with each finding. Disks are not measured, since no commit needs a given one.
@@ -60,6 +63,7 @@ final class SlowNodeDetector {
     private final Counter findings;
     private final SettingsInForce.Follower settings;
     private final RoundTrips trips;
+    private final DialCheck dials;
     private final Backoff handOvers = new Backoff(FIRST_PAUSE_NS, LONGEST_WAIT_NS);
     private final Backoff disputes = new Backoff(FIRST_PAUSE_NS, FIRST_WAIT_NS);
     private Map<Long, Trend> trends = Map.of();
@@ -94,6 +98,7 @@ final class SlowNodeDetector {
             noiseNs = timeoutNs / 50;
         });
         this.trips = new RoundTrips(loop);
+        this.dials = new DialCheck(loop, trips);
         this.measuredNs = loop.nowNs();
         this.listedNs = loop.nowNs();
         this.nextHandOverNs = loop.nowNs();
@@ -117,6 +122,7 @@ final class SlowNodeDetector {
         SlowNodes slow = SlowNodes.in(view);
         updateTrends();
         ping(view, slow);
+        checkDials(view, slow);
         if (loop.nowNs() - listedNs > SETTLE_TICKS * tickNs) {
             handOverIfListed(slow, member -> true);
         }
@@ -127,9 +133,31 @@ final class SlowNodeDetector {
                 .map(Map.Entry::getKey)
                 .toList();
         boolean isReviewDue = isRoutineDue && slow.findings() > 0 && hasWaited(slow);
-        if (!measuring && (!suspects.isEmpty() || areMostVotersLate() || isReviewDue || isDisputeDue())) {
+        if (!measuring
+                && (!suspects.isEmpty()
+                        || areMostVotersLate()
+                        || isReviewDue
+                        || isDisputeDue()
+                        || hasNewDialFailure(slow))) {
             measure(slow, suspects);
         }
+    }
+
+    private void checkDials(ClusterView view, SlowNodes slow) {
+        if (view.hasFormat(3) && dials.isDue()) {
+            Stream<Integer> others = Stream.concat(view.shards().stream().map(ShardInfo::node), slow.nodes().stream());
+            dials.start(up(voterIds()).toList(), up(others).toList(), state.faults(), Pinger.TICKS * tickNs);
+        }
+    }
+
+    private boolean hasNewDialFailure(SlowNodes slow) {
+        Set<Long> news = dials.takeNews();
+        return !news.isEmpty()
+                && upMembers().anyMatch(member -> news.contains(member.incarnation()) && !slow.includes(member));
+    }
+
+    private boolean canDial(Member member) {
+        return !dials.failing().contains(member.incarnation());
     }
 
     /** Then the fault is likely this node's, and the request to measure must get out before its link's queue has grown. */
@@ -254,7 +282,11 @@ final class SlowNodeDetector {
             Stream<Long> inCharge = Stream.concat(
                     Stream.of(self),
                     state.view().shards().stream().map(ShardInfo::incarnation).filter(suspects::contains));
-            List<Member> found = Stream.concat(inCharge.filter(reports::isSlow), cutOff.stream())
+            List<Member> found = Stream.of(
+                            inCharge.filter(reports::isSlow),
+                            cutOff.stream(),
+                            dials.failing().stream().sorted())
+                    .flatMap(nodes -> nodes)
                     .distinct()
                     .map(unlisted::get)
                     .filter(member -> member != null && (member.has(Role.ROOT) || member.has(Role.SEQUENCER)))
@@ -270,8 +302,9 @@ final class SlowNodeDetector {
         private void conclude(SlowNodes before, List<Member> found) {
             boolean waited = hasWaited(before);
             List<Integer> listed = new ArrayList<>(before.nodes());
-            listed.removeIf(
-                    node -> waited && up(Stream.of(node)).allMatch(member -> reports.isQuick(member.incarnation())));
+            listed.removeIf(node -> waited
+                    && up(Stream.of(node))
+                            .allMatch(member -> reports.isQuick(member.incarnation()) && canDial(member)));
             int room = state.faults() + state.view().members().size() / 16 - listed.size();
             List<Member> added = found.stream().limit(Math.max(0, room)).toList();
             added.forEach(member -> listed.add(member.id()));
@@ -285,7 +318,10 @@ final class SlowNodeDetector {
         }
     }
 
-    /** A commit through a slow leader can take long, so that one hands over first, and its successor commits the list. */
+    /**
+     * A commit through a slow leader can take long, so that one hands over first, and its successor commits the list. One that cannot dial
+     * its successor commits first.
+     */
     private void declare(SlowNodes slow, List<Member> added, DelayReports reports) {
         listedNs = loop.nowNs();
         findings.increment(added.size());
@@ -293,7 +329,9 @@ final class SlowNodeDetector {
                 "Node {} at {} is far slower than its peers or cannot reach some, and gets no shards and no lead until that ends. Check its links and processor",
                 member.id(),
                 member.address()));
-        handOverIfListed(slow, member -> !reports.isSlow(member.incarnation()));
+        if (canDial(cluster.self())) {
+            handOverIfListed(slow, member -> !reports.isSlow(member.incarnation()));
+        }
         cluster.askRoot(new SlowNodes.DeclareSlow(slow), done -> measuring = false, failure -> measuring = false);
     }
 
@@ -301,7 +339,9 @@ final class SlowNodeDetector {
         if (slow.includes(cluster.self()) && loop.nowNs() - nextHandOverNs >= 0) {
             nextHandOverNs = loop.nowNs() + handOvers.nextNs();
             consensus.handOver(
-                    node -> up(Stream.of(node)).anyMatch(isFit.and(member -> !slow.includes(member))), done -> {});
+                    node -> up(Stream.of(node))
+                            .anyMatch(isFit.and(member -> !slow.includes(member) && canDial(member))),
+                    done -> {});
         }
     }
 

@@ -8,7 +8,8 @@ import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A node keeps the connections that it has, but gets no new ones. */
 class NewConnectionsTest {
@@ -22,25 +23,9 @@ class NewConnectionsTest {
         BOTH
     }
 
-    @Test
-    @ExpectedToFail("core4-leader-without-new-connections-keeps-lead")
-    void theLeaderHandsOverWithoutDialsIn() {
-        theLeaderHandsOver(Way.IN);
-    }
-
-    @Test
-    @ExpectedToFail("core4-leader-without-new-connections-keeps-lead")
-    void theLeaderHandsOverWithoutDialsOut() {
-        theLeaderHandsOver(Way.OUT);
-    }
-
-    @Test
-    @ExpectedToFail("core4-leader-without-new-connections-keeps-lead")
-    void theLeaderHandsOverWithoutEither() {
-        theLeaderHandsOver(Way.BOTH);
-    }
-
-    private void theLeaderHandsOver(Way way) {
+    @ParameterizedTest
+    @EnumSource
+    void theLeaderHandsOver(Way way) {
         int leader = start().rootLeader();
 
         dropDials(leader, way);
@@ -54,25 +39,9 @@ class NewConnectionsTest {
         assertThat(owners(cluster.status())).doesNotContain(leader);
     }
 
-    @Test
-    @ExpectedToFail("core4-leader-without-new-connections-keeps-lead")
-    void anOwnerLosesItsShardsWithoutDialsIn() {
-        anOwnerThatDoesNotVoteLosesItsShardsUntilItHeals(Way.IN);
-    }
-
-    @Test
-    @ExpectedToFail("core4-leader-without-new-connections-keeps-lead")
-    void anOwnerLosesItsShardsWithoutDialsOut() {
-        anOwnerThatDoesNotVoteLosesItsShardsUntilItHeals(Way.OUT);
-    }
-
-    @Test
-    @ExpectedToFail("core4-leader-without-new-connections-keeps-lead")
-    void anOwnerLosesItsShardsWithoutEither() {
-        anOwnerThatDoesNotVoteLosesItsShardsUntilItHeals(Way.BOTH);
-    }
-
-    private void anOwnerThatDoesNotVoteLosesItsShardsUntilItHeals(Way way) {
+    @ParameterizedTest
+    @EnumSource
+    void anOwnerThatDoesNotVoteLosesItsShardsUntilItHeals(Way way) {
         cluster.addNode("broker,sequencer");
         Status.Report before = start();
         assertThat(owners(before)).contains(4);

@@ -1,0 +1,168 @@
+package io.weft.core.root;
+
+import io.weft.core.cluster.Dials.Dial;
+import io.weft.core.cluster.Member;
+import io.weft.core.cluster.RoundTrips;
+import io.weft.protocol.net.Loop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Finds the nodes whose old connections work while no new one does, in or out. Pings cannot, since their connections last.
+ *
+ * <p>Every few seconds each node dials the next in a ring. If a dial fails, its two ends and the voters all dial each other, twice. A node
+ * is failing if both times it answered the leader, all dials to it or all from it failed, and that was not so for a majority of the voters.
+ */
+final class DialCheck {
+    private static final long PAUSE_NS = 4_000_000_000L;
+
+    /** TCP sends a lost SYN again after a second. */
+    private static final long LEAST_TIMEOUT_NS = 1_500_000_000L;
+
+    /** Of the members that do not vote, in one check. */
+    private static final int MOST_SUSPECTS = 8;
+
+    private final Loop loop;
+    private final RoundTrips trips;
+    private Set<Long> failing = Set.of();
+    private boolean hasNews;
+    private boolean checking;
+    private long checkedNs;
+
+    DialCheck(Loop loop, RoundTrips trips) {
+        this.loop = loop;
+        this.trips = trips;
+        this.checkedNs = loop.nowNs();
+    }
+
+    boolean isDue() {
+        return !checking && loop.nowNs() - checkedNs >= PAUSE_NS;
+    }
+
+    /** The incarnations that the last check found. */
+    Set<Long> failing() {
+        return failing;
+    }
+
+    /** The same, but only once for each check. */
+    Set<Long> takeNews() {
+        Set<Long> news = hasNews ? failing : Set.of();
+        hasNews = false;
+        return news;
+    }
+
+    void start(List<Member> voters, List<Member> others, int faults, long failureTimeoutNs) {
+        checking = true;
+        new Check(voters, faults, Math.max(LEAST_TIMEOUT_NS, failureTimeoutNs))
+                .dialRing(Stream.concat(voters.stream(), others.stream())
+                        .distinct()
+                        .toList());
+    }
+
+    private void end(Set<Long> found) {
+        failing = found;
+        hasNews = true;
+        checking = false;
+        checkedNs = loop.nowNs();
+    }
+
+    private final class Check {
+        private final List<Member> voters;
+        private final int faults;
+        private final long timeoutNs;
+
+        Check(List<Member> voters, int faults, long timeoutNs) {
+            this.voters = voters;
+            this.faults = faults;
+            this.timeoutNs = timeoutNs;
+        }
+
+        void dialRing(List<Member> ring) {
+            Function<Member, Member> next = member -> ring.get((ring.indexOf(member) + 1) % ring.size());
+            ask(ring, member -> Stream.of(next.apply(member)), failed -> {
+                List<Member> suspects = ring.stream()
+                        .filter(member -> !List.of().equals(failed.get(member.incarnation())))
+                        .flatMap(member -> Stream.of(member, next.apply(member)))
+                        .toList();
+                if (suspects.isEmpty()) {
+                    end(Set.of());
+                } else {
+                    examine(suspects);
+                }
+            });
+        }
+
+        private void examine(List<Member> suspects) {
+            Set<Member> all = new LinkedHashSet<>(voters);
+            all.addAll(suspects);
+            List<Member> group =
+                    all.stream().limit(voters.size() + MOST_SUSPECTS).toList();
+            dialAll(group, first -> {
+                if (first.isEmpty()) {
+                    end(first);
+                } else {
+                    dialAll(
+                            group,
+                            second ->
+                                    end(second.stream().filter(first::contains).collect(Collectors.toSet())));
+                }
+            });
+        }
+
+        private void dialAll(List<Member> group, Consumer<Set<Long>> onFound) {
+            ask(group, member -> group.stream().filter(other -> !other.equals(member)), failed -> {
+                Set<Long> found = failed.keySet().stream()
+                        .filter(node -> failsOneWay(node, failed))
+                        .collect(Collectors.toSet());
+                long sound = voters.stream()
+                        .map(Member::incarnation)
+                        .filter(voter -> failed.containsKey(voter) && !found.contains(voter))
+                        .count();
+                onFound.accept(sound > faults ? found : Set.of());
+            });
+        }
+
+        private static boolean failsOneWay(Long node, Map<Long, List<Long>> failed) {
+            List<Long> others = new ArrayList<>(failed.keySet());
+            others.remove(node);
+            return failed.getOrDefault(node, List.of()).containsAll(others)
+                    || others.stream()
+                            .allMatch(other ->
+                                    failed.getOrDefault(other, List.of()).contains(node));
+        }
+
+        /** {@code onDone} gets, for each node that has answered, those that it failed to reach. */
+        private void ask(
+                List<Member> nodes, Function<Member, Stream<Member>> targets, Consumer<Map<Long, List<Long>>> onDone) {
+            Map<Long, List<Long>> failed = new HashMap<>();
+            Set<Member> open = new LinkedHashSet<>(nodes);
+            Consumer<Member> onEnded = node -> {
+                if (open.remove(node) && open.isEmpty()) {
+                    onDone.accept(failed);
+                }
+            };
+            for (Member node : nodes) {
+                trips.ask(
+                        node,
+                        new Dial(targets.apply(node).map(Member::incarnation).toList(), timeoutNs),
+                        timeoutNs + LEAST_TIMEOUT_NS,
+                        dialed -> {
+                            failed.put(node.incarnation(), dialed.failed());
+                            onEnded.accept(node);
+                        },
+                        failure -> onEnded.accept(node));
+            }
+            if (nodes.isEmpty()) {
+                onDone.accept(failed);
+            }
+        }
+    }
+}
