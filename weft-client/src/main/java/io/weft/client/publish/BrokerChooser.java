@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A batch that overtakes an earlier one is held, which costs about as much again as a small batch itself. So on a
  * crowded link, a publisher with batches on their way stays for a run of {@link #RUN_BYTES} before it chooses again.
+ * A run also ends after {@link #RUN_NS}, or a slow publisher would stay with a crowded broker for seconds.
  */
 final class BrokerChooser {
     private static final int NEIGHBOURS = 8;
@@ -26,6 +27,7 @@ final class BrokerChooser {
     private static final int BYTES_FOR_A_BROKER = 1 << 20;
     private static final int BATCHES_FOR_A_BROKER = 256;
     private static final int RUN_BYTES = 64 << 10;
+    private static final long RUN_NS = 100_000_000;
     private static final long UNUSABLE = Long.MAX_VALUE;
 
     private final Brokers brokers;
@@ -34,6 +36,7 @@ final class BrokerChooser {
     private final boolean ownConnections;
     private @Nullable Link current;
     private long runBytes;
+    private long runEndsNs;
 
     BrokerChooser(Brokers brokers, LinkPool links, Options options) {
         this.brokers = brokers;
@@ -58,11 +61,12 @@ final class BrokerChooser {
     @Nullable
     Link choose(long publisher, InFlight inFlight, boolean quiet, Batch.@Nullable Carrier avoid, long nowNs) {
         runBytes += inFlight.bytes() / Math.max(1, inFlight.size());
-        boolean mayStay = avoid == null && inFlight.size() > 1 && runBytes < RUN_BYTES;
+        boolean mayStay = avoid == null && inFlight.size() > 1 && runBytes < RUN_BYTES && nowNs - runEndsNs < 0;
         if (!mayStay || current == null || !current.isCrowded() || !isGood(current, nowNs)) {
             Link preferred = avoid == null && brokers.underused ? preferred(publisher, nowNs) : null;
             current = preferred != null ? preferred : draw(publisher, inFlight, quiet, avoid, nowNs);
             runBytes = 0;
+            runEndsNs = nowNs + RUN_NS;
         }
         return current;
     }
