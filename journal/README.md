@@ -108,7 +108,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [clients3-routing-no-longer-gives-partition](clients3-routing-no-longer-gives-partition.md) | A copy with a Kafka record's routing number can land in another partition |
 | [clients4-empty-batch-ends-kafka-python](clients4-empty-batch-ends-kafka-python.md) | The listener's empty batch ends the consumers of kafka-python 2.0.2 |
 | [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` can still pass messages that were not handled |
-| [core4-leader-without-new-connections-keeps-lead](core4-leader-without-new-connections-keeps-lead.md) | A leader that took no new connections kept the lead |
 | [fix14-lower-value-never-adopted](fix14-lower-value-never-adopted.md) | A lower value that comes with replaced nodes is not taken |
 | [fix16-kafkajs-sendbatch-stored-twice-at-move](fix16-kafkajs-sendbatch-stored-twice-at-move.md) | An idempotent kafkajs stores a `sendBatch()` twice if its home changes while it connects |
 | [fix17-large-batches-stall-retention](fix17-large-batches-stall-retention.md) | Retention all but stops if one batch takes the leader a second to read |
@@ -200,6 +199,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [core3-survives-ignores-brokers](core3-survives-ignores-brokers.md) | Status said that the cluster survives f failures when one stopped it, or took every copy |
 | [core4-dead-connection-stops-repair](core4-dead-connection-stops-repair.md) | A connection that had gone silent stopped repair |
 | [core4-dead-index-connections-hang-client](core4-dead-index-connections-hang-client.md) | A client whose connections had gone silent could not ask for bounds or open readers |
+| [core4-leader-without-new-connections-keeps-lead](core4-leader-without-new-connections-keeps-lead.md) | A leader that took no new connections kept the lead |
 | [crashing-voter-keeps-its-seat](crashing-voter-keeps-its-seat.md) | A voter that keeps crashing keeps its seat |
 | [deletion-races](deletion-races.md) | A record can arrive while its Kafka topic is deleted, and a topic beyond topics.max can take a message |
 | [different-seeds-form-two-roots](different-seeds-form-two-roots.md) | First voters with different seeds formed two roots, which gave positions twice |
@@ -339,6 +339,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [order-paused-broker-refuses-existing-topic](order-paused-broker-refuses-existing-topic.md) | A broker that missed a change of topics.max refused a topic that exists |
 | [order-retired-voters-fork-the-log](order-retired-voters-fork-the-log.md) | Voters that were replaced long ago started a root of their own after one outdated disk |
 | [page-shows-unknown-as-healthy](page-shows-unknown-as-healthy.md) | The page said "healthy" with a failed or full disk, and when it could not ask |
+| [publishers-stay-on-a-crowded-broker](publishers-stay-on-a-crowded-broker.md) | Slow publishers stayed on a crowded broker for seconds |
 | [read-from-a-later-time](read-from-a-later-time.md) | `weft read --follow --from TIME` printed messages from before a time that was still to come |
 | [readers-behind-starve](readers-behind-starve.md) | Of several readers that were behind, some stood still for 15 s |
 | [readers-closed-readers-keep-filters](readers-closed-readers-keep-filters.md) | The filters of closed readers filled the nodes, and the next reader hung |
