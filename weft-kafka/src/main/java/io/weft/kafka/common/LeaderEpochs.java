@@ -29,4 +29,10 @@ public record LeaderEpochs(int current, Map<Integer, Long> sharedEnds) {
     public long sharedEnd(int epoch) {
         return epoch < 0 || epoch == Math.max(0, current) ? Long.MAX_VALUE : sharedEnds.getOrDefault(epoch, 0L);
     }
+
+    /** The same for a commit, whose epoch 0 may be a field that was left unset. It is meant if an earlier history had it. */
+    public long highestCommit(int epoch, Software software) {
+        boolean unset = epoch == 0 && !software.mayKeepEpochs() && !sharedEnds.containsKey(0);
+        return unset ? Long.MAX_VALUE : sharedEnd(epoch);
+    }
 }

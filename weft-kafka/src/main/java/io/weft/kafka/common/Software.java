@@ -32,7 +32,7 @@ public enum Software {
         return this != PERHAPS_KAFKAJS && this != UNNAMED;
     }
 
-    /** Whether it may keep a leader epoch with each offset. From any other, the epoch 0 is a field that was left unset. */
+    /** Whether it may keep a leader epoch with each offset. From any other, the epoch 0 may be a field that was left unset. */
     public boolean mayKeepEpochs() {
         return this == JAVA || this == PERHAPS_LIBRDKAFKA;
     }

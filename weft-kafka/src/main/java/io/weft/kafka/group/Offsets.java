@@ -71,7 +71,7 @@ public final class Offsets {
                 Errors error = note.length() > MAX_NOTE_CHARS
                         ? Errors.OFFSET_METADATA_TOO_LARGE
                         : topics.check(caller.principal(), Right.READ, topic.name(), partition.partitionIndex());
-                if (error == Errors.NONE && partition.committedOffset() > known.sharedEnd(epochOf(caller, partition))) {
+                if (error == Errors.NONE && partition.committedOffset() > known.highestCommit(partition.committedLeaderEpoch(), caller.software())) {
                     // It was reached in another history, and would make the group skip records of this one.
                     error = Errors.OFFSET_OUT_OF_RANGE;
                 }
@@ -109,11 +109,6 @@ public final class Offsets {
                 .handle((group, thrown) -> thrown == null
                         ? answer(caller, request, group.map(GroupInfo::offsets).orElse(Map.of()), Errors.NONE)
                         : answer(caller, request, Map.of(), fetchError(thrown)));
-    }
-
-    private static int epochOf(Caller caller, OffsetCommitRequestPartition partition) {
-        int epoch = partition.committedLeaderEpoch();
-        return epoch == 0 && !caller.software().mayKeepEpochs() ? -1 : epoch;
     }
 
     /** librdkafka retries a commit under the id that it had then, and a fence for that would end it. A heartbeat tells of a real one. */
