@@ -106,7 +106,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [clients-kafka-producers-use-up-names](clients-kafka-producers-use-up-names.md) | Kafka producers that had gone used up the names that Weft's own publishers need |
 | [clients3-kafkajs-equal-sends-lost-at-restart](clients3-kafkajs-equal-sends-lost-at-restart.md) | An idempotent kafkajs lost an acknowledged record after a restart, if its records were equal |
 | [clients3-routing-no-longer-gives-partition](clients3-routing-no-longer-gives-partition.md) | A copy with a Kafka record's routing number can land in another partition |
-| [clients4-empty-batch-ends-kafka-python](clients4-empty-batch-ends-kafka-python.md) | The listener's empty batch ends the consumers of kafka-python 2.0.2 |
 | [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` can still pass messages that were not handled |
 | [fix14-lower-value-never-adopted](fix14-lower-value-never-adopted.md) | A lower value that comes with replaced nodes is not taken |
 | [fix16-kafkajs-sendbatch-stored-twice-at-move](fix16-kafkajs-sendbatch-stored-twice-at-move.md) | An idempotent kafkajs stores a `sendBatch()` twice if its home changes while it connects |
@@ -177,6 +176,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [clients2-trim-of-02-forgotten](clients2-trim-of-02-forgotten.md) | What release 0.2 had trimmed was still forgotten after the upgrade |
 | [clients2-trim-untold-beyond-summaries](clients2-trim-untold-beyond-summaries.md) | Beyond the root's room for summaries, Kafka's consumers passed trimmed records untold |
 | [clients3-kafkajs-send-after-failed-send-dropped](clients3-kafkajs-send-after-failed-send-dropped.md) | A new send of an idempotent kafkajs was dropped, if its last one had failed and had equal records |
+| [clients4-empty-batch-ends-kafka-python](clients4-empty-batch-ends-kafka-python.md) | The listener's empty batch ends the consumers of kafka-python 2.0.2 |
 | [clients4-finished-workers-leave-messages-unread](clients4-finished-workers-leave-messages-unread.md) | All workers of a batch job finished, and some messages had been handed to none |
 | [clients4-first-latest-offset-too-high-sarama-replays](clients4-first-latest-offset-too-high-sarama-replays.md) | A topic's first latest offsets were too high, and then fell |
 | [clients4-librdkafka-time-search-skips-to-end](clients4-librdkafka-time-search-skips-to-end.md) | A librdkafka consumer that started at a time started at the end, if the search was slow |

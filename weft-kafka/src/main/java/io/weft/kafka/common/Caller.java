@@ -24,9 +24,17 @@ public record Caller(
 
     private static final Pattern OLD_KAFKA_PYTHON = Pattern.compile("kafka-python-(1\\.\\d+\\.\\d+|2\\.0\\.[0-2])");
 
-    /** kafka-python up to 2.0.2 throws on a batch with no records. Only its default client id tells it from others. */
+    private static final Pattern ANY_KAFKA_PYTHON = Pattern.compile("kafka-python-\\d.*");
+    private static final short OLD_KAFKA_PYTHON_FETCH = 4;
+
+    /**
+     * For a fetch. kafka-python up to 2.0.2 throws on a batch with no records. Its default client id gives its release.
+     * Under another id, it is known by its version of Fetch on a connection that has not asked for versions.
+     */
     public boolean takesEmptyBatches() {
-        return !OLD_KAFKA_PYTHON.matcher(clientId).matches();
+        return ANY_KAFKA_PYTHON.matcher(clientId).matches()
+                ? !OLD_KAFKA_PYTHON.matcher(clientId).matches()
+                : version > OLD_KAFKA_PYTHON_FETCH || software != Software.PERHAPS_KAFKAJS;
     }
 
     /** Refuses a request that its sender may have given up. A client that means it sends it again, on a new connection. */

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -25,7 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.Isolated;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who is moved to the latest offset by a batch with no records, on which kafka-python up to 2.0.2 throws. */
 @Timeout(180)
@@ -51,6 +52,11 @@ class KafkaEmptyBatchTest {
 
     /** The batches that a user gets at the end of the whole log, whose last message it may not read. */
     private static List<Integer> recordsInBatchesAtTheEnd(String clientId) throws Exception {
+        return recordsInBatchesAtTheEnd(clientId, false, 4);
+    }
+
+    private static List<Integer> recordsInBatchesAtTheEnd(String clientId, boolean asksForVersions, int fetchVersion)
+            throws Exception {
         long last;
         try (Publisher publisher = cluster.weft.publisher().open()) {
             last = publisher.publish("others", new byte[1]).join();
@@ -58,6 +64,9 @@ class KafkaEmptyBatchTest {
         try (Line line = SecureLines.sendBareToken(cluster, token)) {
             line.receiveFrame();
             line.setClientId(clientId);
+            if (asksForVersions) {
+                line.call(new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class);
+            }
             ListOffsetsTopic latest = new ListOffsetsTopic()
                     .setName("__weft_log")
                     .setPartitions(List.of(new ListOffsetsPartition().setTimestamp(-1)));
@@ -67,7 +76,7 @@ class KafkaEmptyBatchTest {
                     .setPartitions(List.of(new FetchPartition().setFetchOffset(last)));
             FetchResponseData.PartitionData answer = line.call(
                             new FetchRequestData().setMaxWaitMs(30_000).setTopics(List.of(rest)),
-                            4,
+                            fetchVersion,
                             FetchResponseData.class)
                     .responses()
                     .get(0)
@@ -87,8 +96,13 @@ class KafkaEmptyBatchTest {
     }
 
     @Test
-    @ExpectedToFail("clients4-empty-batch-ends-kafka-python")
     void norWithAClientIdOfItsOwn() throws Exception {
         assertThat(recordsInBatchesAtTheEnd("billing")).isEmpty();
+    }
+
+    @Test
+    void aiokafkaAndKafkaJsStillGetIt() throws Exception {
+        assertThat(recordsInBatchesAtTheEnd("billing", true, 4)).containsExactly(0);
+        assertThat(recordsInBatchesAtTheEnd("billing", false, 11)).containsExactly(0);
     }
 }
