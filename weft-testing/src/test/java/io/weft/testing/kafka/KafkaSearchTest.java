@@ -6,6 +6,7 @@ import io.weft.cli.local.Layout;
 import io.weft.client.Publisher;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -59,6 +60,33 @@ class KafkaSearchTest {
 
             ListOffsetsPartitionResponse answer = answer(line);
             assertThat(List.of(answer.offset(), answer.timestamp())).containsExactly(offset, soon);
+        }
+    }
+
+    /** It would keep the offset of a refusal, which is -1 and stands for the end, though its next try succeeds. */
+    @Test
+    void librdkafkaHearsNothingForTenSecondsAndThenTheRightOffset(@TempDir Path folder) throws Exception {
+        Layout oneBroker = new Layout().set(1, "roles", "root,sequencer,relay").set(2, "roles", "broker");
+        try (KafkaCluster cluster = new KafkaCluster(folder, 2, oneBroker, "shards=1");
+                Line librdkafka = ofLibrdkafka(cluster);
+                Publisher publisher = cluster.weft.publisher().open()) {
+            cluster.create("sought", 1);
+            long offset = publisher
+                    .publish("sought", Publisher.BY_KEY, 2_000, null, List.of(), null)
+                    .join();
+            assertThat(search(librdkafka, -1).offset()).isEqualTo(offset + 1);
+
+            cluster.nodes.node(2).pause();
+            try {
+                librdkafka.send(request("sought", 1_000), 5);
+                assertThat(librdkafka.staysSilentFor(Duration.ofSeconds(10))).isTrue();
+            } finally {
+                cluster.nodes.node(2).resume();
+            }
+
+            ListOffsetsPartitionResponse answer = answer(librdkafka);
+            assertThat(answer.errorCode()).isZero();
+            assertThat(List.of(answer.offset(), answer.timestamp())).containsExactly(offset, 2_000L);
         }
     }
 
