@@ -110,7 +110,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix14-lower-value-never-adopted](fix14-lower-value-never-adopted.md) | A lower value that comes with replaced nodes is not taken |
 | [fix16-kafkajs-sendbatch-stored-twice-at-move](fix16-kafkajs-sendbatch-stored-twice-at-move.md) | An idempotent kafkajs stores a `sendBatch()` twice if its home changes while it connects |
 | [fix17-large-batches-stall-retention](fix17-large-batches-stall-retention.md) | Retention all but stops if one batch takes the leader a second to read |
-| [fix18-commit-after-rewind-fenced](fix18-commit-after-rewind-fenced.md) | After a seek back to its last commit, a member's chosen position was refused or not stored |
 | [fix18-kafkajs-runs-out-of-retries-after-upgrade](fix18-kafkajs-runs-out-of-retries-after-upgrade.md) | kafkajs runs out of retries after an upgrade |
 | [fix7-kafkajs-loses-after-upgrade](fix7-kafkajs-loses-after-upgrade.md) | kafkajs lost sent records until it had fetched metadata after an upgrade |
 | [fix9-commit-after-trim-seek-stores-nothing](fix9-commit-after-trim-seek-stores-nothing.md) | Just after the seek that follows a trim, a commit of earlier work succeeded and stored nothing |
@@ -231,6 +230,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix16-java-2-0-producer-stuck-at-stand-in](fix16-java-2-0-producer-stuck-at-stand-in.md) | After node 1's restart, a producer of Java's client 2.0 stayed at the stand-in |
 | [fix16-kafkajs-sends-fail-at-stand-in](fix16-kafkajs-sends-fail-at-stand-in.md) | While node 1 had no listener, an idempotent kafkajs's first sends could fail |
 | [fix17-empty-log-fills-disks-for-good](fix17-empty-log-fills-disks-for-good.md) | Commits on a log with no message filled the disks for good |
+| [fix18-commit-after-rewind-fenced](fix18-commit-after-rewind-fenced.md) | After a seek back to its last commit, a member's chosen position was refused or not stored |
 | [fix18-member-widened-to-all-not-ended](fix18-member-widened-to-all-not-ended.md) | A member whose rights were widened to all topics went on, and its group later skipped a topic |
 | [fix6-one-thin-broker-holds-publisher](fix6-one-thin-broker-holds-publisher.md) | A thin link to one broker held a publisher for 15 s, and two lost its messages |
 | [fix7-kafkajs-equal-send-dropped](fix7-kafkajs-equal-send-dropped.md) | A new send of an idempotent kafkajs was dropped, if one that failed had equal records |

@@ -13,12 +13,20 @@ That is right whichever pass the application means. If it is one before the rewi
 
 A commit that counts for no slot is now refused only if keys were lost with that work in hand, as the manual says.
 
+That left one case. After a seek forward and then one back over the gap, a position that both passes gave succeeded and stored only the rewind, where release 0.2 stores the position.
+Now a position counts for every slot that the member has held without a break since its first pass, once reading has got there again (`Share.heldSince`). `Pass.follow` matters only for slots that have been away.
+
+If the position is from the last pass, all before it is done. If it is from an earlier one, the commit stores just what it would have stored had it come sooner, and the application's own seek has passed the gap.
+So no outcome is new: a program whose commits trail its reading could not count on a rewind that it had not committed. And the gap's messages have all been handed over by then.
+
 **Test.** `MemberModelTest.aRetriedBatchIsStored` failed with all 12 seeds, and `ChosenCommitTest.aCommitAfterARewindCountsForKeysHeldAllAlongAndForThoseGainedBeforeIt` failed too.
 `MemberModelTest.norIfMembersSeekBackToTheGroupsCommit` looks for skips with random rewinds, after which the work in hand is kept or dropped.
-`ChosenCommitTest.aLateOneDoesNotPassWhatASeekLeftOutAndARewindBroughtBack` asked for the false `FENCED`. It now asks for success, and that every message comes again.
+`ChosenCommitTest.aPromptOneStoresWhatASeekLeftOutAndARewindBroughtBack` failed for the last case.
 
-**Cost.** One more array of 256 positions for each pass. It needs a new client.
+Another test made exactly those calls and asked for the opposite, so no client could pass both. It asked for more than is promised, since a position counts as the first time it was given, and a seek may pass messages. Three tests replace it:
+`aCommitBeforeARewindPassesWhatASeekLeftOut`, `aLateOneDoesNotPassWhatASeekLeftOutUntilThatHasBeenHandedOver` and `norWhatAnotherMemberHasRewoundToMeanwhile`.
 
-**Open.** After a seek forward and then one back over the gap, a position that both passes gave stores only the rewind, and no longer fails. Release 0.2 stores the position.
-A late commit from before the rewind makes the same calls, and storing that would skip the gap's messages. They come again if the member stops before it commits a newer position or calls `commit()`.
-`ChosenCommitTest.aPromptOneStoresWhatASeekLeftOutAndARewindBroughtBack` is expected to fail.
+**Cost.** One more array of 256 positions for each pass, and one for each reader. It needs a new client.
+A late commit can end a replay that is in hand, also of messages that a seek had left out. So finish or drop the work in hand before a rewind.
+
+**Not taken.** Failing such a commit would be honest too, but a sink that answers each failure with a rewind would fail until a new message came, and a loop cannot be thrown out of its list safely.

@@ -40,3 +40,7 @@ in which storing those slots would skip messages. So a commit that names only a 
 | Store it for the earlier slots | The member that dropped its work has messages repeated, if it stops or loses the slots before it commits a newer position |
 
 The client takes the third, which alone can skip nothing. It fails only where no slot counts and no loop can be cut short.
+
+A last review tried [what settled rewinds](fix18-commit-after-rewind-fenced.md): store what the commit would have stored had it come at once. It does not carry over. There both passes had the same slots, so they agree.
+Here the first pass never had the gained slots, and no seek of the application's has passed their messages. That they were handed over is not enough, since their work may have only begun.
+The two tests differ in nothing that the client sees: not in a call, an argument or a time. Only a commit that names its pass, such as by a token that comes with the message, could tell them apart, and that would be a new interface.

@@ -21,7 +21,9 @@ public final class Share {
     private final long[] done = new long[Slots.COUNT];
     /** Where the group stands by this reader's last commit, or stood when the slot came. A seek leaves it alone. */
     private final long[] committed = new long[Slots.COUNT];
-    /** For each slot, the pass since which it has been held without a break, and not been sought. */
+    /** For each slot, the pass since which it has been held without a break. */
+    private final long[] heldSince = new long[Slots.COUNT];
+    /** The same, and not been sought. */
     private final long[] readSince = new long[Slots.COUNT];
 
     /** The floors when the last poll handed over its first message. A later seek raises them past that poll. */
@@ -144,6 +146,7 @@ public final class Share {
             kept.stream().forEach(slot -> floors[slot] = Math.max(floors[slot], position));
             Slots.ALL.without(kept).stream().forEach(slot -> {
                 committed[slot] = next.positions()[slot];
+                heldSince[slot] = passes.current().number + 1;
                 begin(slot, committed[slot]);
             });
             slots = next.slots();
@@ -196,10 +199,11 @@ public final class Share {
         passes.finishUpTo(pass, position);
         Slots meant = Slots.where(slot ->
                 held.has(slot) && (readSince[slot] <= pass.number || (pass.had(slot) && hasReached(slot, position))));
-        // For a slot that has begun again, the position must hold whichever pass it is from.
+        // Whichever pass the position is from, committing it then would have stored it for the slots held all along.
+        // For a slot that has been away, it must hold from where the group stands now.
         meant.stream()
                 .filter(slot ->
-                        readSince[slot] <= pass.number || pass.covers(slot, Math.max(done[slot], committed[slot])))
+                        heldSince[slot] <= pass.number || pass.covers(slot, Math.max(done[slot], committed[slot])))
                 .forEach(slot -> done[slot] = Math.max(done[slot], position));
         boolean counted = meant.stream().anyMatch(slot -> done[slot] >= position);
         boolean refused = !counted && meant.stream().anyMatch(pass::abandoned) && !inHandler && position > lastHanded;

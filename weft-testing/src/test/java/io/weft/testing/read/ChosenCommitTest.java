@@ -223,23 +223,61 @@ class ChosenCommitTest {
         assertThat(leftAfter(app)).first().isEqualTo(200L);
     }
 
+    /** So a rewind that has not been committed is no safer if earlier work is committed sooner. */
     @Test
-    void aLateOneDoesNotPassWhatASeekLeftOutAndARewindBroughtBack() {
+    void aCommitBeforeARewindPassesWhatASeekLeftOut() {
         scene.publish(300);
         App app = member("app").polling(false);
         app.reader.seek(100);
         scene.awaitEnd(app.polling(true));
+        scene.cluster.await(app.reader.commitAsync(scene.end()));
+
         app.reader.seek(0);
         scene.awaitEnd(app);
 
-        scene.cluster.await(app.reader.commitAsync(scene.end()));
+        assertThat(leftAfter(app)).isEmpty();
+    }
+
+    @Test
+    void aLateOneDoesNotPassWhatASeekLeftOutUntilThatHasBeenHandedOver() {
+        scene.publish(300);
+        App app = member("app").polling(false);
+        app.reader.seek(100);
+        scene.awaitEnd(app.polling(true));
+        app.polling(false).reader.seek(0);
+        scene.run(500);
+        assertThat(app.reader.poll(Duration.ZERO, 50)).hasSize(50);
+
+        assertThatThrownBy(() -> app.reader.commitAsync(scene.end())).isInstanceOf(IllegalArgumentException.class);
 
         assertThat(leftAfter(app)).containsExactlyElementsOf(scene.log.keySet());
     }
 
-    /** It makes the same calls as the member above, but has done all that came since the rewind. */
     @Test
-    @ExpectedToFail("fix18-commit-after-rewind-fenced")
+    void norWhatAnotherMemberHasRewoundToMeanwhile() {
+        scene.publish(300);
+        App worker = member("worker").polling(false);
+        worker.reader.seek(100);
+        scene.awaitEnd(worker.polling(true));
+        scene.cluster.await(worker.reader.commitAsync(scene.end()));
+        App other = member("other");
+        scene.runUntil("it has keys", () -> other.reader.isActive());
+        other.polling(false).reader.seek(other.reader.slots(), 0);
+        Set<Integer> rewound = other.reader.slots();
+        scene.cluster.await(other.reader.commitAsync());
+        scene.cluster.await(other.close());
+        scene.run(1_000);
+
+        scene.cluster.await(worker.reader.commitAsync(scene.end()));
+
+        assertThat(leftAfter(worker))
+                .isNotEmpty()
+                .isEqualTo(scene.log.keySet().stream()
+                        .filter(at -> rewound.contains(Message.slotOf(scene.log.get(at).key())))
+                        .toList());
+    }
+
+    @Test
     void aPromptOneStoresWhatASeekLeftOutAndARewindBroughtBack() {
         scene.publish(300);
         App app = member("app").polling(false);
