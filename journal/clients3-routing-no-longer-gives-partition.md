@@ -22,3 +22,6 @@ some programs' own numbers to other partitions. A negative number is free, but `
 Undoing the pin brings back one key at two members, which takes no copy at all.
 
 The first review suspected `Splitter` of dropping the mark. It cannot: only Kafka's listener pins, and its batches are never divisible.
+
+A third review tried to let the copy's publisher pin it, since that has the key as well as the number. It would have to know such a number from a program's own. With 8 bits of slot and 12 of partition, 11 are left for a signature of the key.
+One own number in 2^19 would then go to a wrong partition without a word, where today none does. And a publisher of 0.2, or one that compresses, cannot pin at all.

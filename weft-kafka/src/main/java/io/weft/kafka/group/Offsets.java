@@ -71,7 +71,9 @@ public final class Offsets {
                 Errors error = note.length() > MAX_NOTE_CHARS
                         ? Errors.OFFSET_METADATA_TOO_LARGE
                         : topics.check(caller.principal(), Right.READ, topic.name(), partition.partitionIndex());
-                if (error == Errors.NONE && partition.committedOffset() > known.highestCommit(partition.committedLeaderEpoch(), caller.software())) {
+                if (error == Errors.NONE
+                        && partition.committedOffset()
+                                > known.highestCommit(partition.committedLeaderEpoch(), caller.software())) {
                     // It was reached in another history, and would make the group skip records of this one.
                     error = Errors.OFFSET_OUT_OF_RANGE;
                 }

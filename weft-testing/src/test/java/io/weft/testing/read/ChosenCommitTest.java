@@ -273,7 +273,8 @@ class ChosenCommitTest {
         assertThat(leftAfter(worker))
                 .isNotEmpty()
                 .isEqualTo(scene.log.keySet().stream()
-                        .filter(at -> rewound.contains(Message.slotOf(scene.log.get(at).key())))
+                        .filter(at -> rewound.contains(
+                                Message.slotOf(scene.log.get(at).key())))
                         .toList());
     }
 
