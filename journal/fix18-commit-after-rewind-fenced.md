@@ -21,7 +21,7 @@ So no outcome is new: a program whose commits trail its reading could not count 
 
 **Test.** `MemberModelTest.aRetriedBatchIsStored` failed with all 12 seeds, and `ChosenCommitTest.aCommitAfterARewindCountsForKeysHeldAllAlongAndForThoseGainedBeforeIt` failed too.
 `MemberModelTest.norIfMembersSeekBackToTheGroupsCommit` looks for skips with random rewinds, after which the work in hand is kept or dropped.
-`ChosenCommitTest.aPromptOneStoresWhatASeekLeftOutAndARewindBroughtBack` failed for the last case.
+`RewoundCommitTest.aPromptOneStoresWhatASeekLeftOutAndARewindBroughtBack` failed for the last case.
 
 Another test made exactly those calls and asked for the opposite, so no client could pass both. It asked for more than is promised, since a position counts as the first time it was given, and a seek may pass messages. Three tests replace it:
 `aCommitBeforeARewindPassesWhatASeekLeftOut`, `aLateOneDoesNotPassWhatASeekLeftOutUntilThatHasBeenHandedOver` and `norWhatAnotherMemberHasRewoundToMeanwhile`.

@@ -21,8 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a chosen position stands for after keys have moved or the reader has sought, and what the advised seeks move. */
-class ChosenCommitTest {
-    private final Scene scene = new Scene(1, 0).start();
+class ChosenCommitTest extends InOneGroup {
     private App laggard;
 
     @Test
@@ -221,75 +220,6 @@ class ChosenCommitTest {
         scene.cluster.await(app.reader.commitAsync(200));
 
         assertThat(leftAfter(app)).first().isEqualTo(200L);
-    }
-
-    /** So a rewind that has not been committed is no safer if earlier work is committed sooner. */
-    @Test
-    void aCommitBeforeARewindPassesWhatASeekLeftOut() {
-        scene.publish(300);
-        App app = member("app").polling(false);
-        app.reader.seek(100);
-        scene.awaitEnd(app.polling(true));
-        scene.cluster.await(app.reader.commitAsync(scene.end()));
-
-        app.reader.seek(0);
-        scene.awaitEnd(app);
-
-        assertThat(leftAfter(app)).isEmpty();
-    }
-
-    @Test
-    void aLateOneDoesNotPassWhatASeekLeftOutUntilThatHasBeenHandedOver() {
-        scene.publish(300);
-        App app = member("app").polling(false);
-        app.reader.seek(100);
-        scene.awaitEnd(app.polling(true));
-        app.polling(false).reader.seek(0);
-        scene.run(500);
-        assertThat(app.reader.poll(Duration.ZERO, 50)).hasSize(50);
-
-        assertThatThrownBy(() -> app.reader.commitAsync(scene.end())).isInstanceOf(IllegalArgumentException.class);
-
-        assertThat(leftAfter(app)).containsExactlyElementsOf(scene.log.keySet());
-    }
-
-    @Test
-    void norWhatAnotherMemberHasRewoundToMeanwhile() {
-        scene.publish(300);
-        App worker = member("worker").polling(false);
-        worker.reader.seek(100);
-        scene.awaitEnd(worker.polling(true));
-        scene.cluster.await(worker.reader.commitAsync(scene.end()));
-        App other = member("other");
-        scene.runUntil("it has keys", () -> other.reader.isActive());
-        other.polling(false).reader.seek(other.reader.slots(), 0);
-        Set<Integer> rewound = other.reader.slots();
-        scene.cluster.await(other.reader.commitAsync());
-        scene.cluster.await(other.close());
-        scene.run(1_000);
-
-        scene.cluster.await(worker.reader.commitAsync(scene.end()));
-
-        assertThat(leftAfter(worker))
-                .isNotEmpty()
-                .isEqualTo(scene.log.keySet().stream()
-                        .filter(at -> rewound.contains(
-                                Message.slotOf(scene.log.get(at).key())))
-                        .toList());
-    }
-
-    @Test
-    void aPromptOneStoresWhatASeekLeftOutAndARewindBroughtBack() {
-        scene.publish(300);
-        App app = member("app").polling(false);
-        app.reader.seek(100);
-        scene.awaitEnd(app.polling(true));
-        app.reader.seek(0);
-        scene.awaitEnd(app);
-
-        scene.cluster.await(app.reader.commitAsync(scene.end()));
-
-        assertThat(leftAfter(app)).isEmpty();
     }
 
     @Test
@@ -507,22 +437,5 @@ class ChosenCommitTest {
                 .havingCause()
                 .isInstanceOfSatisfying(
                         WeftException.class, e -> assertThat(e.code()).isEqualTo(Failure.Code.FENCED));
-    }
-
-    /** Closes the only member, and returns what the next one gets. */
-    private List<Long> leftAfter(App only) {
-        scene.cluster.await(only.close());
-        App next = member("next");
-        scene.run(1_000);
-        if (next.failure instanceof TrimmedException trimmed) {
-            next.reader.seek(trimmed.start());
-        }
-        scene.run(1_000);
-        assertThat(next.failure).isNull();
-        return next.positions();
-    }
-
-    private App member(String name) {
-        return scene.app(name, builder -> builder.group("g").sharedByKey().sessionTimeout(Duration.ofSeconds(1)));
     }
 }

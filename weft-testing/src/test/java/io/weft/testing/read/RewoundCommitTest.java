@@ -1,0 +1,81 @@
+package io.weft.testing.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weft.client.Message;
+import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** What a chosen position stores after a seek forward, and then one back over the gap. */
+class RewoundCommitTest extends InOneGroup {
+    /** So a rewind that has not been committed is no safer if earlier work is committed sooner. */
+    @Test
+    void aCommitBeforeARewindPassesWhatASeekLeftOut() {
+        scene.publish(300);
+        App app = member("app").polling(false);
+        app.reader.seek(100);
+        scene.awaitEnd(app.polling(true));
+        scene.cluster.await(app.reader.commitAsync(scene.end()));
+
+        app.reader.seek(0);
+        scene.awaitEnd(app);
+
+        assertThat(leftAfter(app)).isEmpty();
+    }
+
+    @Test
+    void aLateOneDoesNotPassWhatASeekLeftOutUntilThatHasBeenHandedOver() {
+        scene.publish(300);
+        App app = member("app").polling(false);
+        app.reader.seek(100);
+        scene.awaitEnd(app.polling(true));
+        app.polling(false).reader.seek(0);
+        scene.run(500);
+        assertThat(app.reader.poll(Duration.ZERO, 50)).hasSize(50);
+
+        assertThatThrownBy(() -> app.reader.commitAsync(scene.end())).isInstanceOf(IllegalArgumentException.class);
+
+        assertThat(leftAfter(app)).containsExactlyElementsOf(scene.log.keySet());
+    }
+
+    @Test
+    void norWhatAnotherMemberHasRewoundToMeanwhile() {
+        scene.publish(300);
+        App worker = member("worker").polling(false);
+        worker.reader.seek(100);
+        scene.awaitEnd(worker.polling(true));
+        scene.cluster.await(worker.reader.commitAsync(scene.end()));
+        App other = member("other");
+        scene.runUntil("it has keys", () -> other.reader.isActive());
+        other.polling(false).reader.seek(other.reader.slots(), 0);
+        Set<Integer> rewound = other.reader.slots();
+        scene.cluster.await(other.reader.commitAsync());
+        scene.cluster.await(other.close());
+        scene.run(1_000);
+
+        scene.cluster.await(worker.reader.commitAsync(scene.end()));
+
+        assertThat(leftAfter(worker))
+                .isNotEmpty()
+                .isEqualTo(scene.log.keySet().stream()
+                        .filter(at -> rewound.contains(
+                                Message.slotOf(scene.log.get(at).key())))
+                        .toList());
+    }
+
+    @Test
+    void aPromptOneStoresWhatASeekLeftOutAndARewindBroughtBack() {
+        scene.publish(300);
+        App app = member("app").polling(false);
+        app.reader.seek(100);
+        scene.awaitEnd(app.polling(true));
+        app.reader.seek(0);
+        scene.awaitEnd(app);
+
+        scene.cluster.await(app.reader.commitAsync(scene.end()));
+
+        assertThat(leftAfter(app)).isEmpty();
+    }
+}
