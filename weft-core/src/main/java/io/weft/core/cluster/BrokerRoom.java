@@ -1,8 +1,8 @@
 package io.weft.core.cluster;
 
 import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.segment.StoreMessages;
 import io.weft.core.segment.StoreMessages.AskRoom;
-import io.weft.protocol.front.ListUnfitBrokers;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
@@ -17,32 +17,25 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Only a broker knows whether it can store. Those that a writer might choose are asked, and more only until enough can. One whose
- * lane waits for a disk that hangs gives no answer, so the root is asked about those that are silent.
+ * lane waits for a disk that hangs gives no answer, so those that are silent are asked again at their system loop, which never waits for it.
  */
 final class BrokerRoom {
     private static final long ANSWER_NS = 300_000_000L;
-    private static final Failure UNFIT = new Failure(
-            Failure.Code.UNAVAILABLE,
-            "nothing. The root has found that its disk has failed, or is still being checked");
 
     private final Loop loop;
-    private final @Nullable RootCaller root;
     private final ReplicaPlacement placement;
     private final List<Member> brokers;
     private final Consumer<SortedMap<Integer, Failure>> onDone;
 
     private BrokerRoom(
             Loop loop,
-            @Nullable RootCaller root,
             Collection<Member> members,
             int copies,
             Consumer<SortedMap<Integer, Failure>> onDone) {
         this.loop = loop;
-        this.root = root;
         this.placement = new ReplicaPlacement(members, copies);
         this.brokers = Stream.concat(
                         placement.extend(List.of(), 0, member -> true).stream(),
@@ -53,15 +46,9 @@ final class BrokerRoom {
     }
 
     /** {@code onDone} gets the brokers that can store nothing, with their causes, or none if the others are enough. */
-    static void findShortage(ClusterHandle cluster, int copies, Consumer<SortedMap<Integer, Failure>> onDone) {
-        RootCaller root = cluster.view().hasFormat(3) ? cluster.root() : null;
-        new BrokerRoom(cluster.loop(), root, cluster.view().members().values(), copies, onDone).ask(copies);
-    }
-
-    /** The same among some members, for a caller that consults the root itself. Silent brokers count as having room. */
     static void findShortage(
             Loop loop, Collection<Member> members, int copies, Consumer<SortedMap<Integer, Failure>> onDone) {
-        new BrokerRoom(loop, null, members, copies, onDone).ask(copies);
+        new BrokerRoom(loop, members, copies, onDone).ask(copies);
     }
 
     private void ask(int most) {
@@ -71,7 +58,7 @@ final class BrokerRoom {
                 asked,
                 0,
                 new AskRoom(),
-                failures -> judgeSilent(failures, barred -> {
+                failures -> judgeSilent(asked, failures, barred -> {
                     List<Member> withRoom = asked.stream()
                             .filter(broker -> !barred.containsKey(broker.id()))
                             .toList();
@@ -85,22 +72,17 @@ final class BrokerRoom {
                 }));
     }
 
-    /** It takes both: silence may be a slow link, and a broker that is still being checked may well store. */
-    private void judgeSilent(SortedMap<Integer, Failure> failures, Consumer<SortedMap<Integer, Failure>> onBarred) {
-        Consumer<List<Integer>> onUnfit = unfit -> {
-            failures.replaceAll((node, failure) -> isSilence(failure) && unfit.contains(node) ? UNFIT : failure);
+    /** One that is silent there too counts as having room: its link may be slow, and the root sees to it if it is dead. */
+    private void judgeSilent(
+            List<Member> asked, SortedMap<Integer, Failure> failures, Consumer<SortedMap<Integer, Failure>> onBarred) {
+        List<Member> silent = asked.stream()
+                .filter(broker -> failures.containsKey(broker.id()) && isSilence(failures.get(broker.id())))
+                .toList();
+        findFailures(loop, silent, StoreMessages.SYSTEM_LANE, new AskRoom(), again -> {
+            failures.putAll(again);
             failures.values().removeIf(BrokerRoom::isSilence);
             onBarred.accept(failures);
-        };
-        if (root != null && failures.values().stream().anyMatch(BrokerRoom::isSilence)) {
-            root.ask(
-                    new ListUnfitBrokers(),
-                    ANSWER_NS,
-                    unfit -> onUnfit.accept(unfit.nodes()),
-                    failure -> onUnfit.accept(List.of()));
-        } else {
-            onUnfit.accept(List.of());
-        }
+        });
     }
 
     private static boolean isSilence(Failure failure) {

@@ -100,7 +100,8 @@ final class StatusService {
             return;
         }
         BrokerRoom.findShortage(
-                cluster,
+                cluster.loop(),
+                cluster.view().members().values(),
                 report.faults() + 1,
                 barred -> onReport.accept(barred.isEmpty() ? report : report.notReady(describe(barred))));
     }

@@ -51,6 +51,7 @@ public final class DiskWatch {
 
     private void tick() {
         ticks++;
+        probe.writes().look();
         if (probing && ticks >= MOST_TICKS_FOR_A_PROBE) {
             onFault("a write has not ended for " + MOST_TICKS_FOR_A_PROBE * TICK_NS / 1_000_000_000 + " s");
         } else if (!probing && (failures > 0 || ticks >= TICKS_BETWEEN_PROBES)) {
@@ -64,9 +65,11 @@ public final class DiskWatch {
     private void probe() {
         probing = true;
         ticks = 0;
+        probe.writes().onBegin();
         disk.submit(
                 probe::run,
                 done -> {
+                    probe.writes().onEnd();
                     if (probe.fault() != null) {
                         LOG.info("The disk works again, so this broker checks its copies");
                     }
@@ -76,6 +79,7 @@ public final class DiskWatch {
                     works = true;
                 },
                 failure -> {
+                    probe.writes().onEnd();
                     probing = false;
                     if (++failures >= MOST_FAILURES) {
                         onFault(failure.toString());

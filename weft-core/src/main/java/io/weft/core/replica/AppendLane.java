@@ -150,11 +150,11 @@ public final class AppendLane {
         return recentBytes < MAX_JOURNAL_RATE * 2 * HALF_LIFE_NS / 1_000_000_000L;
     }
 
-    /** A disk that has failed counts as having room only once it has synced a write again. */
+    /** A disk that has failed or hangs counts as having room only once it has synced a write again. */
     private void onAskRoom(StoreMessages.AskRoom request, Reply<Done> reply) {
-        String fault = localCopies.probe().fault();
-        if (fault != null) {
-            reply.fail(failure(new IOException(fault)));
+        String obstacle = localCopies.probe().obstacle();
+        if (obstacle != null) {
+            reply.fail(failure(new IOException(obstacle)));
             return;
         }
         disks.submit(
@@ -329,6 +329,7 @@ public final class AppendLane {
 
         void answer(@Nullable IOException failure) {
             submitted = false;
+            localCopies.probe().writes().onEnd();
             release(writing);
             memory.giveBack(writingBytes);
             if (ended) {
@@ -357,6 +358,7 @@ public final class AppendLane {
         private void submit() {
             if (!submitted) {
                 submitted = true;
+                localCopies.probe().writes().onBegin();
                 due.add(this);
                 commit.request();
             }

@@ -21,6 +21,7 @@ public final class DiskProbe {
 
     private final Disk folder;
     private final LongPredicate hasCopy;
+    private final WritesUnderWay writes = new WritesUnderWay();
     private volatile boolean exists;
     private volatile boolean doubted;
     private volatile @Nullable String fault;
@@ -111,6 +112,17 @@ public final class DiskProbe {
     /** Why the disk counts as failed, or null. It never blocks, so it also tells of a disk that hangs. */
     public @Nullable String fault() {
         return fault;
+    }
+
+    /** Why nothing can be stored just now, or null. A hang shows here long before it counts as a fault. It never blocks. */
+    @Nullable
+    String obstacle() {
+        String cause = fault;
+        return cause == null && writes.hang() ? "no write has ended for seconds" : cause;
+    }
+
+    public WritesUnderWay writes() {
+        return writes;
     }
 
     public void setFault(@Nullable String cause) {

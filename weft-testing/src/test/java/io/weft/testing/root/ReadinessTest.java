@@ -72,6 +72,42 @@ class ReadinessTest {
         assertThat(assertIsTrue(cluster).ready()).isTrue();
     }
 
+    /** Under the light load a lane hangs with the disk, and under the other only its disk loops do. */
+    @ParameterizedTest
+    @CsvSource({"0, 8", "1, 8", "500000, 3"})
+    void aHangShowsWithinSecondsAndEndsWithIt(int valueBytes, int seconds) {
+        SimCluster cluster = new SimCluster(2, 1);
+        cluster.ids().forEach(node -> cluster.set(node, "roles", "sequencer,root"));
+        List<Integer> brokers = List.of(cluster.addNode("broker"), cluster.addNode("broker"));
+        Publisher publisher =
+                cluster.await(cluster.start().client("app").publisher().openAsync());
+        for (int i = 0; i < 20; i++) {
+            cluster.await(publisher.publish("topic", new byte[valueBytes]));
+        }
+
+        cluster.machine(brokers.get(0)).disk().stall(ofSeconds(25));
+        if (valueBytes > 0) {
+            publisher.publish("topic", new byte[valueBytes]);
+        }
+        cluster.world().run(ofSeconds(seconds));
+        assertThat(assertIsTrue(cluster).waitingFor()).contains("brokers [4], which can store nothing");
+
+        cluster.world().run(ofSeconds(21 - seconds));
+        assertThat(assertIsTrue(cluster).ready()).isTrue();
+    }
+
+    @Test
+    void aHungDiskThatIsNotNeededLeavesItReady() {
+        SimCluster cluster = new SimCluster(2, 1);
+        cluster.ids().forEach(node -> cluster.set(node, "roles", "sequencer,root"));
+        List<Integer> brokers = List.of(cluster.addNode("broker"), cluster.addNode("broker"), cluster.addNode("broker"));
+        assertThat(publishersWork(cluster.start())).isTrue();
+
+        cluster.machine(brokers.get(0)).disk().stall(ofSeconds(25));
+        cluster.world().run(ofSeconds(8));
+        assertThat(assertIsTrue(cluster).ready()).isTrue();
+    }
+
     @Test
     void withoutALeaderNoFigureLooksGood() {
         SimCluster cluster = new SimCluster(1, 1).start();
