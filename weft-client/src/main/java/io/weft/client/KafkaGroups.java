@@ -38,7 +38,19 @@ public final class KafkaGroups {
 
     private static final Pattern DELETION_MARK = Pattern.compile("^deleted=\\p{XDigit}+ ");
 
+    private static final String DELETION_TRACE = "#gone";
+    private static final int DELETION_TRACES = 1021;
+
     private KafkaGroups() {}
+
+    /** The name of the entry that a topic's deletion leaves in {@link #PARTITION_COUNTS} for good. Many topics share one. */
+    public static String deletionTrace(String topic) {
+        return DELETION_TRACE + Math.floorMod(topic.hashCode(), DELETION_TRACES);
+    }
+
+    public static boolean isDeletionTrace(String name) {
+        return name.startsWith(DELETION_TRACE);
+    }
 
     /** The note of an entry of {@link #PARTITION_COUNTS} while its topic is being deleted. */
     public static String withDeletionMark(String note, int ticket) {

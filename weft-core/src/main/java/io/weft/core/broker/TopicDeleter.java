@@ -38,7 +38,15 @@ final class TopicDeleter implements PendingChange.Handler<DeleteTopics, Outcome>
                 Buckets.ofName(PARTITION_COUNTS),
                 new DescribeGroup(PARTITION_COUNTS),
                 table -> begin(
-                        request, change, topics -> write(shards, request, new LinkedHashSet<>(topics), table, change)),
+                        request,
+                        change,
+                        topics -> write(
+                                shards,
+                                request,
+                                new LinkedHashSet<>(topics),
+                                table,
+                                cluster.view().hasFormat(3),
+                                change)),
                 failure -> {
                     if (failure.code() == Failure.Code.NOT_FOUND) {
                         begin(request, change, topics -> change.finish(new Outcome(topics, List.of())));
@@ -61,18 +69,24 @@ final class TopicDeleter implements PendingChange.Handler<DeleteTopics, Outcome>
             DeleteTopics request,
             Set<String> deleted,
             GroupState table,
+            boolean leavesTraces,
             PendingChange<Outcome> change) {
         List<Offset> changes = new ArrayList<>();
+        Set<Offset> traces = new LinkedHashSet<>();
         List<String> marked = new ArrayList<>();
         for (Offset entry : table.offsets()) {
             String note = KafkaGroups.withDeletionMark(entry.note(), request.ticket());
             if (request.second() && note.equals(entry.note()) && deleted.contains(entry.name())) {
                 changes.add(new Offset(entry.name(), -1, ""));
+                if (leavesTraces) {
+                    traces.add(new Offset(KafkaGroups.deletionTrace(entry.name()), 0, ""));
+                }
             } else if (deleted.remove(entry.name()) && !request.second()) {
                 changes.add(new Offset(entry.name(), entry.offset(), note));
                 marked.add(entry.name());
             }
         }
+        changes.addAll(traces);
         Outcome outcome = new Outcome(List.copyOf(deleted), marked);
         if (changes.isEmpty()) {
             change.finish(outcome);

@@ -311,9 +311,9 @@ public final class Coordinator implements Tenant<GroupTable> {
             throw new Refusal(
                     Failure.Code.DENIED, "group " + commit.group() + " is Weft's own: its offsets never change");
         }
-        // A mark of deletion takes a few bytes, and is how a full table is emptied.
+        // A mark of deletion takes a few bytes, and is how a full table is emptied. A trace is smaller than the entry that it follows.
         if (!GroupMessages.isReserved(commit.group())
-                || !commit.offsets().stream().map(Offset::name).allMatch(group::has)
+                || !commit.offsets().stream().map(Offset::name).allMatch(name -> group.has(name) || KafkaGroups.isDeletionTrace(name))
                 || commit.offsets().isEmpty()) {
             checkQuota(bucket, commit.group(), false, List.of(), commit.offsets());
         }

@@ -50,7 +50,6 @@ public final class TopicTable {
     private static final int MAX_TOPICS = 10_000;
     private static final int MAX_PARTITIONS_IN_ALL = 200_000;
     private static final Shape ONE_PARTITION = new Shape(1, 0);
-    private static final int DELETED_HASHES = 4093;
     private static final int ATTEMPTS = 10;
     private static final long BACK_OFF_NS = 20_000_000;
     private static final long RENEW_NS = DeleteTopics.LEASE_NS / 5;
@@ -68,8 +67,8 @@ public final class TopicTable {
     /** The entries as they were last read, also those that are being deleted, and their fence. */
     private Map<String, Offset> entries = Map.of();
 
-    /** A filter of the topics that have been seen to go or to change their partitions. It is never cleared. */
-    private final Set<Integer> deleted = ConcurrentHashMap.newKeySet();
+    /** The traces of deletions: those that are stored, and those of topics seen to go, since none is stored before format 3. */
+    private final Set<String> deleted = ConcurrentHashMap.newKeySet();
 
     private long fence;
     private volatile long leaseEndNs = Long.MIN_VALUE;
@@ -114,9 +113,9 @@ public final class TopicTable {
         return shape(topic).partitions;
     }
 
-    /** False only if this listener has never seen the topic deleted. */
+    /** False only if the topic has never been deleted, or before format 3 and this listener's start. */
     public boolean mayHaveBeenDeleted(String topic) {
-        return deleted.contains(topic.hashCode() % DELETED_HASHES);
+        return deleted.contains(KafkaGroups.deletionTrace(topic));
     }
 
     Shape shape(String topic) {
@@ -264,7 +263,7 @@ public final class TopicTable {
     private static Map<String, Offset> admissible(
             Map<String, Shape> wanted, boolean revives, Map<String, Offset> present) {
         Map<String, Offset> added = new HashMap<>();
-        int topics = present.size();
+        long topics = present.keySet().stream().filter(name -> !KafkaGroups.isDeletionTrace(name)).count();
         long inAll = present.values().stream().mapToLong(Offset::offset).sum();
         for (Map.Entry<String, Shape> topic : new TreeMap<>(wanted).entrySet()) {
             Offset old = present.get(topic.getKey());
@@ -315,9 +314,10 @@ public final class TopicTable {
             presumed.forget(entries.keySet());
             before.forEach((topic, entry) -> {
                 if (!entries.containsKey(topic) || entries.get(topic).offset() != entry.offset()) {
-                    deleted.add(topic.hashCode() % DELETED_HASHES);
+                    deleted.add(KafkaGroups.deletionTrace(topic));
                 }
             });
+            entries.keySet().stream().filter(KafkaGroups::isDeletionTrace).forEach(deleted::add);
             fence = info.map(GroupInfo::fence).orElse(0L);
             Map<String, Shape> live = new HashMap<>();
             entries.forEach((topic, entry) -> {

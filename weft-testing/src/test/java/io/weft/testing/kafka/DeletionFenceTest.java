@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -84,6 +86,40 @@ class DeletionFenceTest {
         SimListener other = new SimListener(cluster, 2);
         delete();
         create(10, 1L << 40);
+        assertRetryIsChecked(other, routing);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 9})
+    void norAtOneThatHasStartedSinceTheDeletion(int routing) {
+        delete();
+        create(10, 1L << 40);
+        assertRetryIsChecked(new SimListener(cluster, 2), routing);
+    }
+
+    /** What a deletion leaves in the table must not need room that a full one lacks. */
+    @Test
+    void aTopicOfAFullTableCanBeDeleted() {
+        int added = 0;
+        for (int step = 1024; step > 0; ) {
+            Map<String, Offset> more = IntStream.range(added, added + step)
+                    .boxed()
+                    .collect(Collectors.toMap(
+                            i -> "#" + "x".repeat(i < 4096 ? 200 : 0) + "-" + i, i -> new Offset(0, "")));
+            if (cluster.await(client.groups()
+                    .commitOffsetsAsync(TopicTable.GROUP, 1, more)
+                    .handle((done, thrown) -> thrown == null))) {
+                added += step;
+            } else {
+                step /= 2;
+            }
+        }
+        assertThat(added).isGreaterThan(4096);
+
+        delete();
+    }
+
+    private void assertRetryIsChecked(SimListener other, int routing) {
         Publisher ofListener = cluster.await(client.publisher()
                 .name("kafka/0/7/orders/4")
                 .term(1)
