@@ -8,13 +8,14 @@
 
 **Cause.** Only the listener that stored a batch knew how many partitions it was sent under.
 
-**Fix.** A listener that has seen a topic go reads a repeated batch of that topic from the log. If a record lies in another partition, the retry gets `UNKNOWN_SERVER_ERROR`, as the first try would have.
+**Fix.** A deletion leaves a trace in the table of partitions, one of 1,021 by the topic's hash. A listener reads a repeated batch from the log if its topic has a trace, or if it has seen that go. If a record lies in another partition, the retry gets `UNKNOWN_SERVER_ERROR`, as the first try would have.
 
-**Left.** A listener that started after the deletion does not check. Reading every repeat was rejected: a failure would open a reader for each batch in flight.
+**Tried first.** Each listener kept only what it had seen, so one that started after the deletion did not check. That is still so for a deletion before format 3.
+Reading every repeat was rejected: a failure would open a reader for each batch in flight.
 
-**Test.** `DeletionFenceTest.norIsItsRetryAtAnotherListenerUnlessItIsInThePartitionStill`.
+**Test.** `DeletionFenceTest.norIsItsRetryAtAnotherListenerUnlessItIsInThePartitionStill` and `norAtOneThatHasStartedSinceTheDeletion`. `aTopicOfAFullTableCanBeDeleted` fails if a trace is held to the table's quota.
 
-**Cost.** One read for each repeat in such a topic.
+**Cost.** One read for each repeat in such a topic, and in those that share its trace. Traces take 33 KB at most.
 
 ## sarama was taken for kafkajs
 

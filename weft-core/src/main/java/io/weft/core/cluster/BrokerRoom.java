@@ -31,10 +31,7 @@ final class BrokerRoom {
     private final Consumer<SortedMap<Integer, Failure>> onDone;
 
     private BrokerRoom(
-            Loop loop,
-            Collection<Member> members,
-            int copies,
-            Consumer<SortedMap<Integer, Failure>> onDone) {
+            Loop loop, Collection<Member> members, int copies, Consumer<SortedMap<Integer, Failure>> onDone) {
         this.loop = loop;
         this.placement = new ReplicaPlacement(members, copies);
         this.brokers = Stream.concat(

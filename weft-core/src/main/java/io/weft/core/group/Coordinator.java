@@ -50,6 +50,9 @@ public final class Coordinator implements Tenant<GroupTable> {
     /** The quota: what the groups of one bucket may take. That is 64 groups with no named offsets. */
     static final int BUCKET_BYTES = 1 << 20;
 
+    /** The table of Kafka's topics has a quota of its own, which holds the most topics with the longest names. */
+    private static final int TABLE_BYTES = 3 << 20;
+
     static final int MAX_MEMBERS = Slots.COUNT;
     private static final Done DONE = new Done();
 
@@ -311,9 +314,12 @@ public final class Coordinator implements Tenant<GroupTable> {
             throw new Refusal(
                     Failure.Code.DENIED, "group " + commit.group() + " is Weft's own: its offsets never change");
         }
-        // A mark of deletion takes a few bytes, and is how a full table is emptied. A trace is smaller than the entry that it follows.
+        // A mark of deletion takes a few bytes, and is how a full table is emptied. A trace is smaller than the entry
+        // that it follows.
         if (!GroupMessages.isReserved(commit.group())
-                || !commit.offsets().stream().map(Offset::name).allMatch(name -> group.has(name) || KafkaGroups.isDeletionTrace(name))
+                || !commit.offsets().stream()
+                        .map(Offset::name)
+                        .allMatch(name -> group.has(name) || KafkaGroups.isDeletionTrace(name))
                 || commit.offsets().isEmpty()) {
             checkQuota(bucket, commit.group(), false, List.of(), commit.offsets());
         }
@@ -399,7 +405,12 @@ public final class Coordinator implements Tenant<GroupTable> {
         Group group = existingOrNew(bucket, name);
         boolean isNew = bucket.state().get(name) == null;
         int growth = group.growthBytes(topics, offsets) + (isNew ? group.bytes() : 0);
-        if (growth > 0 && growth > BUCKET_BYTES - bucket.state().bytes()) {
+        Group table = bucket.state().get(KafkaGroups.PARTITION_COUNTS);
+        int tableBytes = table == null ? 0 : table.bytes();
+        int room = name.equals(KafkaGroups.PARTITION_COUNTS)
+                ? TABLE_BYTES - tableBytes
+                : BUCKET_BYTES - (bucket.state().bytes() - tableBytes);
+        if (growth > 0 && growth > room) {
             throw new Refusal(
                     Failure.Code.FULL,
                     "there is no room for group " + name + " to grow: delete groups or offsets that are not in use");

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes clients' requests about groups on any node, checks their rights, and passes them to the group's shard. */
 public final class GroupRoutes {
-    /** A description can take a MiB. */
+    /** A description can take a MiB, and that of the table of Kafka's topics three. */
     private static final int DESCRIPTIONS_AT_ONCE = 8;
 
     private final FrontRoutes front;

@@ -263,7 +263,9 @@ public final class TopicTable {
     private static Map<String, Offset> admissible(
             Map<String, Shape> wanted, boolean revives, Map<String, Offset> present) {
         Map<String, Offset> added = new HashMap<>();
-        long topics = present.keySet().stream().filter(name -> !KafkaGroups.isDeletionTrace(name)).count();
+        long topics = present.keySet().stream()
+                .filter(name -> !KafkaGroups.isDeletionTrace(name))
+                .count();
         long inAll = present.values().stream().mapToLong(Offset::offset).sum();
         for (Map.Entry<String, Shape> topic : new TreeMap<>(wanted).entrySet()) {
             Offset old = present.get(topic.getKey());

@@ -105,7 +105,7 @@ class DeletionFenceTest {
             Map<String, Offset> more = IntStream.range(added, added + step)
                     .boxed()
                     .collect(Collectors.toMap(
-                            i -> "#" + "x".repeat(i < 4096 ? 200 : 0) + "-" + i, i -> new Offset(0, "")));
+                            i -> "#" + "x".repeat(i < 13_000 ? 200 : 0) + "-" + i, i -> new Offset(0, "")));
             if (cluster.await(client.groups()
                     .commitOffsetsAsync(TopicTable.GROUP, 1, more)
                     .handle((done, thrown) -> thrown == null))) {
@@ -114,7 +114,7 @@ class DeletionFenceTest {
                 step /= 2;
             }
         }
-        assertThat(added).isGreaterThan(4096);
+        assertThat(added).isGreaterThan(13_000);
 
         delete();
     }

@@ -38,7 +38,7 @@ class KafkaTopicTableTest {
             }
 
             assertThat(error).isEqualTo(Errors.POLICY_VIOLATION);
-            assertThat(asked).isGreaterThan(3_500);
+            assertThat(asked).isGreaterThan(10_000);
         }
     }
 }

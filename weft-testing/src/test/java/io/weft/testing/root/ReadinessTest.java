@@ -100,7 +100,8 @@ class ReadinessTest {
     void aHungDiskThatIsNotNeededLeavesItReady() {
         SimCluster cluster = new SimCluster(2, 1);
         cluster.ids().forEach(node -> cluster.set(node, "roles", "sequencer,root"));
-        List<Integer> brokers = List.of(cluster.addNode("broker"), cluster.addNode("broker"), cluster.addNode("broker"));
+        List<Integer> brokers =
+                List.of(cluster.addNode("broker"), cluster.addNode("broker"), cluster.addNode("broker"));
         assertThat(publishersWork(cluster.start())).isTrue();
 
         cluster.machine(brokers.get(0)).disk().stall(ofSeconds(25));
