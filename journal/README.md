@@ -119,8 +119,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [kleads-held-request-lands-after-later-record](kleads-held-request-lands-after-later-record.md) | Without idempotence, a request that the network held landed after a later record |
 | [kleads-trimmed-before-kafka-skips-untold](kleads-trimmed-before-kafka-skips-untold.md) | Records that were trimmed before Kafka's clients used their topic are passed untold |
 | [left-over-tail-file-replayed](left-over-tail-file-replayed.md) | A tail file that a start leaves behind can put damage back |
+| [overtaken-topic-passes-quota](overtaken-topic-passes-quota.md) | A topic beyond `topics.max` can take a message while others use up the quota |
 | [review-kafkajs-third-try-stored-twice](review-kafkajs-third-try-stored-twice.md) | An idempotent kafkajs stored a send twice if it had not heard that a retry was refused |
 | [review-trim-of-stopped-log-refused](review-trim-of-stopped-log-refused.md) | A trim of a log whose brokers are all down is refused |
+| [rollback-of-last-second-unseen](rollback-of-last-second-unseen.md) | A rollback of the voters by less than a second is not found |
 
 ### Not reproduced
 

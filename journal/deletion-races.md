@@ -17,4 +17,4 @@ the record. Without one it reads the table, and brings a deleted topic back as i
 **Cost.** In a large cluster, a new topic's first batch more often waits for the root. After an outage of over 5 s, answers to producers wait for one reading of the table.
 A topic that comes back so has lost its `max.message.bytes`.
 
-**Left**, from reading. A broker whose view lags by half the quota of topics can still let its share go ahead.
+**Left.** A topic that has gone ahead [can still be overtaken](overtaken-topic-passes-quota.md).

@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The voters' disks are copied while they run, and all later messages go to segments that the copies know. */
 class RecentRollbackTest {
@@ -77,6 +78,23 @@ class RecentRollbackTest {
         startVotersOn(old);
 
         awaitStopped();
+    }
+
+    /** The brokers have passed the acknowledgements on, and still run. */
+    @Test
+    @ExpectedToFail("rollback-of-last-second-unseen")
+    void aRollbackOfTheLastMomentIsFoundToo() {
+        cluster.world().run(ofSeconds(3));
+        old = copyVoters();
+        long forgotten = site.publish("last", 1).firstKey();
+        BROKERS.forEach(node -> cluster.machine(node).expectHalt());
+
+        startVotersOn(old);
+        cluster.world().run(ofSeconds(10));
+
+        Status.Report report = cluster.status();
+        assertThat(report.end()).isEqualTo(forgotten);
+        assertThat(report.waitingFor()).contains("rolled back");
     }
 
     @Test

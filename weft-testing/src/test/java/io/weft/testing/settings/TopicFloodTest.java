@@ -1,5 +1,6 @@
 package io.weft.testing.settings;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several brokers meet many new topics in the same moment, and each lets some go ahead of the root's answer. */
 class TopicFloodTest {
@@ -43,5 +45,36 @@ class TopicFloodTest {
 
         assertThat(positions.stream().filter(position -> position.isDone() && !position.isCompletedExceptionally()))
                 .hasSizeBetween(1, QUOTA);
+    }
+
+    /** One lane's question to the root gets no answer, and the others use up the quota meanwhile. */
+    @Test
+    @ExpectedToFail("overtaken-topic-passes-quota")
+    void norDoesOneWhoseLaneIsOvertaken() {
+        SimCluster cluster = new SimCluster(1, 2).set("topics.max", "" + QUOTA).set("lanes", "8").start();
+        List<Publisher> publishers = new ArrayList<>();
+        for (int i = 0; i < 100; i++) {
+            publishers.add(cluster.await(cluster.client("app" + i).publisher().openAsync()));
+        }
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.type() == FrameType.REQUEST
+                                && frame.body().getInt(0) == REGISTER_TOPICS
+                                && frame.body().toString(US_ASCII).contains("overtaken")
+                        ? Verdict.DROP
+                        : Verdict.DELIVER);
+
+        List<CompletableFuture<Long>> positions = new ArrayList<>();
+        positions.add(publishers.get(0).publish("overtaken", new byte[1]));
+        cluster.world().run(ofMillis(5));
+        for (int i = 0; i < 4 * QUOTA; i++) {
+            positions.add(publishers.get(1 + i % (publishers.size() - 1)).publish("topic-" + i, new byte[1]));
+        }
+        cluster.world().run(ofSeconds(5));
+
+        assertThat(positions.stream()
+                        .filter(position -> position.isDone() && !position.isCompletedExceptionally())
+                        .count())
+                .isBetween(1L, (long) QUOTA);
     }
 }
