@@ -32,6 +32,9 @@ import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
@@ -87,6 +90,7 @@ class KafkaOutageTest extends OnThreeListeners {
             try (Line fetching = new Line(split.port(1));
                     Line committing = new Line(split.port(1));
                     Line listing = new Line(split.port(1));
+                    Line looking = new Line(split.port(1));
                     Line seeking = new Line(split.port(1))) {
                 OffsetFetchRequestTopic topic =
                         new OffsetFetchRequestTopic().setName("g").setPartitionIndexes(List.of(0));
@@ -101,6 +105,7 @@ class KafkaOutageTest extends OnThreeListeners {
                 ListOffsetsTopic sought =
                         new ListOffsetsTopic().setName("g").setPartitions(List.of(new ListOffsetsPartition()));
                 seeking.send(new ListOffsetsRequestData().setTopics(List.of(sought)), 5);
+                looking.send(new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName("g"))), 8);
 
                 OffsetFetchResponseData fetched = fetching.receive(OffsetFetchResponseData.class);
                 assertThat(List.of(
@@ -116,6 +121,9 @@ class KafkaOutageTest extends OnThreeListeners {
                         .as("librdkafka's OFFSET_STORED, and not the -1 on which it can reset the partition")
                         .isEqualTo(-1000);
                 assertThat(seeking.isClosedByListener()).isTrue();
+                assertThat(looking.receive(MetadataResponseData.class).topics())
+                        .extracting(found -> Errors.forCode(found.errorCode()))
+                        .containsExactly(Errors.LEADER_NOT_AVAILABLE);
             }
         }
     }

@@ -51,7 +51,10 @@ class TopicFloodTest {
     @Test
     @ExpectedToFail("overtaken-topic-passes-quota")
     void norDoesOneWhoseLaneIsOvertaken() {
-        SimCluster cluster = new SimCluster(1, 2).set("topics.max", "" + QUOTA).set("lanes", "8").start();
+        SimCluster cluster = new SimCluster(1, 2)
+                .set("topics.max", "" + QUOTA)
+                .set("lanes", "8")
+                .start();
         List<Publisher> publishers = new ArrayList<>();
         for (int i = 0; i < 100; i++) {
             publishers.add(cluster.await(cluster.client("app" + i).publisher().openAsync()));
