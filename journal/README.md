@@ -107,6 +107,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [clients3-kafkajs-equal-sends-lost-at-restart](clients3-kafkajs-equal-sends-lost-at-restart.md) | An idempotent kafkajs lost an acknowledged record after a restart, if its records were equal |
 | [clients3-routing-no-longer-gives-partition](clients3-routing-no-longer-gives-partition.md) | A copy with a Kafka record's routing number can land in another partition |
 | [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` can still pass messages that were not handled |
+| [finished-member-keeps-keys](finished-member-keeps-keys.md) | A member that has finished and stays open is given keys that nobody then reads |
 | [fix14-lower-value-never-adopted](fix14-lower-value-never-adopted.md) | A lower value that comes with replaced nodes is not taken |
 | [fix16-kafkajs-sendbatch-stored-twice-at-move](fix16-kafkajs-sendbatch-stored-twice-at-move.md) | An idempotent kafkajs stores a `sendBatch()` twice if its home changes while it connects |
 | [fix17-large-batches-stall-retention](fix17-large-batches-stall-retention.md) | Retention all but stops if one batch takes the leader a second to read |

@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members of a key-sharing group that stop at an end, as the workers of a batch job do. */
 class FinishingTest {
@@ -87,6 +88,44 @@ class FinishingTest {
         scene.run(1_000);
 
         assertThat(stays.reader.isFinished()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("finished-member-keeps-keys")
+    void aRerunGetsAKilledMembersKeysThoughAFinishedOneStaysOpen() {
+        App done = besideAKilledMember();
+
+        assertRerunReadsTheRest(done);
+    }
+
+    @Test
+    void asItDoesIfThatOneHasClosed() {
+        App done = besideAKilledMember();
+        scene.cluster.await(done.close());
+
+        assertRerunReadsTheRest(done);
+    }
+
+    /** A member that has finished and committed its half, and polls no more. Nobody has read the other half. */
+    private App besideAKilledMember() {
+        start(1);
+        App done = worker("done");
+        App killed = worker("killed");
+        scene.run(1_000);
+        scene.runUntil("it has finished", done.polling(true).reader::isFinished);
+        scene.cluster.await(done.polling(false).reader.commitAsync());
+        assertThat(done.messages).hasSizeLessThan(scene.log.size());
+        killed.machine.kill();
+        return done;
+    }
+
+    private void assertRerunReadsTheRest(App done) {
+        App rerun = worker("rerun").polling(true);
+        scene.runUntil("it has finished", rerun.reader::isFinished);
+
+        seen.addAll(done.positions());
+        seen.addAll(rerun.positions());
+        assertThat(seen).hasSameSizeAs(scene.log.keySet());
     }
 
     private void start(long seed) {
