@@ -183,6 +183,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [clients4-first-latest-offset-too-high-sarama-replays](clients4-first-latest-offset-too-high-sarama-replays.md) | A topic's first latest offsets were too high, and then fell |
 | [clients4-librdkafka-time-search-skips-to-end](clients4-librdkafka-time-search-skips-to-end.md) | A librdkafka consumer that started at a time started at the end, if the search was slow |
 | [clients4-python-clients-cannot-log-in](clients4-python-clients-cannot-log-in.md) | aiokafka and kafka-python 2.0.2 could not log in with a token |
+| [clients5-seek-to-last-commit-ignored](clients5-seek-to-last-commit-ignored.md) | A seek back to the last commit was ignored if `position()` had just returned that number |
 | [closed-sockets-counted-twice](closed-sockets-counted-twice.md) | A flood of refused clients let some more in than the node had files to spare for |
 | [commit-with-epoch-0-skips-after-recovery](commit-with-epoch-0-skips-after-recovery.md) | After a recovery or a restore, a Kafka commit with the leader epoch 0 made its group skip |
 | [core-failed-publish-drops-or-blanks-others](core-failed-publish-drops-or-blanks-others.md) | An error while a batch was built damaged or dropped other messages |

@@ -6,7 +6,7 @@
 
 **Cause.** `position()` is that of the lowest slot, and a seek moved all slots there. A handler's message counted as reached only after the handler had returned.
 
-**Fix.** A seek to what `position()` has just returned, after a poll, only starts reading again. A seek that follows a `TrimmedException` moves no slot back behind its commit ([later change](trim-seek-skips-dropped-work.md)). A message counts as handed out when the handler gets it.
+**Fix.** A seek to what `position()` has just returned, after a poll, moves no slot back behind its commit ([later change](clients5-seek-to-last-commit-ignored.md)). Nor does one that follows a `TrimmedException` ([later change](trim-seek-skips-dropped-work.md)). A message counts as handed out when the handler gets it.
 
 **Test.** `ChosenCommitTest.seekingToItsOwnPosition`, `ChosenCommitTest.aHandlerCanCommit`, `ReadingManualTest`.
 

@@ -166,6 +166,7 @@ public final class Reader implements AutoCloseable {
         inHand = null;
         share.onPoll();
         keptPosition = NOWHERE;
+        toldPosition = NOWHERE;
         try {
             while (true) {
                 adoptAssignment();
@@ -188,7 +189,6 @@ public final class Reader implements AutoCloseable {
             }
         } finally {
             polling = false;
-            toldPosition = NOWHERE;
         }
     }
 
@@ -224,13 +224,13 @@ public final class Reader implements AutoCloseable {
      * Goes on from another position. If that lies outside the log, the next polls throw. In a group this moves the keys
      * that the reader has now, and the next commit stores that.
      *
-     * <p>After a poll, {@code seek(position())} only carries on, and leaves slots that are further ahead where they are. A
-     * seek to what is kept after a {@link TrimmedException} moves no slot back behind its commit, and earlier positions
-     * can still be committed.
+     * <p>After a poll, {@code seek(position())} moves no slot back behind its commit, and earlier positions can still be
+     * committed. The same holds for a seek to what is kept after a {@link TrimmedException}.
      */
     public void seek(long position) {
         if (toldPosition != NOWHERE && position == toldPosition) {
             checkIdle();
+            share.repeatUncommitted(position);
             subscribe(position, true);
         } else {
             seek(share.slots(), position, keptPosition != NOWHERE && position >= keptPosition);

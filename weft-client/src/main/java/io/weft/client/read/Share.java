@@ -100,6 +100,14 @@ public final class Share {
         passes.begin(reached, slots, floors, lowest());
     }
 
+    /** Has the slots that are ahead of where reading has got to go back there, or to what has been dealt with. */
+    public void repeatUncommitted(long reached) {
+        if (slots.stream().anyMatch(slot -> floors[slot] > Math.max(done[slot], reached))) {
+            slots.stream().forEach(slot -> floors[slot] = Math.max(done[slot], reached));
+            passes.begin(reached, slots, floors, lowest());
+        }
+    }
+
     /** Its slots that it is asked to release, but still owns. */
     public Slots revokedBy(Assignment next) {
         return Slots.where(slot -> next.revoked().has(slot) && hasOwnedAllAlong(slot, next));
