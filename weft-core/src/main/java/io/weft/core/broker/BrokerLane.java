@@ -59,6 +59,7 @@ final class BrokerLane {
     private final ShardLinks shards;
     private final KnownTopics topics;
     private final SizeLimit size;
+    private final BatchesInDoubt doubts;
     private final RecentBatches recent;
     private final GrowthLimit growth = new GrowthLimit();
     private final BodyCheck bodies;
@@ -102,9 +103,10 @@ final class BrokerLane {
             }
         });
         this.shards = new ShardLinks(loop, ring, this::onAnswer);
-        this.topics = new KnownTopics(cluster);
-        this.size = new SizeLimit(cluster);
+        this.topics = new KnownTopics(cluster, this::onRootAsked);
+        this.size = new SizeLimit(cluster, this::onRootAsked);
         this.metrics = new LaneMetrics(host.metrics(), number, ring);
+        this.doubts = new BatchesInDoubt(size, topics, metrics);
         this.newClient = session -> new Client(loop, session.connection(), this::writeReportsHeader);
         SettingsInForce.follow(cluster, settings, inForce -> {
             size.set(inForce.get(BrokerSettings.BATCH_MAX_BYTES));
@@ -148,12 +150,15 @@ final class BrokerLane {
             metrics.refused++;
             return;
         }
-        boolean awaitsRoot = sizeInDoubt || topics.awaitsRoot(batch);
-        if (awaitsRoot
-                || !growth.admits(publisher, batchBytes, nowNs)
+        int topicInDoubt = sizeInDoubt ? -1 : topics.firstAwaitingRoot(batch);
+        if (sizeInDoubt || topicInDoubt >= 0) {
+            doubts.add(client, batch, batchBytes, topicInDoubt);
+            return;
+        }
+        if (!growth.admits(publisher, batchBytes, nowNs)
                 || !ring.admitsBatch(principal, publisher, sequence == confirmed, shard)) {
             metrics.pushedBack++;
-            client.report(BrokerOutcomes.BUSY, publisher, sequence, awaitsRoot ? BrokerOutcomes.AWAITS_ROOT : 0);
+            client.report(BrokerOutcomes.BUSY, publisher, sequence, 0);
             return;
         }
         int crc = Submissions.batchCrc(frame, at);
@@ -181,6 +186,10 @@ final class BrokerLane {
         metrics.messages += slot.messages;
         metrics.bytes += batchBytes;
         writer.append(frame, index, batchBytes, crc, slot.token);
+    }
+
+    private void onRootAsked() {
+        doubts.answerAll();
     }
 
     /** Tells the client if the current batch cannot be taken however long it waits, and returns whether it did. */

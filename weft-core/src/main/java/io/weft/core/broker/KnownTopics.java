@@ -27,6 +27,7 @@ final class KnownTopics {
     private static final long FULL_FOR_NS = 1_000_000_000L;
 
     private final Cluster cluster;
+    private final Runnable onAsked;
     private final Set<String> registered = new HashSet<>();
     private final Set<String> pending = new LinkedHashSet<>();
     private Object facts = List.of();
@@ -41,8 +42,10 @@ final class KnownTopics {
     /** When the question was asked that the root answered last. */
     private long askedNs;
 
-    KnownTopics(Cluster cluster) {
+    /** @param onAsked runs when the root has answered, or failed to */
+    KnownTopics(Cluster cluster, Runnable onAsked) {
         this.cluster = cluster;
+        this.onAsked = onAsked;
         cluster.onChange(this::onView);
         onView();
     }
@@ -75,7 +78,7 @@ final class KnownTopics {
         if (registered.contains(topic)) {
             return true;
         }
-        boolean refused = full && cluster.loop().nowNs() - askedNs < FULL_FOR_NS;
+        boolean refused = refuses(topic);
         if (!refused && pending.size() < MAX_PENDING && pending.add(topic) && !registering) {
             registering = true;
             cluster.loop().afterTurn(this::register);
@@ -83,12 +86,18 @@ final class KnownTopics {
         return !refused;
     }
 
-    /** Whether a batch whose topics are all allowed must be sent again, when the root has registered them. */
-    boolean awaitsRoot(BatchReader batch) {
-        return !pending.isEmpty()
-                && (full || pending.size() > mayGoAhead())
-                && IntStream.range(0, batch.topicCount())
-                        .anyMatch(topic -> !registered.contains(batch.topicName(topic)));
+    boolean refuses(String topic) {
+        return full && cluster.loop().nowNs() - askedNs < FULL_FOR_NS && !registered.contains(topic);
+    }
+
+    /** Of a batch whose topics are all allowed, the number of the first that must wait for the root's answer, or -1. */
+    int firstAwaitingRoot(BatchReader batch) {
+        return pending.isEmpty() || (!full && pending.size() <= mayGoAhead())
+                ? -1
+                : IntStream.range(0, batch.topicCount())
+                        .filter(topic -> !registered.contains(batch.topicName(topic)))
+                        .findFirst()
+                        .orElse(-1);
     }
 
     /** Every other lane may be letting as many go ahead. Half the quota is left as slack, since the view's count lags. */
@@ -108,11 +117,15 @@ final class KnownTopics {
                     if (changes == changesBefore) {
                         askedNs = nowNs;
                         onRegistered(topics, all);
+                        onAsked.run();
                     } else {
                         register();
                     }
                 },
-                failure -> cluster.loop().schedule(RETRY_NS, this::register));
+                failure -> {
+                    cluster.loop().schedule(RETRY_NS, this::register);
+                    onAsked.run();
+                });
     }
 
     private void onRegistered(List<String> topics, ListTopics.Names all) {

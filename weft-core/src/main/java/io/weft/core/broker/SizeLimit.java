@@ -12,12 +12,15 @@ final class SizeLimit {
     private static final long CONFIRMED_FOR_NS = 1_000_000_000L;
 
     private final Cluster cluster;
+    private final Runnable onAsked;
     private long bytes;
     private long confirmedUntilNs;
     private boolean asking;
 
-    SizeLimit(Cluster cluster) {
+    /** @param onAsked runs when the root has answered, or failed to */
+    SizeLimit(Cluster cluster, Runnable onAsked) {
         this.cluster = cluster;
+        this.onAsked = onAsked;
         this.confirmedUntilNs = cluster.loop().nowNs();
     }
 
@@ -29,26 +32,34 @@ final class SizeLimit {
         return bytes;
     }
 
-    /** Whether a batch must be sent again, when the root has answered. Before an upgrade has ended, the limit is the node's own. */
+    /** Before an upgrade has ended, the limit is the node's own. */
+    boolean refuses(int batchBytes) {
+        return batchBytes > bytes
+                && (!cluster.view().upgraded() || cluster.loop().nowNs() - confirmedUntilNs < 0);
+    }
+
+    /** Whether a batch can be neither taken nor refused until the root has answered. */
     boolean awaitsRoot(int batchBytes) {
-        if (batchBytes <= bytes || !cluster.view().upgraded()) {
-            return false;
-        }
-        long nowNs = cluster.loop().nowNs();
-        boolean awaits = nowNs - confirmedUntilNs >= 0;
+        boolean awaits = batchBytes > bytes && !refuses(batchBytes);
         if (awaits && !asking) {
             asking = true;
-            cluster.askRoot(new ListSettings(), list -> onAnswer(list, nowNs), failure -> asking = false);
+            long nowNs = cluster.loop().nowNs();
+            cluster.askRoot(new ListSettings(), list -> onAnswer(list, nowNs), failure -> endAsking());
         }
         return awaits;
     }
 
     private void onAnswer(SettingsList list, long askedNs) {
-        asking = false;
         if (list.settings().stream()
                 .filter(setting -> setting.key().equals(BrokerSettings.BATCH_MAX_BYTES.key()))
                 .allMatch(setting -> BrokerSettings.BATCH_MAX_BYTES.parser().apply(setting.value()) <= bytes)) {
             confirmedUntilNs = askedNs + CONFIRMED_FOR_NS;
         }
+        endAsking();
+    }
+
+    private void endAsking() {
+        asking = false;
+        onAsked.run();
     }
 }

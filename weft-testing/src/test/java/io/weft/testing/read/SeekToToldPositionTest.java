@@ -37,7 +37,9 @@ class SeekToToldPositionTest {
     void aStandbysListenerReplaysFromThere() {
         App active = scene.app("active", builder -> builder.group("g")).committing();
         scene.run(1_000);
-        App standby = scene.app("standby", builder -> builder.group("g").listener(new GroupListener() {
+        App standby = scene.app(
+                "standby",
+                builder -> builder.group("g").listener(new GroupListener() {
                     @Override
                     public void onAssigned(Reader reader, Set<Integer> slots) {
                         reader.seek(0);
