@@ -92,6 +92,11 @@ final class EntryFollower {
         return queue.isReadable();
     }
 
+    /** The positions of the entries that have not been taken. There must be some. */
+    BatchLookup.Positions queued() {
+        return new BatchLookup.Positions(queuedPosition, nextPosition);
+    }
+
     /** Why no more entries will come. */
     @Nullable
     Failure failure() {

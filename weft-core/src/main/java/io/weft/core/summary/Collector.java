@@ -82,13 +82,23 @@ final class Collector {
     private void fill() {
         ReadingOrder.Range lacking = filling || !leadership.isActive()
                 ? null
-                : summaries.reading().next(step.positions(), summaries.hasKafkaTopics());
+                : summaries.reading().next(summaries.hasKafkaTopics());
         if (lacking == null) {
             return;
         }
         filling = true;
-        long to = lacking.to();
-        long from = lacking.from();
+        long near = lacking.near();
+        long cut = lacking.after(step.positions());
+        // A message adds to two tracks at most, so the smallest step always fits into a command.
+        long limit = lacking.after(step.positions() < MAX_TRACKS / 2 ? MAX_TRACKS / 2 : 2 * step.positions());
+        long timeoutNs = StepSize.mayBeGivenUp(Math.abs(cut - near)) ? StepSize.LONGEST_NS : RangeScan.PATIENT;
+        runner.execute(reader -> reader.cutBetweenBatches(
+                cut,
+                limit,
+                far -> leadership.loop().execute(() -> fill(Math.min(near, far), Math.max(near, far), timeoutNs))));
+    }
+
+    private void fill(long from, long to, long timeoutNs) {
         long partitioning = summaries.partitioning();
         long beganNs = leadership.loop().nowNs();
         Consumer<Optional<List<NamedTrack>>> onRead = tracks -> {
@@ -103,7 +113,6 @@ final class Collector {
                 rest(PERIOD_NS);
             }
         };
-        long timeoutNs = StepSize.mayBeGivenUp(to - from) ? StepSize.LONGEST_NS : RangeScan.PATIENT;
         Tally tally = new Tally(to - from, summaries.partitioned(), true);
         runner.execute(reader -> reader.scan(
                 from,

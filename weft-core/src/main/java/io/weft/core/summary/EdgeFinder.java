@@ -1,5 +1,6 @@
 package io.weft.core.summary;
 
+import java.util.function.LongConsumer;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.summary.TallyMessages.AskDoubts;
 import io.weft.core.summary.TallyMessages.Doubts;
@@ -36,6 +37,11 @@ final class EdgeFinder {
 
     EdgeFinder(SummaryReader.Runner runner) {
         this.runner = runner;
+    }
+
+    /** From any loop: moves the end of a trim's step up to that of its batch, or to a limit. It answers on the given one. */
+    void endStep(long position, long limit, Loop on, LongConsumer onEnd) {
+        runner.execute(reader -> reader.cutBetweenBatches(position, limit, end -> on.execute(() -> onEnd.accept(end))));
     }
 
     /** From any loop. It answers on the given one. */

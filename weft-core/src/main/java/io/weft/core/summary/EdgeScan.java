@@ -48,25 +48,31 @@ final class EdgeScan {
     }
 
     private void readBelow(long from, long step) {
-        long leftNs = deadlineNs - cluster.loop().nowNs();
         List<String> sought = ends.entrySet().stream()
                 .filter(topic -> Arrays.stream(topic.getValue()).anyMatch(end -> end <= from))
                 .map(Map.Entry::getKey)
                 .toList();
-        if (from <= lowest || (!patient && leftNs <= 0) || sought.isEmpty()) {
+        if (from <= lowest || (!patient && leftNs() <= 0) || sought.isEmpty()) {
             finish(from);
             return;
         }
-        long next = Math.max(lowest, from - step);
+        reader.cutBetweenBatches(Math.max(lowest, from - step), lowest, next -> read(next, from, sought));
+    }
+
+    private long leftNs() {
+        return Math.max(0, deadlineNs - cluster.loop().nowNs());
+    }
+
+    private void read(long next, long from, List<String> sought) {
         reader.scan(
                 next,
                 from,
                 sought,
-                patient ? RangeScan.PATIENT : leftNs,
+                patient ? RangeScan.PATIENT : leftNs(),
                 this::see,
                 whole -> cluster.loop().execute(() -> {
                     if (whole) {
-                        readBelow(next, 2 * step);
+                        readBelow(next, 2 * (from - next));
                     } else if (!patient) {
                         finish(from);
                     } else {

@@ -17,8 +17,16 @@ final class ReadingOrder {
     /** The highest position that a trim has waited for. */
     private long hurriedEnd;
 
-    /** It lies wholly inside or outside a hole, and wholly on one side of each topic's {@code unsortedEnd}. */
-    record Range(long from, long to) {}
+    /**
+     * It lies wholly inside or outside a hole, and wholly on one side of each topic's {@code unsortedEnd}. It is read from its
+     * {@code near} bound towards its {@code far} one, which may be the lower.
+     */
+    record Range(long near, long far) {
+        /** The bound of a step of at most so many positions. */
+        long after(long positions) {
+            return near < far ? Math.min(far, near + positions) : Math.max(far, near - positions);
+        }
+    }
 
     ReadingOrder(RootState root, Holes holes, Collection<TopicTracks> topics) {
         this.root = root;
@@ -41,7 +49,7 @@ final class ReadingOrder {
 
     /** The first that a trim waits for, or else the last of all, if anybody uses the summaries. */
     @Nullable
-    Range next(long most, boolean hasKafkaTopics) {
+    Range next(boolean hasKafkaTopics) {
         long start = root.view().start();
         if (isHurried()) {
             long first = holes.firstFrom(start);
@@ -49,7 +57,7 @@ final class ReadingOrder {
                     first,
                     unsortedEnds()
                             .filter(end -> end > first)
-                            .reduce(Math.min(first + most, holes.endOf(first)), Math::min));
+                            .reduce(holes.endOf(first), Math::min));
         } else if (!asked && !hasKafkaTopics) {
             return null;
         }
@@ -58,7 +66,7 @@ final class ReadingOrder {
         long from = unsortedEnds()
                 .filter(end -> end < to)
                 .reduce(Math.max(start, to == holesEnd ? holes.lastFrom() : holesEnd), Math::max);
-        return from < to ? new Range(Math.max(from, to - most), to) : null;
+        return from < to ? new Range(to, from) : null;
     }
 
     private LongStream unsortedEnds() {

@@ -1,8 +1,8 @@
 package io.weft.core.summary;
 
 /**
- * How many positions one step of reading the log takes on, so that it lasts about a second. Messages can be
- * far larger than those before them, so a step of more than the least size is given up after five, and steps begin small again.
+ * How many positions one step of reading the log takes on, so that it lasts about a second. It takes the rest of its
+ * last batch too. Messages can be far larger than those before them, so a step of more than the least size is given up after five, and steps begin small again.
  */
 final class StepSize {
     static final long LONGEST_NS = 5_000_000_000L;
@@ -21,9 +21,9 @@ final class StepSize {
         return positions;
     }
 
-    /** Only the smallest step is waited for however long it takes. */
-    static boolean mayBeGivenUp(long taken) {
-        return taken > LEAST;
+    /** Only the smallest step is waited for however long it takes. The rest of its last batch does not count. */
+    static boolean mayBeGivenUp(long wanted) {
+        return wanted > LEAST;
     }
 
     void onStep(long taken, boolean done, long tookNs) {

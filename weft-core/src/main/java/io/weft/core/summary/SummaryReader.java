@@ -1,5 +1,7 @@
 package io.weft.core.summary;
 
+import java.util.function.LongConsumer;
+import io.weft.client.read.BatchLookup;
 import static io.weft.core.summary.TallyMessages.WHOLE_TOPIC;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 
@@ -38,6 +40,8 @@ final class SummaryReader {
     static final Failure UNCOUNTED = new Failure(
             Failure.Code.UNAVAILABLE,
             "some messages are still being counted, as after a failure or an upgrade: ask for the totals again later");
+
+    private static final long LOOKUP_NS = 1_000_000_000;
 
     private final Cluster cluster;
     private final Sessions brokers;
@@ -87,6 +91,20 @@ final class SummaryReader {
 
     Cluster cluster() {
         return cluster;
+    }
+
+    /**
+     * Moves a cut between two scans out of any batch, since both would fetch all of that. It goes towards a limit, which may lie on
+     * either side, and no further. Any cut is safe, so it stays if the index is slow.
+     */
+    void cutBetweenBatches(long cut, long limit, LongConsumer onCut) {
+        if (cut == limit) {
+            onCut.accept(cut);
+        } else if (cut < limit) {
+            BatchLookup.start(reading, cut - 1, LOOKUP_NS, batch -> onCut.accept(Math.min(limit, batch.end())));
+        } else {
+            BatchLookup.start(reading, cut, LOOKUP_NS, batch -> onCut.accept(Math.max(limit, batch.first())));
+        }
     }
 
     void scan(long from, long to, long timeoutNs, RangeScan.Visitor visitor, Consumer<Boolean> onDone) {

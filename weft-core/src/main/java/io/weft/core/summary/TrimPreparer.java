@@ -78,7 +78,7 @@ final class TrimPreparer {
         long due = isInterim ? interimDue : retention.due();
         long late = lateDue.next(leadership.loop().nowNs(), due);
         if (late > root.view().start() && trims.patience() == Retention.Wait.BRIEFLY) {
-            trim(late, false);
+            trim(late, false, false);
         } else if (due > root.view().start()) {
             trimOnceKnown(due);
         } else {
@@ -96,7 +96,7 @@ final class TrimPreparer {
             trimming = true;
             submit(due, new TrimAtEdges(due, isInterim, List.of()));
         } else if (isDue && whole) {
-            trim(due, false);
+            trim(due, false, false);
         }
     }
 
@@ -106,26 +106,29 @@ final class TrimPreparer {
         long nowNs = leadership.loop().nowNs();
         hopefulNs = next.segmentsLost() ? hopefulNs : nowNs;
         if (nowNs - hopefulNs >= GRACE_NS) {
-            trim(next.position(), false);
+            trim(next.position(), false, false);
             return;
         }
         aim = Math.min(next.position(), aim > start ? aim : summaries.summarizedEnd());
-        if (trims.patience() == Retention.Wait.UNTIL_KNOWN) {
-            aim = Math.min(aim, start + stepSize.positions());
+        if (aim <= start) {
+            return;
         }
-        if (aim > start) {
-            trim(aim, true);
-        }
+        boolean isStep = trims.patience() == Retention.Wait.UNTIL_KNOWN;
+        long wanted = isStep ? Math.min(aim - start, stepSize.positions()) : aim - start;
+        trimming = true;
+        finder.endStep(start + wanted, aim, leadership.loop(), end -> {
+            aim = end;
+            trim(end, true, !(isStep && StepSize.mayBeGivenUp(wanted)));
+        });
     }
 
-    private void trim(long position, boolean onlyIfKnown) {
+    private void trim(long position, boolean onlyIfKnown, boolean patient) {
         trimming = true;
         long taken = position - root.view().start();
         long beganNs = leadership.loop().nowNs();
-        boolean isStep = trims.patience() == Retention.Wait.UNTIL_KNOWN;
         finder.find(
                 position,
-                onlyIfKnown && !(isStep && StepSize.mayBeGivenUp(taken)),
+                patient,
                 leadership.loop(),
                 edges -> {
                     stepSize.onStep(taken, true, leadership.loop().nowNs() - beganNs);
