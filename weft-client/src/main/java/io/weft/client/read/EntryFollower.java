@@ -1,5 +1,6 @@
 package io.weft.client.read;
 
+import io.weft.protocol.index.IndexMessages.IncludeUndeleted;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.protocol.feed.Filter;
@@ -201,6 +202,9 @@ final class EntryFollower {
         session = Session.connect(context.loop(), new Endpoint(address, Service.INDEX), routes);
         patience.onConnected();
         creditBytes = limitBytes - queue.readableBytes();
+        if (context.includesUndeleted()) {
+            session.tell(new IncludeUndeleted());
+        }
         session.tell(
                 filter == null
                         ? new FollowEntries(nextPosition, creditBytes)

@@ -1,5 +1,6 @@
 package io.weft.core.catalog;
 
+import io.weft.core.cluster.DeferredTrim;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.RetentionLag;
 import io.weft.core.cluster.SettingsInForce;
@@ -28,7 +29,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The floor of each kind of segment, which only rises. That of batches is the log's trim point.
+ * The floor of each kind of segment, which only rises. That of batches is the log's trim point, which a {@link DeferredTrim} can be ahead of.
  *
  * <p>Trimming by time uses no time
  * of day: the log has its own clock, which each leader advances by its monotonic clock. It stands still while there is
@@ -98,6 +99,7 @@ public final class Retention {
 
     void register(Requests requests) {
         requests.command(AdminMessages.Trim.class, this::trim);
+        requests.command(DeferredTrim.Declare.class, this::defer);
         requests.command(AgeLog.class, this::age);
         requests.command(RetentionLag.Declare.class, request -> {
             root.change(ViewChange.FactSet.of(request.lag()));
@@ -110,9 +112,9 @@ public final class Retention {
         wait = policy;
     }
 
-    /** Where the log should begin next. It is above the trim point only if a limit has been passed. */
+    /** Where the log should begin next. It is above the trim point only if a limit has been passed, or a trim was deferred. */
     public long due() {
-        return Math.max(dueByTime(), dueBySize(this::limitOf));
+        return Math.max(DeferredTrim.positionIn(root.view()), Math.max(dueByTime(), dueBySize(this::limitOf)));
     }
 
     boolean waitsUntilKnown() {
@@ -190,7 +192,8 @@ public final class Retention {
     /** From a command: trims to a position that was due, unless a setting has changed since. */
     public AdminMessages.Trimmed trimDue(long position) {
         if (position <= due()) {
-            trimTo(position, position <= dueByTime() ? byTime() : "retention.bytes");
+            boolean byAdmin = position <= DeferredTrim.positionIn(root.view());
+            trimTo(position, byAdmin ? BY_ADMIN : position <= dueByTime() ? byTime() : "retention.bytes");
             marks.removeIf(mark -> mark.end <= floor(Kind.BATCHES));
         }
         return new AdminMessages.Trimmed(floor(Kind.BATCHES));
@@ -341,16 +344,37 @@ public final class Retention {
 
     /** From a command. */
     public AdminMessages.Trimmed trim(AdminMessages.Trim command) {
-        if (command.position() > root.end()) {
-            throw new Refusal(
-                    Failure.Code.INVALID,
-                    "position " + command.position() + " is past the end of the log: trim at " + root.end()
-                            + " or below");
-        }
+        requireInLog(command.position());
         // The cause is only logged, by the leader.
         boolean isInterim = command.position() <= interimDue();
         trimTo(command.position(), isInterim ? "retention.time, as the root's nodes have it in their files" : BY_ADMIN);
-        return new AdminMessages.Trimmed(floor(Kind.BATCHES));
+        return progressTo(command.position());
+    }
+
+    /** The admin waits for the room, unless the reading may have to wait for a broker. */
+    private AdminMessages.Trimmed defer(DeferredTrim.Declare command) {
+        requireInLog(command.position());
+        if (command.position() > DeferredTrim.firstKept(root.view())) {
+            root.change(ViewChange.FactSet.of(new DeferredTrim(command.position())));
+        }
+        return root.view().hasBrokerDown()
+                ? new AdminMessages.Trimmed(DeferredTrim.firstKept(root.view()))
+                : progressTo(command.position());
+    }
+
+    /** An admin's client asks again while this is below its position. */
+    private AdminMessages.Trimmed progressTo(long position) {
+        long floor = floor(Kind.BATCHES);
+        return new AdminMessages.Trimmed(floor < position ? floor : DeferredTrim.firstKept(root.view()));
+    }
+
+    private void requireInLog(long position) {
+        if (position > root.end()) {
+            throw new Refusal(
+                    Failure.Code.INVALID,
+                    "position " + position + " is past the end of the log: trim at " + root.end()
+                            + " or below");
+        }
     }
 
     /** A command that was on its way while the setting changed must not trim by the old one. */

@@ -1,7 +1,6 @@
 package io.weft.core.catalog;
 
 import io.weft.core.cluster.RetentionLag;
-import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
 import java.util.concurrent.TimeUnit;
@@ -53,10 +52,8 @@ final class RetentionPacer {
         if (leadership.loop().nowNs() - movedNs < STUCK_NS) {
             return "";
         }
-        boolean brokerIsDown =
-                root.view().members().values().stream().anyMatch(member -> member.has(Role.BROKER) && !member.up());
         return "retention, which is behind and has yet to read what it must trim, so fast publishers wait."
-                + (brokerIsDown ? " Start any brokers that are down" : " Wait for the root's leader to read it")
+                + (root.view().hasBrokerDown() ? " Start any brokers that are down" : " Wait for the root's leader to read it")
                 + ", or raise the limit";
     }
 

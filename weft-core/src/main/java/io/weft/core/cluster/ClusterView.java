@@ -1,5 +1,6 @@
 package io.weft.core.cluster;
 
+import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.protocol.wire.Wire;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import org.pcollections.TreePMap;
  * @param shards in order of their buckets, which they cover whole
  * @param unclosedSegments those that are open or closing
  * @param nextSegment every segment with a lower id is either listed here or closed
- * @param start the trim point: the first position that is kept
+ * @param start the trim point: the first position that is kept. Clients see a {@link DeferredTrim} too
  * @param leader term that of the leader under which this version was committed
  * @param leader that leader's node, which may have lost the lead since
  * @param facts by their tags. There are none until the cluster is {@link #upgraded}
@@ -79,6 +80,10 @@ public record ClusterView(
     public boolean isUp(int node, long incarnation) {
         Member member = members.get(node);
         return member != null && member.up() && member.incarnation() == incarnation;
+    }
+
+    public boolean hasBrokerDown() {
+        return members.values().stream().anyMatch(member -> member.has(Role.BROKER) && !member.up());
     }
 
     /** The next version. The members are the same object as before unless they changed, and so are the others. */

@@ -78,7 +78,7 @@ final class LeaderlessStatus {
                 self,
                 settings.get(NodeSettings.FAULTS),
                 0,
-                view.start(),
+                DeferredTrim.firstKept(view),
                 -1,
                 false,
                 waitingFor,

@@ -1,5 +1,6 @@
 package io.weft.core.index;
 
+import java.util.function.LongSupplier;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class EntryFollower {
     private final Cluster cluster;
     private final Epochs epochs;
+    private final LongSupplier firstKept;
     private final Session session;
     private final Granted slice = new Granted();
     private final @Nullable Filter filter;
@@ -42,9 +44,10 @@ final class EntryFollower {
 
     /** With no filter, it is sent the entries as they are stored. */
     EntryFollower(
-            Cluster cluster, Epochs epochs, Session session, long position, int creditBytes, @Nullable Filter filter) {
+            Cluster cluster, Epochs epochs, LongSupplier firstKept, Session session, long position, int creditBytes, @Nullable Filter filter) {
         this.cluster = cluster;
         this.epochs = epochs;
+        this.firstKept = firstKept;
         this.session = session;
         this.position = position;
         this.sentPosition = position;
@@ -72,7 +75,7 @@ final class EntryFollower {
 
     void pump() {
         while (!yielding && canSend()) {
-            long start = cluster.view().start();
+            long start = firstKept.getAsLong();
             if (position < start) {
                 fail(new Failure(
                         Failure.Code.TRIMMED,

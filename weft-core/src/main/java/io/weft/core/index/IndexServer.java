@@ -1,5 +1,10 @@
 package io.weft.core.index;
 
+import io.weft.protocol.index.IndexMessages.IncludeUndeleted;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.Tree;
@@ -45,6 +50,8 @@ public final class IndexServer {
     private final Routes nodeRoutes = new Routes();
     private final EpochFeed children;
     private final Map<Session, EntryFollower> readers = new LinkedHashMap<>();
+    private final Set<Session> includingUndeleted = new HashSet<>();
+    private final DeferredTrim.Follower trims = new DeferredTrim.Follower();
     private final List<ShardFollower> shards;
     private final Epochs epochs;
     private final BoundsQueries questions;
@@ -96,6 +103,7 @@ public final class IndexServer {
         readerRoutes
                 .onNotice(FollowEntries.class, this::onFollow)
                 .onNotice(FollowSelected.class, this::onFollowSelected)
+                .onNotice(IncludeUndeleted.class, (session, notice) -> includingUndeleted.add(session))
                 .onRequest(Echo.class, (Echo echo, Reply<Done> reply) -> reply.send(new Done()))
                 .onNotice(MoreEntries.class, (session, more) -> addCredit(session, more.creditBytes()))
                 .onWritable(session -> addCredit(session, 0))
@@ -166,7 +174,9 @@ public final class IndexServer {
                     new FollowFailed(filters.refusal(Failure.Code.UNAVAILABLE, "use another, or name fewer topics")));
             return;
         }
-        EntryFollower reader = new EntryFollower(cluster, epochs, session, position, creditBytes, filter);
+        LongSupplier firstKept =
+                includingUndeleted.contains(session) ? () -> cluster.view().start() : this::firstKept;
+        EntryFollower reader = new EntryFollower(cluster, epochs, firstKept, session, position, creditBytes, filter);
         readers.put(session, reader);
         if (filter != null) {
             filteredReaders.add(reader, filter);
@@ -175,7 +185,12 @@ public final class IndexServer {
         reader.pump();
     }
 
+    private long firstKept() {
+        return trims.firstKept(cluster.view());
+    }
+
     private void onClose(Session session) {
+        includingUndeleted.remove(session);
         EntryFollower reader = readers.remove(session);
         if (reader != null && reader.filter() != null) {
             filteredReaders.remove(reader);
@@ -216,7 +231,7 @@ public final class IndexServer {
                 front = Math.max(front, reader.position());
             }
         }
-        if (front >= cluster.view().start() && epochs.readMessages(front) instanceof Lookup.Found found) {
+        if (front >= firstKept() && epochs.readMessages(front) instanceof Lookup.Found found) {
             filteredReaders.pass(found.epochs(), front);
         }
         readers.values().forEach(EntryFollower::pump);

@@ -1,5 +1,6 @@
 package io.weft.core.recovery;
 
+import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.Losses;
 import io.weft.core.cluster.Lineage;
@@ -85,7 +86,7 @@ public final class BackupSource {
                 lineage.history(),
                 lineage.era(),
                 state.faults(),
-                state.view().start(),
+                DeferredTrim.firstKept(state.view()),
                 state.end(),
                 root.voters(),
                 segments,

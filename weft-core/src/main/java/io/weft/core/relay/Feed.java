@@ -1,5 +1,6 @@
 package io.weft.core.relay;
 
+import io.weft.core.cluster.DeferredTrim;
 import io.micrometer.core.instrument.Counter;
 import io.weft.client.read.Assembler;
 import io.weft.client.read.ChunkSource;
@@ -62,6 +63,7 @@ public final class Feed {
     private final List<Feed> feeds;
 
     private Rings rings;
+    private final DeferredTrim.Follower trims = new DeferredTrim.Follower();
     private Object facts = List.of();
 
     private GivenUp givenUp = GivenUp.NOTHING;
@@ -159,7 +161,7 @@ public final class Feed {
     }
 
     private void read(Demand demand) {
-        long start = cluster.view().start();
+        long start = trims.firstKept(cluster.view());
         if (demand.from() < start) {
             demand.onFailure().accept(new Failure(Failure.Code.TRIMMED, "the first position kept is " + start));
         } else {

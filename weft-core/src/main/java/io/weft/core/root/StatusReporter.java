@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.StatusViews;
@@ -96,7 +97,7 @@ final class StatusReporter {
                 node,
                 machine.faults(),
                 node,
-                view.start(),
+                DeferredTrim.firstKept(view),
                 machine.end(),
                 waitingFor.isEmpty(),
                 waitingFor,

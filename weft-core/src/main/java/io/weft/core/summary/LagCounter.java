@@ -1,5 +1,6 @@
 package io.weft.core.summary;
 
+import io.weft.core.cluster.DeferredTrim;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.KafkaGroups;
 import io.weft.core.access.ReadableTopics;
@@ -162,7 +163,7 @@ final class LagCounter {
                                 .forEach(i -> summaries.put(
                                         topics.get(i),
                                         new Summary(
-                                                all.start(),
+                                                Math.max(all.start(), DeferredTrim.firstKept(cluster.view())),
                                                 all.end(),
                                                 all.topics().get(i))));
                         then.run();

@@ -62,6 +62,7 @@ final class SummaryReader {
         this.brokers = new Sessions(cluster.loop(), new Routes());
         this.reading =
                 ReadContext.ranked(cluster.loop(), () -> List.of(cluster.self().address()));
+        reading.includeUndeleted();
         this.ahead = new ReadAhead();
         this.scanned = host.metrics().counter("weft.summary.scanned");
     }

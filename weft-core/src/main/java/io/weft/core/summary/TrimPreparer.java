@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Carries out retention's trims while this node leads, once it is known what each partition will lose: the summaries have no
+ * Carries out retention's trims and an admin's deferred ones while this node leads, once it is known what each partition will lose: the summaries have no
  * hole up to there, and the edge has been read. If only the topics' totals are at stake, it waits for 30 s at most. While
  * segments are lost, it gives up once it has got nowhere for that long.
  *
@@ -152,7 +152,7 @@ final class TrimPreparer {
                 trim,
                 trimmed -> {
                     trimming = false;
-                    if (trimmed.start() > before) {
+                    if (root.view().start() > before) {
                         hopefulNs = leadership.loop().nowNs();
                         step();
                     }

@@ -73,7 +73,7 @@ record Trims(RootState root, SummaryTable summaries, Retention retention, Settin
             return new Trimmed(root.view().start());
         }
         Trimmed trimmed = moveStart(position, command.byAdmin());
-        if (trimmed.start() == position) {
+        if (root.view().start() == position) {
             outcome.store();
         }
         return trimmed;
@@ -82,12 +82,13 @@ record Trims(RootState root, SummaryTable summaries, Retention retention, Settin
     private Trimmed trim(TrimAtEdges command) {
         long before = root.view().start();
         Trimmed trimmed = moveStart(command.position(), command.byAdmin());
-        if (trimmed.start() > before && root.view().hasFormat(3)) {
+        long after = root.view().start();
+        if (after > before && root.view().hasFormat(3)) {
             summaries
-                    .losses(true, before, trimmed.start())
+                    .losses(true, before, after)
                     .outcome(command.edges())
                     .store();
-        } else if (trimmed.start() > before) {
+        } else if (after > before) {
             command.edges().forEach(named -> summaries.find(named.topic()).setEdge(named.edge()));
         }
         return trimmed;

@@ -280,8 +280,7 @@ public final class Fetcher {
             answer.setLogStartOffset(own.earliest())
                     .setHighWatermark(own.latest())
                     .setLastStableOffset(own.latest());
-            if (from < bounds.start() && own.start() < bounds.start()) {
-                // Its summary has been dropped since it was asked for.
+            if (!own.tellsLossesFrom(from, bounds.start())) {
                 return Errors.NOT_LEADER_OR_FOLLOWER;
             } else if (wanted.fetchOffset() > end || from < own.earliest()) {
                 return Errors.OFFSET_OUT_OF_RANGE;

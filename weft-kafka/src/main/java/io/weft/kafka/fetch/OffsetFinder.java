@@ -68,8 +68,9 @@ public final class OffsetFinder {
                 if (error != Errors.NONE) {
                     answer.setErrorCode(error.code());
                 } else if (wanted.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
-                    answer.setOffset(
-                            PartitionBounds.of(principal, name, context).earliest());
+                    PartitionBounds own = PartitionBounds.of(principal, name, context);
+                    error = own.tellsLossesFrom(0, bounds.start()) ? Errors.NONE : Errors.LEADER_NOT_AVAILABLE;
+                    answer.setOffset(own.earliest()).setErrorCode(error.code());
                 } else if (wanted.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
                     latest.answer(name, answer);
                 } else if (wanted.timestamp() < 0) {

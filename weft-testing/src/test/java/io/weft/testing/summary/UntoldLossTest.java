@@ -73,23 +73,6 @@ class UntoldLossTest {
     }
 
     @Test
-    void aTrimOfAStoppedLogWaitsForItsBrokersAndIsTold() {
-        start();
-        cluster.await(weft.log().setPartitionsAsync(ORDERS));
-        List<Long> positions = publish();
-        BROKERS.forEach(id -> cluster.machine(id).kill());
-        cluster.awaitStatus("the log has stopped", report -> !report.ready());
-        assertThatThrownBy(() -> cluster.await(weft.admin().trim(positions.get(3002))))
-                .hasMessageContaining("Start any brokers that are down");
-        BROKERS.forEach(cluster::start);
-        assertThat(cluster.awaitHealthy().start()).isZero();
-
-        assertThat(cluster.await(weft.admin().trim(positions.get(3002)))).isEqualTo(positions.get(3002));
-        assertThat(earliest()).isEqualTo(positions.get(3001) + 1);
-    }
-
-    @Test
-    @ExpectedToFail("review-trim-of-stopped-log-refused")
     void aTrimOfAStoppedLogIsMadeAtOnceAndIsTold() {
         start();
         cluster.await(weft.log().setPartitionsAsync(ORDERS));
