@@ -8,7 +8,8 @@
 
 **Fix.** A log with no message keeps its first epochs only until its closed segments have 16 MiB. Once any are gone the rest are of no use to a recovery, and are trimmed as usual.
 
-**Test.** `EmptyLogTest`.
+**Test.** `EmptyLogTest`. At first it allowed 10 MiB of growth over 30 MB of commits, and passed or failed by timing. The disks' total does not grow: over 270 MB it stayed between 88 and 102 MiB.
+But it swings with the open segments of six writers, by up to 12 MiB, and the root's six files creep up by a MiB or two each. Now it allows 24 MiB over 120 MB, and counts the closed segments too.
 
 **Cost.** A cluster that commits that much before its first message cannot rebuild its groups from the start of the log, if all their checkpoints are lost.
 

@@ -17,13 +17,20 @@ class EmptyLogTest {
             new SimCluster(1, 1).set("segment.bytes", "1MiB").start();
     private final Weft weft = cluster.client("app");
 
+    /**
+     * Six writers have open segments, of up to 1 MiB on two nodes each. The root's six files creep up by a MiB or two to their largest
+     * size. So the total swings by up to 24 MiB, and only a long run tells that from growth. Keeping all would take 240 MB.
+     */
     @Test
     void whatTheCommitsTakeDoesNotGrowWithoutBound() {
         commit30Megabytes();
         long before = usedBytes();
-        commit30Megabytes();
+        for (int round = 0; round < 4; round++) {
+            commit30Megabytes();
 
-        assertThat(usedBytes() - before).isLessThan(10 << 20);
+            assertThat(usedBytes() - before).isLessThan(24 << 20);
+            assertThat(closedCopies()).as("of 60 a round").isLessThan(10);
+        }
         assertThat(cluster.await(weft.groups().describeAsync("g")).offsets()).isEqualTo(offsets(599, 50));
     }
 
@@ -38,6 +45,13 @@ class EmptyLogTest {
         return IntStream.range(0, count)
                 .boxed()
                 .collect(Collectors.toMap(name -> "o" + name, name -> new Offset(value, (value + "x".repeat(990)))));
+    }
+
+    private long closedCopies() {
+        return cluster.machines().stream()
+                .flatMap(node -> node.disk().paths().stream())
+                .filter(path -> path.endsWith(".segment"))
+                .count();
     }
 
     private long usedBytes() {
