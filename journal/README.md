@@ -110,7 +110,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [finished-member-keeps-keys](finished-member-keeps-keys.md) | A member that has finished and stays open is given keys that nobody then reads |
 | [fix14-lower-value-never-adopted](fix14-lower-value-never-adopted.md) | A lower value that comes with replaced nodes is not taken |
 | [fix16-kafkajs-sendbatch-stored-twice-at-move](fix16-kafkajs-sendbatch-stored-twice-at-move.md) | An idempotent kafkajs stores a `sendBatch()` twice if its home changes while it connects |
-| [fix17-large-batches-stall-retention](fix17-large-batches-stall-retention.md) | Retention all but stops if one batch takes the leader a second to read |
 | [fix18-kafkajs-runs-out-of-retries-after-upgrade](fix18-kafkajs-runs-out-of-retries-after-upgrade.md) | kafkajs runs out of retries after an upgrade |
 | [fix7-kafkajs-loses-after-upgrade](fix7-kafkajs-loses-after-upgrade.md) | kafkajs lost sent records until it had fetched metadata after an upgrade |
 | [fix9-commit-after-trim-seek-stores-nothing](fix9-commit-after-trim-seek-stores-nothing.md) | Just after the seek that follows a trim, a commit of earlier work succeeded and stored nothing |
@@ -122,7 +121,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [left-over-tail-file-replayed](left-over-tail-file-replayed.md) | A tail file that a start leaves behind can put damage back |
 | [overtaken-topic-passes-quota](overtaken-topic-passes-quota.md) | A topic beyond `topics.max` can take a message while others use up the quota |
 | [review-kafkajs-third-try-stored-twice](review-kafkajs-third-try-stored-twice.md) | An idempotent kafkajs stored a send twice if it had not heard that a retry was refused |
-| [review-trim-of-stopped-log-refused](review-trim-of-stopped-log-refused.md) | A trim of a log whose brokers are all down is refused |
 | [rollback-of-last-second-unseen](rollback-of-last-second-unseen.md) | A rollback of the voters by less than a second is not found |
 
 ### Not reproduced
@@ -235,6 +233,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix16-java-2-0-producer-stuck-at-stand-in](fix16-java-2-0-producer-stuck-at-stand-in.md) | After node 1's restart, a producer of Java's client 2.0 stayed at the stand-in |
 | [fix16-kafkajs-sends-fail-at-stand-in](fix16-kafkajs-sends-fail-at-stand-in.md) | While node 1 had no listener, an idempotent kafkajs's first sends could fail |
 | [fix17-empty-log-fills-disks-for-good](fix17-empty-log-fills-disks-for-good.md) | Commits on a log with no message filled the disks for good |
+| [fix17-large-batches-stall-retention](fix17-large-batches-stall-retention.md) | Retention all but stopped if one batch took the leader a second to read |
 | [fix18-commit-after-rewind-fenced](fix18-commit-after-rewind-fenced.md) | After a seek back to its last commit, a member's chosen position was refused or not stored |
 | [fix18-member-widened-to-all-not-ended](fix18-member-widened-to-all-not-ended.md) | A member whose rights were widened to all topics went on, and its group later skipped a topic |
 | [fix6-one-thin-broker-holds-publisher](fix6-one-thin-broker-holds-publisher.md) | A thin link to one broker held a publisher for 15 s, and two lost its messages |
@@ -382,6 +381,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [retention-outrun-by-partitioned-load](retention-outrun-by-partitioned-load.md) | With a Kafka listener, a heavy load could outrun retention |
 | [review-leader-dies-when-name-leads-to-other-voter](review-leader-dies-when-name-leads-to-other-voter.md) | The root's leader died when a running voter's name led to another voter |
 | [review-plan-lists-kept-groups](review-plan-lists-kept-groups.md) | A recovery's plan says that a group goes back, though it keeps its last commit |
+| [review-trim-of-stopped-log-refused](review-trim-of-stopped-log-refused.md) | A trim of a log whose brokers were all down was refused |
 | [revoked-still-works](revoked-still-works.md) | A node that was cut off honoured revoked tokens for as long as that lasted |
 | [rights-idle-kafka-sockets-lock-users-out](rights-idle-kafka-sockets-lock-users-out.md) | Silent sockets on the Kafka port locked every user out |
 | [rights-lag-counts-unreadable-topic](rights-lag-counts-unreadable-topic.md) | A user could count any topic by the lag of its own group |

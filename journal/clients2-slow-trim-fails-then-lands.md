@@ -10,6 +10,6 @@ later the log was trimmed.
 **Fix.** It reads only the topics in doubt. After 1.5 s it answers that the log has yet to be read, and that request trims nothing any more. The reading goes on, and
 the next request finds it.
 
-**Test.** `TrimProgressTest.anAdminsTrimThatIsRepeatedGoesOnWithItsReading`, and `UntoldLossTest.aTrimOfAStoppedLogWaitsForItsBrokersAndIsTold`.
+**Test.** `TrimProgressTest.anAdminsTrimThatIsRepeatedGoesOnWithItsReading`.
 
 **Cost.** If the reading takes over 10 s, the command must be run again. Each node that is asked reads for itself.

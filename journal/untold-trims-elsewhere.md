@@ -17,8 +17,8 @@ Two doubts cannot be removed, since the messages are gone and nothing else recor
 lost. The latter go ahead, since they may end a stop, or make the room that a journal's replay needs. Retention did so at once, even if what it took could be read a moment later.
 Now it goes on in exact steps, and gives up only after 30 s without one (`UntoldLossTest.retentionIsToldThoughOtherSegmentsAreLost`). An admin's trim is a decision, and does not wait. `docs/guarantees.md` states both.
 
-**Test.** `UntoldLossTest.aTrimOfAFullLogIsTold` and `aTrimOfAStoppedLogWaitsForItsBrokersAndIsTold`, and
-`KafkaSecurityTest.aLimitedReaderOfTheWholeLogIsToldOfItsOwnLossesOnly`. The second replaces a test that wanted the trim made while no broker ran, and exact all the same.
+**Test.** `UntoldLossTest.aTrimOfAFullLogIsTold` and `aTrimOfAStoppedLogIsMadeAtOnceAndIsTold`, and
+`KafkaSecurityTest.aLimitedReaderOfTheWholeLogIsToldOfItsOwnLossesOnly`.
 
-**Cost.** A trim can be refused while brokers are down, and on full disks until it has read what it takes. A limited user's fetch below the log's start
+**Cost.** A trim was refused while brokers were down, and on full disks until it had read what it takes, which [a later fix](review-trim-of-stopped-log-refused.md) ended. A limited user's fetch below the log's start
 costs the root a list of all topics' losses, once for each trim and thread of a listener.

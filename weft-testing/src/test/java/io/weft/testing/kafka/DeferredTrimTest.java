@@ -60,6 +60,7 @@ class DeferredTrimTest {
         for (int i = 0; i < 3000; i++) {
             own.add(publisher.publish(TOPIC, 0, 0, null, List.of(), new byte[2000]));
             IntStream.range(0, i % 2 == 0 ? 6 : 1).forEach(other -> publisher.publish("others", new byte[1]));
+            cluster.world().run(ofMillis(i % 100 == 0 ? 100 : 0));
         }
         lastLost = cluster.await(own.get(2001));
         position = cluster.await(own.get(2002));

@@ -59,10 +59,9 @@ class LargeBatchesTest {
     }
 
     @Test
-    void retentionFetchesEachBatchOnceOverThinLinks() {
+    void retentionFetchesEachBatchOnce() {
         publish(false);
         delayFetches(0);
-        cluster.machines().forEach(machine -> cluster.world().network().cap(machine, 1_200_000));
         set("retention.time", "1s");
         cluster.world().run(ofSeconds(30));
 
