@@ -416,6 +416,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [tests-asking-less](tests-asking-less.md) | Some tests were changed or left out after they failed |
 | [timelines-forgotten-after-many-elections](timelines-forgotten-after-many-elections.md) | Long after a rollback, a latest disk that comes back alone is not recognised |
 | [totals-around-an-upgrade](totals-around-an-upgrade.md) | Around an upgrade from 0.1, totals left topics out or failed with "malformed HELLO" |
+| [trickle-starves-slow-publishers](trickle-starves-slow-publishers.md) | While retention was behind, a publisher with a slow link could get nothing through |
 | [trim-seek-skips-dropped-work](trim-seek-skips-dropped-work.md) | A member that dropped its work in hand at a trim never got it again |
 | [two-refused-topics-lose-good-messages](two-refused-topics-lose-good-messages.md) | Two refused topics in one batch made its good messages time out |
 | [unarchived-epochs-unreadable-on-full-disks](unarchived-epochs-unreadable-on-full-disks.md) | Messages from just before the disks filled could be neither read nor trimmed |
