@@ -1,6 +1,5 @@
 package io.weft.client.read;
 
-import io.weft.protocol.index.IndexMessages.IncludeUndeleted;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.protocol.feed.Filter;
@@ -8,6 +7,7 @@ import io.weft.protocol.index.Entries;
 import io.weft.protocol.index.IndexMessages.FollowEntries;
 import io.weft.protocol.index.IndexMessages.FollowFailed;
 import io.weft.protocol.index.IndexMessages.FollowSelected;
+import io.weft.protocol.index.IndexMessages.IncludeUndeleted;
 import io.weft.protocol.index.IndexMessages.MoreEntries;
 import io.weft.protocol.index.PackedEntries;
 import io.weft.protocol.net.Endpoint;

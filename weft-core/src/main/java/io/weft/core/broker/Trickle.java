@@ -66,7 +66,8 @@ final class Trickle {
         if (accounts.size() == MOST_PUBLISHERS && !accounts.containsKey(publisher)) {
             return false;
         }
-        Account account = accounts.computeIfAbsent(publisher, unknown -> new Account(earnedBytes - savedBytes.remove(publisher)));
+        Account account =
+                accounts.computeIfAbsent(publisher, unknown -> new Account(earnedBytes - savedBytes.remove(publisher)));
         account.askedNs = nowNs;
         account.refused = earnedBytes - account.goneBytes < bytes;
         if (account.refused) {

@@ -1,7 +1,7 @@
 package io.weft.core.catalog;
 
-import io.weft.core.cluster.DeferredTrim;
 import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.cluster.RetentionLag;
 import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.cluster.ViewChange;
@@ -372,8 +372,7 @@ public final class Retention {
         if (position > root.end()) {
             throw new Refusal(
                     Failure.Code.INVALID,
-                    "position " + position + " is past the end of the log: trim at " + root.end()
-                            + " or below");
+                    "position " + position + " is past the end of the log: trim at " + root.end() + " or below");
         }
     }
 

@@ -53,7 +53,9 @@ final class RetentionPacer {
             return "";
         }
         return "retention, which is behind and has yet to read what it must trim, so fast publishers wait."
-                + (root.view().hasBrokerDown() ? " Start any brokers that are down" : " Wait for the root's leader to read it")
+                + (root.view().hasBrokerDown()
+                        ? " Start any brokers that are down"
+                        : " Wait for the root's leader to read it")
                 + ", or raise the limit";
     }
 

@@ -1,6 +1,5 @@
 package io.weft.core.index;
 
-import java.util.function.LongSupplier;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
@@ -15,6 +14,7 @@ import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,13 @@ final class EntryFollower {
 
     /** With no filter, it is sent the entries as they are stored. */
     EntryFollower(
-            Cluster cluster, Epochs epochs, LongSupplier firstKept, Session session, long position, int creditBytes, @Nullable Filter filter) {
+            Cluster cluster,
+            Epochs epochs,
+            LongSupplier firstKept,
+            Session session,
+            long position,
+            int creditBytes,
+            @Nullable Filter filter) {
         this.cluster = cluster;
         this.epochs = epochs;
         this.firstKept = firstKept;

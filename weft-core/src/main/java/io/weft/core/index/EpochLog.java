@@ -1,11 +1,11 @@
 package io.weft.core.index;
 
-import io.weft.core.cluster.DeferredTrim;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.cluster.Agent;
+import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.cluster.Shortage;
 import io.weft.core.epoch.Epoch;
@@ -98,7 +98,9 @@ public final class EpochLog implements RootPart {
     public void register(Requests requests) {
         feed = new EpochFeed(unarchived, requests.routes());
         requests.routes().onRequest(EpochMessages.StoreBlock.class, followerArchiver::onRequest);
-        requests.query(AskProgress.class, ask -> new Progress(DeferredTrim.firstKept(state.view()), state.end(), state.nextEpoch()));
+        requests.query(
+                AskProgress.class,
+                ask -> new Progress(DeferredTrim.firstKept(state.view()), state.end(), state.nextEpoch()));
         requests.query(AskDirectory.class, ask -> directory());
         requests.query(AskUnarchived.class, this::findUnarchived);
         requests.command(AddSpan.class, add -> add(add.span()));

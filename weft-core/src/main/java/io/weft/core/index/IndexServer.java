@@ -1,12 +1,8 @@
 package io.weft.core.index;
 
-import io.weft.protocol.index.IndexMessages.IncludeUndeleted;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.function.LongSupplier;
-import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.cluster.Tree;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.EpochSource;
@@ -17,6 +13,7 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.IndexMessages.FollowEntries;
 import io.weft.protocol.index.IndexMessages.FollowFailed;
 import io.weft.protocol.index.IndexMessages.FollowSelected;
+import io.weft.protocol.index.IndexMessages.IncludeUndeleted;
 import io.weft.protocol.index.IndexMessages.MoreEntries;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
@@ -31,9 +28,12 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

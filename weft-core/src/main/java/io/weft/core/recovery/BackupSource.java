@@ -1,8 +1,8 @@
 package io.weft.core.recovery;
 
-import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.Losses;
+import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.Rollback;
 import io.weft.core.cluster.Upgrade;

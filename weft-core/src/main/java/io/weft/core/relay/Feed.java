@@ -1,6 +1,5 @@
 package io.weft.core.relay;
 
-import io.weft.core.cluster.DeferredTrim;
 import io.micrometer.core.instrument.Counter;
 import io.weft.client.read.Assembler;
 import io.weft.client.read.ChunkSource;
@@ -10,6 +9,7 @@ import io.weft.core.catalog.GivenUp;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.SettingsInForce;

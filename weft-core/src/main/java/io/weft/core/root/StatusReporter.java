@@ -1,7 +1,7 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.StatusViews;
 import io.weft.core.consensus.Consensus;

@@ -1,7 +1,7 @@
 package io.weft.core.summary;
 
-import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.cluster.FrontRoutes;
 import io.weft.core.cluster.PendingChange;
 import io.weft.core.summary.TallyMessages.AskNextTrim;

@@ -80,9 +80,8 @@ final class Collector {
     }
 
     private void fill() {
-        ReadingOrder.Range lacking = filling || !leadership.isActive()
-                ? null
-                : summaries.reading().next(summaries.hasKafkaTopics());
+        ReadingOrder.Range lacking =
+                filling || !leadership.isActive() ? null : summaries.reading().next(summaries.hasKafkaTopics());
         if (lacking == null) {
             return;
         }

@@ -1,6 +1,5 @@
 package io.weft.core.summary;
 
-import java.util.function.LongConsumer;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.summary.TallyMessages.AskDoubts;
 import io.weft.core.summary.TallyMessages.Doubts;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

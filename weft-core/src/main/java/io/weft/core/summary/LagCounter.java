@@ -1,11 +1,11 @@
 package io.weft.core.summary;
 
-import io.weft.core.cluster.DeferredTrim;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.KafkaGroups;
 import io.weft.core.access.ReadableTopics;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.cluster.ShardRouter;
 import io.weft.core.group.Coordinator.DescribeReading;
 import io.weft.protocol.front.Buckets;

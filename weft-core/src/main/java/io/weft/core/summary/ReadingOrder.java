@@ -53,11 +53,7 @@ final class ReadingOrder {
         long start = root.view().start();
         if (isHurried()) {
             long first = holes.firstFrom(start);
-            return new Range(
-                    first,
-                    unsortedEnds()
-                            .filter(end -> end > first)
-                            .reduce(holes.endOf(first), Math::min));
+            return new Range(first, unsortedEnds().filter(end -> end > first).reduce(holes.endOf(first), Math::min));
         } else if (!asked && !hasKafkaTopics) {
             return null;
         }

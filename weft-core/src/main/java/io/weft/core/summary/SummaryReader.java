@@ -1,11 +1,10 @@
 package io.weft.core.summary;
 
-import java.util.function.LongConsumer;
-import io.weft.client.read.BatchLookup;
 import static io.weft.core.summary.TallyMessages.WHOLE_TOPIC;
 import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 
 import io.micrometer.core.instrument.Counter;
+import io.weft.client.read.BatchLookup;
 import io.weft.client.read.ReadContext;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Host;
@@ -33,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out what the log holds: from the root's summaries, from the brokers for what has come since, or by reading it. */

@@ -84,10 +84,7 @@ record Trims(RootState root, SummaryTable summaries, Retention retention, Settin
         Trimmed trimmed = moveStart(command.position(), command.byAdmin());
         long after = root.view().start();
         if (after > before && root.view().hasFormat(3)) {
-            summaries
-                    .losses(true, before, after)
-                    .outcome(command.edges())
-                    .store();
+            summaries.losses(true, before, after).outcome(command.edges()).store();
         } else if (after > before) {
             command.edges().forEach(named -> summaries.find(named.topic()).setEdge(named.edge()));
         }

@@ -38,6 +38,7 @@ record PartitionBounds(long earliest, long latest, boolean exact, long start, Co
             return new PartitionBounds(contents.start(), contents.end(), true, contents.start(), contents);
         }
         long earliest = summaries.endOfLoss(principal);
-        return new PartitionBounds(earliest, Math.max(earliest, contents.end()), false, summaries.startOfLosses(), contents);
+        return new PartitionBounds(
+                earliest, Math.max(earliest, contents.end()), false, summaries.startOfLosses(), contents);
     }
 }

@@ -1,6 +1,5 @@
 package io.weft.testing.kafka;
 
-import io.weft.protocol.segment.FetchMessages;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import io.weft.kafka.common.Futures;
 import io.weft.kafka.fetch.Fetcher;
 import io.weft.kafka.fetch.OffsetFinder;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.segment.FetchMessages;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
@@ -50,7 +50,9 @@ class DeferredTrimTest {
 
     @BeforeEach
     void start() {
-        cluster.set("root.snapshot.entries", "16").set("disk.reserved.bytes", "4MiB").set("segment.bytes", "256KiB");
+        cluster.set("root.snapshot.entries", "16")
+                .set("disk.reserved.bytes", "4MiB")
+                .set("segment.bytes", "256KiB");
         VOTERS.forEach(id -> cluster.set(id, "roles", "root,sequencer"));
         BROKERS.forEach(id -> cluster.addNode("broker"));
         weft = cluster.start().client("client");
