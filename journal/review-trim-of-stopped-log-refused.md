@@ -12,7 +12,8 @@ Until then a Kafka consumer whose partition may have a record between its offset
 **Why it is right.** The start that deletes segments, epochs and tracks is the old one, and it still moves only by `TrimIfKnown`. The new one only refuses reads, so a mistake in it cannot lose what the leader has yet to read.
 A listener passes over positions only if its summary has taken in the trim, or shows no record there.
 
-**Test.** `UntoldLossTest.aTrimOfAStoppedLogIsMadeAtOnceAndIsTold` and `DeferredTrimTest`. A test that asked for the refusal is gone.
+**Test.** `UntoldLossTest.aTrimOfAStoppedLogIsMadeAtOnceAndIsTold` and `DeferredTrimTest`. A test that asked for the refusal is gone. `TrimProgressTest.anAdminsTrimThatIsRepeatedGoesOnWithItsReading` asked for one too, since its thin links
+had every broker count as down. It now slows only the reading, and `anAdminsTrimEndsThoughItsReadingStopsTheLog` has the thin links.
 
 **Cost.** Those Kafka consumers wait until the brokers are back and the leader has read. Room is freed at the pace of that reading, and the command waits for it unless a broker is down. Meanwhile a recovery's plan counts those messages as kept,
 a backup copies them, and their topics cannot be deleted. Format 3 has three more records.

@@ -1,5 +1,8 @@
 package io.weft.testing.summary;
 
+import io.weft.protocol.summary.Summary;
+import io.weft.testing.sim.SimNetwork.Verdict;
+import io.weft.protocol.net.FrameType;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -92,17 +95,41 @@ class TrimProgressTest {
     /** One partition has no message, so all that goes must be read, which takes longer than a request may. */
     @Test
     void anAdminsTrimThatIsRepeatedGoesOnWithItsReading() {
+        publishWhatMustAllBeRead();
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.type() == FrameType.FETCH ? Verdict.delay(ofSeconds(1)) : Verdict.DELIVER);
+
+        assertThat(refusalsOfTrim()).isPositive();
+    }
+
+    /** The reading takes all of the brokers' links, so they count as down. Then the log is stopped, and its trim may not be refused. */
+    @Test
+    void anAdminsTrimEndsThoughItsReadingStopsTheLog() {
+        publishWhatMustAllBeRead();
+        BROKERS.forEach(id -> cluster.world().network().cap(cluster.machine(id), 256 << 10));
+        refusalsOfTrim();
+        cluster.world().run(ofSeconds(180));
+
+        Summary summary = cluster.await(weft.log().summarizeAsync(List.of(new Partitioned("plain", 5))))
+                .get(0);
+        assertThat(IntStream.range(0, 5).mapToLong(index -> summary.contents(index).earliest()))
+                .containsExactly(3997L, 3998L, 3999L, 3996L, 0L);
+    }
+
+    private void publishWhatMustAllBeRead() {
         start(1 << 20);
         cluster.await(weft.admin().changeSettings(Map.of("kafka.partitions", "5")));
         publish("plain", 4000, 4000).forEach(cluster::await);
         cluster.world().run(ofSeconds(2));
-        BROKERS.forEach(id -> cluster.world().network().cap(cluster.machine(id), 256 << 10));
+    }
 
+    private int refusalsOfTrim() {
         int refusals = 0;
         while (cluster.await(weft.admin().trim(3999).exceptionally(thrown -> 0L)) == 0) {
             assertThat(++refusals).isLessThan(20);
         }
-        assertThat(refusals).isPositive();
+        return refusals;
     }
 
     private void start(long notesBytes) {
