@@ -154,7 +154,6 @@ class DeferredTrimTest {
 
     @Test
     void itIsCarriedOutThoughTheBrokersComeBackEmpty() {
-        position = cluster.status().end() - 1;
         trimStoppedLog();
         BROKERS.forEach(id -> cluster.machine(id).disk().wipe());
         BROKERS.forEach(cluster::start);

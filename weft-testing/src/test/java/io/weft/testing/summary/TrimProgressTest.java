@@ -1,8 +1,5 @@
 package io.weft.testing.summary;
 
-import io.weft.protocol.summary.Summary;
-import io.weft.testing.sim.SimNetwork.Verdict;
-import io.weft.protocol.net.FrameType;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.FrameType;
+import io.weft.protocol.summary.Summary;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimNetwork.Verdict;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -113,7 +113,8 @@ class TrimProgressTest {
 
         Summary summary = cluster.await(weft.log().summarizeAsync(List.of(new Partitioned("plain", 5))))
                 .get(0);
-        assertThat(IntStream.range(0, 5).mapToLong(index -> summary.contents(index).earliest()))
+        assertThat(IntStream.range(0, 5)
+                        .mapToLong(index -> summary.contents(index).earliest()))
                 .containsExactly(3997L, 3998L, 3999L, 3996L, 0L);
     }
 
