@@ -8,9 +8,14 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.net.netty.Credentials;
 import io.weft.protocol.net.netty.Transport;
+import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -38,17 +43,19 @@ public final class Caller implements AutoCloseable {
         return id == null ? History.NONE : UsageException.checked(() -> History.parse(id));
     }
 
-    /** Tries each of the comma-separated addresses in turn. The exception gives the first one's failure. */
+    /** Tries each of the comma-separated addresses in turn. The exception gives the first refusal, or else the first failure. */
     public <R> R askAny(String servers, Request<R> request, Duration timeout) throws IOException {
-        IOException first = null;
+        List<IOException> failures = new ArrayList<>();
         for (String address : servers.split(",")) {
             try {
                 return ask(address.strip(), request, timeout);
             } catch (IOException e) {
-                first = first == null ? e : first;
+                failures.add(e);
             }
         }
-        throw first == null ? new IOException("no server was given. Check --server") : first;
+        throw failures.stream()
+                .min(Comparator.comparing(failure -> failure instanceof ConnectException))
+                .orElseGet(() -> new IOException("no server was given. Check --server"));
     }
 
     /** The history of the node that answered last. */
@@ -80,13 +87,17 @@ public final class Caller implements AutoCloseable {
                 String advice = failure.isPassing() ? ". Check --server, and that the cluster is up" : "";
                 String message =
                         failure.message().contains(address) ? failure.message() : address + ": " + failure.message();
-                answer.completeExceptionally(new IOException(message + advice));
+                answer.completeExceptionally(
+                        failure.code() == Failure.Code.UNREACHABLE
+                                ? new ConnectException(message + advice)
+                                : new IOException(message + advice));
             });
         });
         try {
             return answer.join();
         } catch (CompletionException e) {
-            throw new IOException(Output.describe(e), e);
+            String message = Output.describe(e);
+            throw e.getCause() instanceof ConnectException ? new ConnectException(message) : new IOException(message, e);
         }
     }
 }

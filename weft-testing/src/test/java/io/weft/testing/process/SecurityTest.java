@@ -102,6 +102,15 @@ class SecurityTest {
     }
 
     @Test
+    void aRefusalIsShownThoughTheFirstServerIsDown() throws IOException {
+        Cli stranger = Cli.at("127.0.0.1:" + Layout.freePorts(1) + "," + cluster.servers())
+                .with("WEFT_CA_FILE", ca)
+                .with("WEFT_TOKEN", "weft_wrong");
+
+        assertThat(stranger.run("status").err()).contains("not known here");
+    }
+
+    @Test
     void largeMessagesComeBackWholeUnderTls() throws IOException {
         String text = IntStream.range(0, 20)
                 .mapToObj(i -> (i + " ").repeat(300_000) + "\n")
