@@ -181,6 +181,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [clients4-first-latest-offset-too-high-sarama-replays](clients4-first-latest-offset-too-high-sarama-replays.md) | A topic's first latest offsets were too high, and then fell |
 | [clients4-librdkafka-time-search-skips-to-end](clients4-librdkafka-time-search-skips-to-end.md) | A librdkafka consumer that started at a time started at the end, if the search was slow |
 | [clients4-python-clients-cannot-log-in](clients4-python-clients-cannot-log-in.md) | aiokafka and kafka-python 2.0.2 could not log in with a token |
+| [clients5-migrated-group-shown-empty](clients5-migrated-group-shown-empty.md) | Kafka's tools showed Weft's readers as an empty group, if its name had just been a Kafka group's |
 | [clients5-seek-to-last-commit-ignored](clients5-seek-to-last-commit-ignored.md) | A seek back to the last commit was ignored if `position()` had just returned that number |
 | [closed-sockets-counted-twice](closed-sockets-counted-twice.md) | A flood of refused clients let some more in than the node had files to spare for |
 | [commit-with-epoch-0-skips-after-recovery](commit-with-epoch-0-skips-after-recovery.md) | After a recovery or a restore, a Kafka commit with the leader epoch 0 made its group skip |
@@ -337,6 +338,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [ops4-kafka-topic-shrinks-after-recovery](ops4-kafka-topic-shrinks-after-recovery.md) | After a recovery, a Kafka topic was shown with the default number of partitions |
 | [ops4-untrimmed-log-loses-all-groups](ops4-untrimmed-log-loses-all-groups.md) | A recovery gives up every group and name if only checkpoints are lost, though the log was never trimmed |
 | [ops4-voter-plan-hides-loss-of-groups](ops4-voter-plan-hides-loss-of-groups.md) | The plan of a recovery of voters says "all up to there is kept", and every group and name is lost |
+| [ops5-status-hides-cause-behind-dead-server](ops5-status-hides-cause-behind-dead-server.md) | A command showed only that its first server was down, and not why the others refused |
 | [order-callback-error-hangs-close](order-callback-error-hangs-close.md) | After a callback threw an Error, flush and close waited for ever |
 | [order-cold-start-forgets-seated-spare](order-cold-start-forgets-seated-spare.md) | A cold start passed over a spare that had just been seated, and lost acknowledged messages with one lost disk |
 | [order-leader-dies-during-drain](order-leader-dies-during-drain.md) | One kill during the drain of a healthy voter stopped the cluster until that node was back |

@@ -92,9 +92,10 @@ public final class GroupAdmin {
     /** A group that never had Kafka's members is only read. Taking it would fence a program that commits by itself. */
     private CompletableFuture<DescribedGroup> describe(Caller caller, String name) {
         return Coordinator.read(store, caller, name).thenCompose(seen -> {
-            boolean onlyRead = coordinator.held(name) == null
-                    && seen.filter(info -> !info.offsets().containsKey(Roster.NAME))
-                            .isPresent();
+            boolean onlyRead = seen.filter(info -> Coordinator.isWeftsOwn(info)
+                            || (coordinator.held(name) == null
+                                    && !info.offsets().containsKey(Roster.NAME)))
+                    .isPresent();
             return onlyRead
                     ? completedFuture(asStored(seen.orElseThrow().members()))
                     : coordinator.with(caller, name, false, group -> completedFuture(group.describe()));
@@ -126,13 +127,16 @@ public final class GroupAdmin {
 
     private CompletableFuture<DescribedGroup> glance(Caller caller, String name) {
         Group group = coordinator.held(name);
-        if (group != null) {
-            return completedFuture(group.describe());
+        DescribedGroup held = group == null ? new DescribedGroup() : group.describe();
+        if (!held.members().isEmpty() || caller.version() < FIRST_LIST_WITH_STATES) {
+            return completedFuture(held);
         }
-        return caller.version() < FIRST_LIST_WITH_STATES
-                ? completedFuture(new DescribedGroup())
-                : Coordinator.read(store, caller, name)
-                        .thenApply(seen -> asStored(seen.map(GroupInfo::members).orElse(List.of())));
+        // An empty group that is held here may have been deleted, and its name taken by Weft's readers.
+        return Coordinator.read(store, caller, name)
+                .thenApply(seen ->
+                        group == null || seen.filter(Coordinator::isWeftsOwn).isPresent()
+                                ? asStored(seen.map(GroupInfo::members).orElse(List.of()))
+                                : held);
     }
 
     /** It names no protocol, as for consumers that assign themselves. Java's tools would not describe one of another. */

@@ -97,7 +97,9 @@ public final class Caller implements AutoCloseable {
             return answer.join();
         } catch (CompletionException e) {
             String message = Output.describe(e);
-            throw e.getCause() instanceof ConnectException ? new ConnectException(message) : new IOException(message, e);
+            throw e.getCause() instanceof ConnectException
+                    ? new ConnectException(message)
+                    : new IOException(message, e);
         }
     }
 }

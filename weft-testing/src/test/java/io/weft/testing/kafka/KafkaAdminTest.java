@@ -112,6 +112,22 @@ class KafkaAdminTest extends OnThreeListeners {
         }
     }
 
+    @Test
+    void soIsOneWhoseNameWasAKafkaGroups() throws Exception {
+        TopicPartition partition = cluster.create("moved", 1).get(0);
+        try (Admin admin = cluster.admin()) {
+            admin.alterConsumerGroupOffsets("moved", Map.of(partition, new OffsetAndMetadata(0)))
+                    .all()
+                    .get();
+            cluster.weft.groups().delete("moved");
+
+            Reader reader = cluster.weft.reader().group("moved").open();
+            try (reader) {
+                assertThat(stateOf(admin, "moved")).containsExactly(GroupState.STABLE, GroupState.STABLE, 1);
+            }
+        }
+    }
+
     /** As listed, as described, and its number of members. */
     private static List<Object> stateOf(Admin admin, String name) throws Exception {
         ConsumerGroupDescription described =
