@@ -312,6 +312,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [leads-trickle-fills-catalog](leads-trickle-fills-catalog.md) | A trickle of messages took one segment each |
 | [leads-young-messages-lost-in-outage](leads-young-messages-lost-in-outage.md) | In an outage, messages were given up as little as 0.1 s into their 30 s |
 | [malformed-body-reads-empty](malformed-body-reads-empty.md) | A message with a malformed body was acknowledged, and read as an empty one |
+| [name-skips-after-second-recovery](name-skips-after-second-recovery.md) | After a second recovery, a name resumed past messages that had been given up |
 | [old-nodes-status-without-leader-looks-sound](old-nodes-status-without-leader-looks-sound.md) | A status without a leader looks sound when a node of release 0.2 answers |
 | [old-or-very-far-admin-starved](old-or-very-far-admin-starved.md) | An admin of an older release, or over a second away, lost every race against constant changes |
 | [old-segments-share-a-machine](old-segments-share-a-machine.md) | Copies stayed on one machine after others had joined |

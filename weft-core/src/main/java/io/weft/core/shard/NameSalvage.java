@@ -29,7 +29,6 @@ final class NameSalvage implements EpochSalvage.Visitor {
     /** The buckets that have had a slice which is now given up, and how many messages their lost slices have had since. */
     private final BitSet doubted = new BitSet();
 
-    private final BitSet forgetful = new BitSet();
     private final long[] unattributed = new long[Buckets.COUNT];
 
     /** The messages of one name that the slices show. */
@@ -37,7 +36,13 @@ final class NameSalvage implements EpochSalvage.Visitor {
         final Bucket bucket;
         final Bucket.Name name;
         long seen;
+        /** Those from before an earlier recovery, which may have taken any of them out of the count. */
+        long beforeRecovery;
+
         long beforeDoubt;
+        /** The bucket's unattributed messages that precede the last of those before the doubt. */
+        long earlierUnattributed;
+
         long beforeLoss;
         boolean hasLost;
 
@@ -81,7 +86,11 @@ final class NameSalvage implements EpochSalvage.Visitor {
                         position + messages > start && lacking.lacksEntry(bytes, at) && !earlier.lacksEntry(bytes, at);
                 tally.seen += messages;
                 tally.beforeLoss += tally.hasLost ? 0 : messages;
-                tally.beforeDoubt += tally.hasLost || doubted.get(bucket.number) ? 0 : messages;
+                tally.beforeRecovery += position < earlier.endPosition() ? messages : 0;
+                if (!tally.hasLost && !doubted.get(bucket.number)) {
+                    tally.beforeDoubt += messages;
+                    tally.earlierUnattributed = unattributed[bucket.number];
+                }
             }
             position += messages;
             at += Entries.BYTES;
@@ -115,7 +124,6 @@ final class NameSalvage implements EpochSalvage.Visitor {
     /** After the walk: a bucket's state may count so many messages beyond its counted end, which are forgotten. */
     void onForgottenMessages(int bucket, long messages) {
         doubted.set(bucket);
-        forgetful.set(bucket);
         unattributed[bucket] += messages;
     }
 
@@ -124,7 +132,7 @@ final class NameSalvage implements EpochSalvage.Visitor {
         SortedMap<Long, Long> counts = new TreeMap<>();
         for (Tally tally : byFirstIdentity.values()) {
             long ordered = tally.bucket.ordered(tally.name);
-            long count = Math.min(safeCount(tally, ordered), unapplied.limitOf(tally.bucket, tally.name));
+            long count = safeCount(tally, Math.min(ordered, unapplied.limitOf(tally.bucket, tally.name)));
             if (count < ordered) {
                 counts.put(tally.name.firstId(), count);
                 onSetBack.accept(tally.name.text(), count);
@@ -144,19 +152,21 @@ final class NameSalvage implements EpochSalvage.Visitor {
         }
     }
 
-    /** What the slices do not show of a count has been trimmed, or was in slices that are lost. */
+    /**
+     * What the slices do not show of a count has been trimmed or was in slices that are lost, less what an earlier recovery took
+     * out. These can cancel, so it takes the higher of two lower bounds: the messages since that recovery and before the
+     * doubt, and the count less all that can have come after the doubt began.
+     */
     private long safeCount(Tally tally, long ordered) {
         int bucket = tally.bucket.number;
         long unseen = ordered - tally.seen;
-        if (forgetful.get(bucket) && earlier.segments().length > 0) {
-            // An earlier recovery may have set the name back, so that the slices show more than it counts.
-            return Math.max(0, tally.beforeDoubt + unseen - unattributed[bucket]);
-        } else if (unseen == 0) {
-            return tally.beforeLoss;
-        } else if (!tally.hasLost && !doubted.get(bucket)) {
+        if (!tally.hasLost && !doubted.get(bucket)) {
             return ordered;
+        } else if (unseen == 0 && tally.beforeRecovery == 0) {
+            return tally.beforeLoss;
         }
-        long surelyEarlier = unseen < 0 ? unseen : Math.max(0, unseen - unattributed[bucket]);
-        return Math.max(0, tally.beforeDoubt + surelyEarlier);
+        long fromStart = tally.beforeDoubt + Math.min(unseen, -tally.beforeRecovery);
+        long fromEnd = tally.beforeDoubt + unseen - (unattributed[bucket] - tally.earlierUnattributed);
+        return Math.max(0, Math.max(fromStart, fromEnd));
     }
 }

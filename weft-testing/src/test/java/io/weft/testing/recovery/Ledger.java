@@ -36,6 +36,7 @@ final class Ledger {
         this.weft = cluster.client("load");
         for (int i = 0; i < NAMES; i++) {
             publishers.add(cluster.await(weft.publisher().name(name(i)).openAsync()));
+            sent[i] = publishers.get(i).orderedBefore();
         }
         for (int i = 0; i < GROUPS; i++) {
             cluster.await(weft.groups().resetAsync(group(i), 0));

@@ -230,8 +230,31 @@ class LossRecoveryTest {
         lose(cluster, Loss.values()[seed % 4], seed / 4 % 2 == 1);
         ledger.stop();
 
-        RecoveryPlan plan = recover(cluster);
+        checkNoNameSkips(cluster, recover(cluster));
+    }
 
+    /** The slices then show messages that the names no longer count. The seed's bits choose the two losses. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void norAfterASecondRecovery(int seed) {
+        SimCluster cluster = cluster(seed)
+                .set("segment.bytes", "16KiB")
+                .set("shard.inline.bytes", "64")
+                .start();
+        RecoveryPlan plan = null;
+        for (int round = 0; round < 2; round++) {
+            Ledger ledger = new Ledger(cluster);
+            cluster.world().run(ofSeconds(4));
+            lose(cluster, (seed >> round) % 2 == 0 ? Loss.ALL_DISKS_OLD : Loss.TWO_DISKS_WIPED, false);
+            ledger.stop();
+            plan = recover(cluster);
+            cluster.awaitHealthy();
+        }
+
+        checkNoNameSkips(cluster, plan);
+    }
+
+    private static void checkNoNameSkips(SimCluster cluster, RecoveryPlan plan) {
         Weft weft = cluster.client("after");
         Set<String> kept =
                 Set.copyOf(Ledger.read(cluster, weft.reader(), plan.end()).values());
