@@ -133,6 +133,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 | Id | What happened |
 | --- | --- |
+| [absent-node-keeps-replaced-keys-good](absent-node-keeps-replaced-keys-good.md) | After a restore, one absent node kept the others' replaced keys good |
 | [admin-commands-without-the-right](admin-commands-without-the-right.md) | Three `weft admin` commands ran without the admin right |
 | [admin-dropped-role-never-repaired](admin-dropped-role-never-repaired.md) | A node that came back without its role was never made up for |
 | [admin-old-folder-serves-another-logs-messages](admin-old-folder-serves-another-logs-messages.md) | A broker's folder from an earlier cluster with the same `cluster.id` was adopted, and its messages were served |

@@ -10,4 +10,4 @@
 
 **Test.** `NodeKeysTableTest.afterARestoreNodesMaySwapKeysAndThoseThatNobodyTakesAreRevoked`.
 
-**Cost.** While a node of the backup stays away, the replaced keys of the others stay good. `weft admin revoke` ends one at once.
+**Cost.** While a node of the backup stays away, the replaced keys of the others stayed good. [A later fix](absent-node-keeps-replaced-keys-good.md) ended that.

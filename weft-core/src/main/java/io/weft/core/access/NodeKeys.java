@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * The root's record of the TLS key that each node runs with. A key is revoked, for good, once the last node that used it has
  * been removed or has joined with another. The revoked keys are a fact of the view, so every node hears of them.
  *
- * <p>A restore may put each node on another's host, with that host's key. So the keys of a backup stay good until all of its
- * nodes have joined or been removed.
+ * <p>A restore may put each node on another's host, with that host's key. A node that first joins with the key of one that is
+ * still away leaves its own to that one. So no more keys are good than there are nodes.
  */
 public final class NodeKeys implements RootPart {
     /** An operator's revocations are refused beyond this. Those of removed and replaced keys never are. */
@@ -35,7 +35,7 @@ public final class NodeKeys implements RootPart {
     private final RootState state;
     private final SortedMap<Integer, KeyId> keys = new TreeMap<>();
 
-    /** The keys that nodes had before a restore. A snapshot has them under the negative ids. */
+    /** The keys kept for nodes that have not joined since a restore. A snapshot has them under the negative ids. */
     private final SortedMap<Integer, KeyId> restored = new TreeMap<>();
 
     /** The fact. */
@@ -82,7 +82,7 @@ public final class NodeKeys implements RootPart {
     @Override
     public void onMemberRemoved(int node) {
         retire(keys.remove(node));
-        endRestore();
+        retire(restored.remove(node));
     }
 
     Done use(UseKey command) {
@@ -93,18 +93,16 @@ public final class NodeKeys implements RootPart {
             throw new Refusal(
                     Failure.Code.DENIED, "this node's key was revoked. Get a new one with `weft certificate`");
         }
-        retire(keys.put(command.node, command.key));
-        endRestore();
-        return new Done();
-    }
-
-    private void endRestore() {
-        if (restored.keySet().stream()
-                .allMatch(node ->
-                        keys.containsKey(node) || !state.view().members().containsKey(node))) {
-            restored.values().forEach(this::retire);
-            restored.clear();
+        KeyId kept = restored.remove(command.node);
+        if (kept != null) {
+            restored.entrySet().stream()
+                    .filter(away -> away.getValue().equals(command.key))
+                    .findFirst()
+                    .ifPresent(away -> away.setValue(kept));
         }
+        retire(keys.put(command.node, command.key));
+        retire(kept);
+        return new Done();
     }
 
     Done revoke(Revoke command) {
@@ -124,7 +122,7 @@ public final class NodeKeys implements RootPart {
     }
 
     private void retire(@Nullable KeyId key) {
-        if (key != null && !keys.containsValue(key)) {
+        if (key != null && !keys.containsValue(key) && !restored.containsValue(key)) {
             addRevoked(key);
         }
     }

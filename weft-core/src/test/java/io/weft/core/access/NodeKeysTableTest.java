@@ -12,6 +12,8 @@ import io.weft.core.root.RootMachine;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeKeysTableTest {
     private static final KeyId OLD = new KeyId(1, 1);
@@ -65,6 +67,34 @@ class NodeKeysTableTest {
 
         loaded.use(join(3, 6, new KeyId(4, 4)));
         assertThat(NodeKeys.revoked(root.view())).containsExactly(third);
+    }
+
+    @Test
+    void aNodeThatStaysAwayAfterARestoreKeepsNoOtherKeyGood() {
+        for (int node = 1; node <= 3; node++) {
+            keys.use(join(node, node, new KeyId(node, node)));
+        }
+        keys.onRestored();
+
+        keys.use(join(1, 4, new KeyId(4, 4)));
+        assertThat(NodeKeys.revoked(root.view())).containsExactly(OLD);
+        keys.onMemberRemoved(2);
+        assertThat(NodeKeys.revoked(root.view())).containsExactly(OLD, NEW);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"123", "132", "213", "231", "312", "321"})
+    void restoredNodesMayPassTheirKeysRoundInAnyOrder(String order) {
+        for (int node = 1; node <= 3; node++) {
+            keys.use(join(node, node, new KeyId(node, node)));
+        }
+        keys.onRestored();
+
+        order.chars()
+                .map(Character::getNumericValue)
+                .forEach(node -> keys.use(join(node, 3 + node, new KeyId(node % 3 + 1, node % 3 + 1))));
+
+        assertThat(NodeKeys.revoked(root.view())).isEmpty();
     }
 
     private UseKey join(int node, long incarnation, KeyId key) {
