@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retention deletes nothing early, whatever was set before, whichever node starts first and whichever has a limit of its own. */
 class EarlyDeletionTest {
@@ -144,7 +143,6 @@ class EarlyDeletionTest {
     }
 
     @Test
-    @ExpectedToFail("fix14-lower-value-never-adopted")
     void aLowerLimitIsTakenOnceEveryBrokerHasRestartedWithIt() {
         SimCluster cluster = new SimCluster(6, 0).set(1, "roles", "sequencer,root");
         int old = cluster.addNode("broker");
@@ -167,6 +165,34 @@ class EarlyDeletionTest {
                 .filteredOn(setting -> setting.key().equals("retention.bytes"))
                 .singleElement()
                 .satisfies(setting -> assertThat(setting.value()).isEqualTo("20MiB"));
+    }
+
+    /** The limit was raised in the broker's file. A line that the cluster has left behind may come from an old image. */
+    @ParameterizedTest
+    @CsvSource({"64KiB, false", "128KiB, true"})
+    void aBrokerThatReplacesTheOnlyOneLowersTheLimitOnlyToANewValue(String limit, boolean isTaken) {
+        SimCluster cluster = new SimCluster(6, 0).set(1, "roles", "sequencer,root");
+        int old = cluster.addNode("broker");
+        cluster.set(old, "retention.bytes", "64KiB").start();
+        publish(cluster, 1);
+        cluster.stop(old);
+        cluster.set(old, "retention.bytes", "1GiB").start(old);
+        cluster.awaitHealthy();
+        publish(cluster, 1200);
+        int next = cluster.addNode("broker");
+        cluster.set(next, "retention.bytes", limit).start(next);
+        cluster.awaitHealthy();
+        Admin admin = cluster.client("operator").admin();
+        cluster.await(admin.drain(old));
+        assertThat(startAfter(cluster, 10)).isZero();
+        cluster.stop(old);
+        cluster.world().run(ofSeconds(5));
+
+        cluster.await(admin.remove(old));
+        cluster.stop(next);
+        cluster.start(next);
+
+        assertThat(startAfter(cluster, 15) > 0).isEqualTo(isTaken);
     }
 
     @Test
