@@ -117,7 +117,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [kafkajs-stays-at-hung-home](kafkajs-stays-at-hung-home.md) | kafkajs stays at a home that hangs |
 | [kleads-held-request-lands-after-later-record](kleads-held-request-lands-after-later-record.md) | Without idempotence, a request that the network held landed after a later record |
 | [kleads-trimmed-before-kafka-skips-untold](kleads-trimmed-before-kafka-skips-untold.md) | Records that were trimmed before Kafka's clients used their topic are passed untold |
-| [left-over-tail-file-replayed](left-over-tail-file-replayed.md) | A tail file that a start leaves behind can put damage back |
 | [overtaken-topic-passes-quota](overtaken-topic-passes-quota.md) | A topic beyond `topics.max` can take a message while others use up the quota |
 | [review-kafkajs-third-try-stored-twice](review-kafkajs-third-try-stored-twice.md) | An idempotent kafkajs stored a send twice if it had not heard that a retry was refused |
 | [rollback-of-last-second-unseen](rollback-of-last-second-unseen.md) | A rollback of the voters by less than a second is not found |
@@ -312,6 +311,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [leads-stalled-frames](leads-stalled-frames.md) | A few paused publishers could shut out others' large frames |
 | [leads-trickle-fills-catalog](leads-trickle-fills-catalog.md) | A trickle of messages took one segment each |
 | [leads-young-messages-lost-in-outage](leads-young-messages-lost-in-outage.md) | In an outage, messages were given up as little as 0.1 s into their 30 s |
+| [left-over-tail-file-replayed](left-over-tail-file-replayed.md) | A tail file that a start leaves behind could put damage back |
 | [malformed-body-reads-empty](malformed-body-reads-empty.md) | A message with a malformed body was acknowledged, and read as an empty one |
 | [name-skips-after-second-recovery](name-skips-after-second-recovery.md) | After a second recovery, a name resumed past messages that had been given up |
 | [old-nodes-status-without-leader-looks-sound](old-nodes-status-without-leader-looks-sound.md) | A status without a leader looks sound when a node of release 0.2 answers |

@@ -1,4 +1,4 @@
-# A tail file that a start leaves behind can put damage back
+# A tail file that a start leaves behind could put damage back
 
 **Found by** an independent test of storage, by reading.
 
@@ -8,9 +8,10 @@
 
 **Fix.** It first empties and syncs a tail file that it has replayed, as it does a journal. All its bytes are durable in their copies by then, so that loses nothing.
 
-**Open.** A file that cannot be opened, or can be neither emptied nor deleted, still does it once it works again. That one copy is damaged, which its checksums show, until it is repaired once more.
-Not tried: to replay nothing into a sealed copy whose records are intact.
+A file that cannot be opened, or can be neither emptied nor deleted, outlasts that too. So where a tail file differs from its copy, the replay first checks the copy's records
+from its start, and writes only beyond those that are intact. A segment's bytes never change, so intact records need nothing from a tail file.
 
-**Test.** `JournalReplayTest.norIsItFromATailFileThatAStartCouldNotDelete`, and `norFromOneThatItCouldNotOpenEither`, which is expected to fail.
+**Test.** `JournalReplayTest.norIsItFromATailFileThatAStartCouldNotDelete` and `norFromOneThatItCouldNotOpenEither`. The copy in the second is now a record with its checksum,
+as repair makes them. It was random bytes.
 
-**Cost.** One sync at a start for each tail file that has an entry.
+**Cost.** One sync at a start for each tail file that has an entry, and one reading of its copy if they differ.

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
+import io.weft.core.host.StoredRecords;
 import io.weft.core.replica.JournalFiles.Piece;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * <p>A segment's bytes never change, so files can be replayed in any order and any number of times. Only blocks that the medium
  * has wrong are written. Such a block was being written when the process ended, so a file that is still to be emptied has all
  * its confirmed bytes, and the power may go again. Any other block may have later bytes that are nowhere else.
+ *
+ * <p>A tail file may have saved bytes that were damaged already, and may outlast that copy's repair. So its bytes never replace
+ * records that are intact.
  */
 public final class JournalReplay {
     private static final Logger LOG = LoggerFactory.getLogger(JournalReplay.class);
@@ -72,7 +76,7 @@ public final class JournalReplay {
             List<IOException> failures = new ArrayList<>();
             runsBySegment(pieces).forEach((segment, runs) -> {
                 try {
-                    restore(segment, runs, localCopies);
+                    restore(segment, runs, TailFiles.isName(name), localCopies);
                 } catch (IOException e) {
                     failures.add(e);
                 }
@@ -89,7 +93,7 @@ public final class JournalReplay {
         }
     }
 
-    /** A tail file is deleted next. Either step keeps its bytes out of a copy that repair makes later, so one may fail. */
+    /** A tail file is deleted next, and does no harm if it stays. */
     private static void empty(Disk.File file, String name) throws IOException {
         try {
             JournalFiles.empty(file);
@@ -121,7 +125,7 @@ public final class JournalReplay {
      * A copy was synced before it was sealed, but an append that came too late to count may have rewritten its last block since.
      * If its file fails, that is damage like any other, and no reason to keep a journal.
      */
-    private static void restore(long segment, List<Piece> runs, LocalCopies localCopies) throws IOException {
+    private static void restore(long segment, List<Piece> runs, boolean isTail, LocalCopies localCopies) throws IOException {
         Copy copy = localCopies.pin(segment);
         if (copy == null) {
             return;
@@ -130,7 +134,7 @@ public final class JournalReplay {
             long end = copy.sealed ? localCopies.open(copy).size() : Long.MAX_VALUE;
             for (Piece run : runs) {
                 int length = (int) Math.max(0, Math.min(run.bytes().readableBytes(), end - run.fileOffset()));
-                restore(copy, run.fileOffset(), run.bytes().slice(0, length), localCopies);
+                restore(copy, run.fileOffset(), run.bytes().slice(0, length), isTail, localCopies);
             }
             // What a killed process wrote may be right, and not be durable yet.
             copy.dirty = true;
@@ -145,20 +149,38 @@ public final class JournalReplay {
         }
     }
 
-    private static void restore(Copy copy, long fileOffset, ByteBuf bytes, LocalCopies localCopies) throws IOException {
+    private static void restore(Copy copy, long fileOffset, ByteBuf bytes, boolean isTail, LocalCopies localCopies) throws IOException {
         int length = bytes.readableBytes();
         ByteBuf stored = Unpooled.buffer(length);
+        long intactEnd = 0;
         try (Disk.Reader medium = localCopies.openUncached(copy)) {
             medium.read(fileOffset, stored, length);
+            if (isTail && !bytes.equals(stored)) {
+                intactEnd = intactEnd(medium, copy.segment, fileOffset + length);
+            }
         } catch (IOException e) {
             LOG.debug("What cannot be read of segment {} is written again: {}", copy.segment, e.toString());
         }
-        for (int at = 0; at < length; ) {
+        for (int at = (int) Math.max(0, intactEnd - fileOffset); at < length; ) {
             int inBlock = Math.min(length - at, 1 + Disk.restOfBlock(fileOffset + at + 1));
             if (!ByteBufUtil.equals(bytes, at, stored, at, inBlock)) {
                 localCopies.restore(copy, fileOffset + at, bytes.slice(at, inBlock));
             }
             at += inBlock;
         }
+    }
+
+    /** Where in a copy's file the undamaged records from its start end, up to an offset of the file. */
+    private static long intactEnd(Disk.Reader medium, long segment, long fileEnd) throws IOException {
+        if (SegmentFiles.readHeader(medium) != segment) {
+            return 0;
+        }
+        int end = (int) (fileEnd - SegmentFiles.HEADER_BYTES);
+        ByteBuf bytes = Unpooled.buffer();
+        int offset = 0;
+        for (int run = -1; run != 0 && offset < end; offset += run) {
+            run = StoredRecords.readRun(medium, bytes.clear(), SegmentFiles.HEADER_BYTES, segment, offset, end);
+        }
+        return (long) SegmentFiles.HEADER_BYTES + offset;
     }
 }

@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Settings;
 import io.weft.core.replica.FreeFiles.Use;
+import io.weft.protocol.record.Records;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimDisk.Operation;
 import io.weft.testing.sim.SimMachine;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One copy on a disk that garbles every block that it was writing when it lost power. */
 class JournalReplayTest {
@@ -118,18 +118,24 @@ class JournalReplayTest {
 
     @Test
     void norIsItFromATailFileThatAStartCouldNotDelete() {
-        mendBesideALeftOverTailFile(List.of(Operation.DELETE));
+        mendBesideALeftOverTailFile(List.of(Operation.DELETE), BYTES);
     }
 
     @Test
-    @ExpectedToFail("left-over-tail-file-replayed")
     void norFromOneThatItCouldNotOpenEither() {
-        mendBesideALeftOverTailFile(List.of(Operation.OPEN, Operation.DELETE));
+        // Repair copies only intact records.
+        ByteBuf record = Unpooled.copiedBuffer(BYTES, 0, 100);
+        int payloadBytes = 100 - Records.HEADER_BYTES;
+        int crc = new Records().crc(record, Records.HEADER_BYTES, payloadBytes);
+        Records.setHeader(record, 0, SEGMENT, 0, payloadBytes, crc);
+
+        mendBesideALeftOverTailFile(List.of(Operation.OPEN, Operation.DELETE), ByteBufUtil.getBytes(record));
     }
 
-    private static void mendBesideALeftOverTailFile(List<Operation> failing) {
+    private static void mendBesideALeftOverTailFile(List<Operation> failing, byte[] bytes) {
         for (int seed = 0; seed < 20; seed++) {
             Replica replica = new Replica(seed, false);
+            replica.content = bytes;
             assertThat(replica.run(copies -> {
                         replica.append(new CopyWriter(copies, SEGMENT, Use.BATCHES, true), 100);
                         Copy copy = Objects.requireNonNull(copies.pin(SEGMENT));
@@ -143,7 +149,7 @@ class JournalReplayTest {
             replica.replayMayFail = failing.contains(Operation.OPEN);
             assertThat(replica.run(copies -> {
                         Copy mended = copies.create(SEGMENT, Use.REPAIR, true);
-                        copies.open(mended).write(SegmentFiles.HEADER_BYTES, Unpooled.wrappedBuffer(BYTES, 0, 100));
+                        copies.open(mended).write(SegmentFiles.HEADER_BYTES, Unpooled.wrappedBuffer(bytes, 0, 100));
                         copies.open(mended).write(0, SegmentFiles.header(SEGMENT));
                         copies.open(mended).sync();
                         copies.discard(SEGMENT);
@@ -190,6 +196,7 @@ class JournalReplayTest {
         private final SimWorld world;
         private final SimMachine machine;
         private final SimDisk disk;
+        private byte[] content = BYTES;
         private int confirmed;
         private boolean replayMayFail;
 
@@ -234,7 +241,7 @@ class JournalReplayTest {
         }
 
         List<ByteBuf> next(int bytes) {
-            return new ArrayList<>(List.of(Unpooled.wrappedBuffer(BYTES, confirmed, bytes)));
+            return new ArrayList<>(List.of(Unpooled.wrappedBuffer(content, confirmed, bytes)));
         }
 
         void append(CopyWriter writer, int bytes) throws IOException {
@@ -257,7 +264,7 @@ class JournalReplayTest {
             ByteBuf stored = Unpooled.buffer(confirmed);
             file.read(SegmentFiles.HEADER_BYTES, stored, confirmed);
             assertThat(SegmentFiles.readHeader(file)).isEqualTo(SEGMENT);
-            assertThat(ByteBufUtil.getBytes(stored)).isEqualTo(Arrays.copyOf(BYTES, confirmed));
+            assertThat(ByteBufUtil.getBytes(stored)).isEqualTo(Arrays.copyOf(content, confirmed));
         }
     }
 }
