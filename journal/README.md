@@ -400,6 +400,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [rights-subscribe-and-cancel-exhausts-heap](rights-subscribe-and-cancel-exhausts-heap.md) | Opening and cancelling standing pulls ran a node out of memory |
 | [rollback-untold-if-followers-answer-first](rollback-untold-if-followers-answer-first.md) | A voter or spare that found a rollback stopped without telling the root |
 | [root-log-takes-trimmed-room](root-log-takes-trimmed-room.md) | The root's log took the room that a trim had freed |
+| [scrub-skips-unopened-copy](scrub-skips-unopened-copy.md) | The scrub passed over a copy that it could not open |
 | [seating-waits-for-ticks](seating-waits-for-ticks.md) | With a long election timeout, a restarted voter was seated slowly |
 | [seen-view-lost-in-power-cut](seen-view-lost-in-power-cut.md) | A power cut takes back a broker's note of the last view, so a rollback can go unseen |
 | [slow-leader-blames-a-peer](slow-leader-blames-a-peer.md) | A leader whose own link was capped blamed a healthy voter |

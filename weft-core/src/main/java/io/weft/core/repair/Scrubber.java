@@ -121,7 +121,9 @@ public final class Scrubber {
             disk.submit(
                     () -> checker.check(check.segment, check.length, from),
                     reached -> onChecked(check, reached),
-                    failure -> onUnopened(check));
+                    // The disk has failed, which is for the DiskWatch, or handles have run out. The check is tried
+                    // again.
+                    failure -> loop.schedule(IDLE_NS, this::step));
         }
     }
 
@@ -213,12 +215,6 @@ public final class Scrubber {
             finish(check);
         }
         loop.schedule(Math.max(LEAST_PAUSE_NS, pauseNs), this::step);
-    }
-
-    /** The disk has failed or the process is out of file handles. That is for the {@link DiskWatch}, and no fault of this copy. */
-    private void onUnopened(Check check) {
-        finish(check);
-        loop.schedule(IDLE_NS, this::step);
     }
 
     private void finish(Check check) {

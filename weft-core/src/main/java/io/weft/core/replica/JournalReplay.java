@@ -125,7 +125,8 @@ public final class JournalReplay {
      * A copy was synced before it was sealed, but an append that came too late to count may have rewritten its last block since.
      * If its file fails, that is damage like any other, and no reason to keep a journal.
      */
-    private static void restore(long segment, List<Piece> runs, boolean isTail, LocalCopies localCopies) throws IOException {
+    private static void restore(long segment, List<Piece> runs, boolean isTail, LocalCopies localCopies)
+            throws IOException {
         Copy copy = localCopies.pin(segment);
         if (copy == null) {
             return;
@@ -149,7 +150,8 @@ public final class JournalReplay {
         }
     }
 
-    private static void restore(Copy copy, long fileOffset, ByteBuf bytes, boolean isTail, LocalCopies localCopies) throws IOException {
+    private static void restore(Copy copy, long fileOffset, ByteBuf bytes, boolean isTail, LocalCopies localCopies)
+            throws IOException {
         int length = bytes.readableBytes();
         ByteBuf stored = Unpooled.buffer(length);
         long intactEnd = 0;

@@ -372,7 +372,8 @@ public final class SettingsRegistry implements RootPart {
     @Override
     public void load(ByteBuf in) {
         int version = in.readByte();
-        MalformedException.require(version == VERSION || version == VERSION_WITH_SEEN, "unknown version of the cluster's settings");
+        MalformedException.require(
+                version == VERSION || version == VERSION_WITH_SEEN, "unknown version of the cluster's settings");
         SavedSettings saved = Wire.read(in, SavedSettings.class);
         values.clear();
         saved.values.forEach(value -> values.put(value.key, value));

@@ -8,6 +8,8 @@ import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +39,32 @@ class HiddenDamageTest {
         rig.machine(1).cutPower();
         rig.start(1);
         rig.verify();
+    }
+
+    /** As when the process is out of file handles for a moment. The next round of a large disk is days away. */
+    @Test
+    void aCopyThatCouldNotBeOpenedForItsCheckIsNotLeftToTheNextRound() {
+        StoreRig rig = new StoreRig(1, 1, 2);
+        StoreRig.Load load = rig.new Load(1);
+        rig.run(2000);
+        load.finish();
+        rig.awaitWhole();
+        SimDisk disk = rig.machine(1).disk();
+        String damaged = files(disk, ".segment").get(0);
+        disk.flipBitUnderCache(damaged, IN_FIRST_RECORD);
+        Deque<String> failing = new ArrayDeque<>(List.of(damaged, "write-test"));
+        disk.failWhere((operation, path) -> operation == SimDisk.Operation.OPEN
+                && !failing.isEmpty()
+                && path.endsWith(failing.element())
+                && failing.poll() != null);
+        for (int tenths = 0; !failing.isEmpty(); tenths++) {
+            assertThat(tenths).as("the scrub reaches the copy").isLessThan(300);
+            rig.run(100);
+        }
+
+        rig.run(1000);
+
+        assertThat(rig.counter("weft.store.damaged")).isEqualTo(1);
     }
 
     /** A file whose header is damaged names no segment, so a start would delete it. */
