@@ -51,7 +51,7 @@ class LossRecoveryTest {
         return IntStream.range(0, Integer.getInteger("weft.seeds", 16));
     }
 
-    private static SimCluster cluster(long seed) {
+    static SimCluster cluster(long seed) {
         SimCluster cluster = new SimCluster(seed, 1);
         VOTERS.forEach(id -> cluster.set(id, "roles", "root,sequencer"));
         BROKERS.forEach(id -> cluster.addNode("broker"));
@@ -233,28 +233,7 @@ class LossRecoveryTest {
         checkNoNameSkips(cluster, recover(cluster));
     }
 
-    /** The slices then show messages that the names no longer count. The seed's bits choose the two losses. */
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void norAfterASecondRecovery(int seed) {
-        SimCluster cluster = cluster(seed)
-                .set("segment.bytes", "16KiB")
-                .set("shard.inline.bytes", "64")
-                .start();
-        RecoveryPlan plan = null;
-        for (int round = 0; round < 2; round++) {
-            Ledger ledger = new Ledger(cluster);
-            cluster.world().run(ofSeconds(4));
-            lose(cluster, (seed >> round) % 2 == 0 ? Loss.ALL_DISKS_OLD : Loss.TWO_DISKS_WIPED, false);
-            ledger.stop();
-            plan = recover(cluster);
-            cluster.awaitHealthy();
-        }
-
-        checkNoNameSkips(cluster, plan);
-    }
-
-    private static void checkNoNameSkips(SimCluster cluster, RecoveryPlan plan) {
+    static void checkNoNameSkips(SimCluster cluster, RecoveryPlan plan) {
         Weft weft = cluster.client("after");
         Set<String> kept =
                 Set.copyOf(Ledger.read(cluster, weft.reader(), plan.end()).values());
@@ -375,7 +354,7 @@ class LossRecoveryTest {
                 .hasMessageContaining("replaced or recovered");
     }
 
-    private static void lose(SimCluster cluster, Loss loss, boolean votersRestart) {
+    static void lose(SimCluster cluster, Loss loss, boolean votersRestart) {
         List<SimDisk.Backup> old =
                 BROKERS.stream().map(id -> cluster.machine(id).disk().backUp()).toList();
         cluster.world().run(ofSeconds(1));
@@ -400,7 +379,7 @@ class LossRecoveryTest {
         cluster.world().run(ofSeconds(2));
     }
 
-    private static RecoveryPlan recover(SimCluster cluster) {
+    static RecoveryPlan recover(SimCluster cluster) {
         return recover(cluster, PlannedRecovery::accept);
     }
 
