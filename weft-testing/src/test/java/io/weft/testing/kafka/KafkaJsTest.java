@@ -1,6 +1,8 @@
 package io.weft.testing.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -213,7 +215,6 @@ class KafkaJsTest extends OnThreeListeners {
             send(line, "again", 0, id, 0, "a");
             sendSurely(1, "again", newProducer(), 0, "neighbour");
 
-            assertThat(send(line, "again", 0, id, 0, "a")).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
             sendUntilStored(line, "again", id, 0, "a");
         }
         assertThat(cluster.values("again")).containsExactly("a", "neighbour", "a");
@@ -335,14 +336,31 @@ class KafkaJsTest extends OnThreeListeners {
         }
     }
 
-    /** Two refusals a second apart are enough, as the simulator shows. Real processes may answer some too slowly to count. */
+    /**
+     * The repeat is refused for a second at least. After 1.5 s of prompt refusals it must be stored at the very next try.
+     * Only a stall excuses the listener, whose client may then have heard nothing.
+     */
     private static void sendUntilStored(Line line, String topic, long id, int sequence, String value) throws Exception {
-        Object outcome = send(line, topic, 0, id, sequence, value);
-        for (int i = 0; i < 6 && outcome == Errors.DUPLICATE_SEQUENCE_NUMBER; i++) {
-            Thread.sleep(1_100);
-            outcome = send(line, topic, 0, id, sequence, value);
+        long beganNs = System.nanoTime();
+        assertThat(send(line, topic, 0, id, sequence, value)).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+        long answeredNs = System.nanoTime();
+        long calmSinceNs = answeredNs;
+        long sentNs = beganNs;
+        while (sentNs - calmSinceNs < MILLISECONDS.toNanos(1_500)) {
+            assertThat(sentNs - beganNs).as("it is refused for too long").isLessThan(SECONDS.toNanos(8));
+            Thread.sleep(100);
+            long refusedNs = answeredNs;
+            sentNs = System.nanoTime();
+            Object outcome = send(line, topic, 0, id, sequence, value);
+            answeredNs = System.nanoTime();
+            if (outcome instanceof Long) {
+                assertThat(refusedNs - beganNs).as("the last refusal").isGreaterThanOrEqualTo(SECONDS.toNanos(1));
+                return;
+            }
+            assertThat(outcome).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+            calmSinceNs = answeredNs - refusedNs > MILLISECONDS.toNanos(700) ? answeredNs : calmSinceNs;
         }
-        assertThat(outcome).isInstanceOf(Long.class);
+        assertThat(send(line, topic, 0, id, sequence, value)).isInstanceOf(Long.class);
     }
 
     /** Tries until the send would end, with an offset or an error. */
