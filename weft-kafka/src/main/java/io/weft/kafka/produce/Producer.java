@@ -36,6 +36,7 @@ import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
@@ -57,6 +58,9 @@ public final class Producer {
     private final Set<Integer> refused = new HashSet<>();
 
     private int unansweredRequests;
+    private boolean hasBeenAsked;
+    /** Whether kafkajs has had another connection to this broker. It numbers each broker's requests from 0, across connections. */
+    private boolean hasReconnected;
 
     /**
      * What the connections of one loop share.
@@ -117,11 +121,13 @@ public final class Producer {
     private CompletableFuture<ProduceResponseData> storeOrRedirect(Caller caller, ProduceRequestData request) {
         long nowNs = context.loop().nowNs();
         Optional<DefaultRecordBatch> ofKafkaJs = firstBatchOfKafkaJs(caller, request);
+        if (ofKafkaJs.filter(DefaultRecordBatch::hasProducerId).isPresent()
+                && context.listeners().isHome()) {
+            // If it may know old leaders it is disconnected once, and then waits for new metadata however long that takes.
+            staleLeaders.allowLongPauses();
+        }
         StaleLeaders.Step step = ofKafkaJs.isPresent()
-                ? staleLeaders.next(
-                        context.listeners().isHome(),
-                        context.loop().wallMs() - context.upgradeEndedMs().getAsLong(),
-                        nowNs)
+                ? staleLeaders.next(context.listeners().isHome(), sinceUpgradeMs(), nowNs)
                 : StaleLeaders.Step.ANSWER;
         if (ofKafkaJs.filter(this::mustStartAfresh).isPresent()) {
             caller.hangUp().run();
@@ -150,7 +156,8 @@ public final class Producer {
      * picks another seed if it was that, and begins no send until it has new metadata. That is needed in two cases:
      *
      * <ul>
-     *   <li>It may know leaders from before an upgrade, so this request may be a part of a send.
+     *   <li>It may know leaders from before an upgrade, so this request may be a part of a send. Without a producer id, that is told
+     *       by the connection. A first one needs no close, since its broker is not the seed, and {@link KafkaJs#HOME_RACK} drops it.
      *   <li>This listener stands in for node 1, and its seed may be this broker, known by the leader's id alone. When node 1 returns,
      *       it could give the seed this listener's own id during a request, and so never release an idempotent producer's lock.
      * </ul>
@@ -159,14 +166,20 @@ public final class Producer {
         Listeners listeners = context.listeners();
         if (!listeners.isHome()) {
             return false;
-        } else if (!batch.hasProducerId()) {
-            return beganInUpgrade;
         }
         boolean standsIn = listeners.selfId() != KafkaJs.LEADER_ID;
+        if (!batch.hasProducerId()) {
+            // A stand-in has two ids, and a close drops only one. So its seed could reconnect until no retry was left.
+            return beganInUpgrade || (hasReconnected && !standsIn && StaleLeaders.isWatched(sinceUpgradeMs()));
+        }
         return (standsIn
                         || ProducerIds.mayPredate(
                                 batch.producerId(), context.upgradeEndedMs().getAsLong()))
                 && listeners.firstVisits().add(batch.producerId());
+    }
+
+    private long sinceUpgradeMs() {
+        return context.loop().wallMs() - context.upgradeEndedMs().getAsLong();
     }
 
     /** An idempotent kafkajs has two requests under way on a connection only after a timeout. */
@@ -249,6 +262,19 @@ public final class Producer {
     private void noteRefused(String topic, int partition) {
         if (refused.size() < MAX_REFUSED) {
             refused.add(Objects.hash(topic, partition));
+        }
+    }
+
+    /**
+     * Any request has arrived. A retry with the old leaders loses nothing at a broker that is not the client's seed, which a first
+     * connection shows. And a client that fetches metadata here does not wait for that at a listener that hangs.
+     */
+    public void onRequest(ApiKeys api, int correlationId) {
+        hasReconnected |= !hasBeenAsked && correlationId != 0;
+        hasBeenAsked = true;
+        if ((!hasReconnected && !beganInUpgrade)
+                || (api == ApiKeys.METADATA && context.listeners().knowKafkaJs())) {
+            staleLeaders.allowLongPauses();
         }
     }
 

@@ -36,6 +36,7 @@ final class StaleLeaders {
     private boolean begun;
     private int roundsLeft;
     private long endNs;
+    private long retryNs = RETRY_NS;
 
     /** What is done with a request. */
     enum Step {
@@ -45,15 +46,24 @@ final class StaleLeaders {
     }
 
     /** {@code sinceUpgradeMs} goes by two nodes' clocks, so it may be negative. */
+    static boolean isWatched(long sinceUpgradeMs) {
+        return Math.abs(sinceUpgradeMs) < WATCH_MS;
+    }
+
+    /** From now on a retry is refused again only if the client's own pauses cannot explain its delay. */
+    void allowLongPauses() {
+        retryNs = MOVE_NS;
+    }
+
     Step next(boolean atHome, long sinceUpgradeMs, long nowNs) {
-        if (!begun && Math.abs(sinceUpgradeMs) < WATCH_MS) {
+        if (!begun && isWatched(sinceUpgradeMs)) {
             begun = true;
             boolean busy = sinceUpgradeMs < UNSETTLED_MS;
             // A busy client soon gets the home's error, and needs no other.
             boolean spared = busy && !atHome;
             endNs = spared ? nowNs : nowNs + (busy ? BUSY_HOLD_NS : HOLD_NS) + FETCH_NS;
             roundsLeft = spared ? 0 : MORE_ROUNDS;
-        } else if (roundsLeft > 0 && nowNs - endNs > RETRY_NS) {
+        } else if (roundsLeft > 0 && nowNs - endNs > retryNs) {
             roundsLeft--;
             endNs = nowNs + HOLD_NS + FETCH_NS;
         }

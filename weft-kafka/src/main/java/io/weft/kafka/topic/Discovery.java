@@ -162,7 +162,8 @@ public final class Discovery {
             response.setClusterAuthorizedOperations(Operations.ON_CLUSTER);
         }
         for (Node node : nodes) {
-            response.brokers().add(broker(node));
+            boolean hasRack = home != null && node.id() == KafkaJs.LEADER_ID;
+            response.brokers().add(broker(node).setRack(hasRack ? KafkaJs.HOME_RACK : null));
             if (response.controllerId() < 0 || node.id() == listeners.selfId()) {
                 response.setControllerId(node.id());
             }

@@ -38,6 +38,7 @@ class StaleLeadersTest {
     @Test
     @ExpectedToFail("fix18-kafkajs-runs-out-of-retries-after-upgrade")
     void aSendThatReachesANewHomeAtItsFourthAttemptIsAnsweredByItsSixth() {
+        // The new home is its seed, and it fetches metadata elsewhere.
         // Each error is held for 500 ms, and kafkajs then pauses for 2.4 s and 4.8 s.
         Step fourth = connection.next(true, 25_000, 0);
         Step fifth = connection.next(true, 27_900, 2_900 * MS);

@@ -2,14 +2,20 @@ package io.weft.testing.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -30,6 +36,7 @@ class KafkaJsStandInTest extends OnThreeListeners {
     static void killTheHome() throws Exception {
         cluster.create("orders", 3);
         cluster.create("audit", 3);
+        cluster.create("visits", 1);
         before = ask(1, 3);
         for (int group = 0; group < 30; group++) {
             COORDINATORS.add(coordinator(1, 0, "group-" + group));
@@ -47,6 +54,17 @@ class KafkaJsStandInTest extends OnThreeListeners {
     @Test
     void aSendWhoseTopicsAreLookedUpBeforeAndAfterIsNotSplit() {
         assertThat(leaders(before, "orders")).hasSize(1).isEqualTo(leaders(after, "audit"));
+    }
+
+    /** What it gave to the former home is lost with that, and kafkajs sends nothing more to a broker that has answered. */
+    @Test
+    void andIsStoredWholeOnceTheNewHomeHasAcknowledgedIt() throws Exception {
+        MetadataResponseBroker home = after.brokers().find(leaders(after, "audit").get(0));
+
+        assertThat(isAcknowledged(home, "p")).isTrue();
+
+        assertThat(cluster.values("orders")).containsExactlyInAnyOrder("p0", "p1", "p2");
+        assertThat(cluster.values("audit")).containsExactlyInAnyOrder("p0", "p1", "p2");
     }
 
     @Test
@@ -83,13 +101,40 @@ class KafkaJsStandInTest extends OnThreeListeners {
         long id;
         try (Line line = line(next)) {
             id = newProducer(line);
-            line.send(Line.produce("orders", KafkaJsTest.batchOf(id, 0, "a")), 7);
+            line.send(Line.produce("visits", KafkaJsTest.batchOf(id, 0, "closed")), 7);
             assertThat(line.isClosedByListener()).isTrue();
         }
-        KafkaJsTest.sendSurely(next, "orders", id, 0, "a");
-        KafkaJsTest.sendSurely(next, "orders", -1, 0, "b");
+        // A close would make these throw.
+        assertThat(KafkaJsTest.sendSurely(next, "visits", id, 0, "a")).isInstanceOf(Long.class);
+        assertThat(KafkaJsTest.sendSurely(next, "visits", -1, 0, "b")).isInstanceOf(Long.class);
 
-        assertThat(cluster.values("orders")).startsWith("a", "b");
+        assertThat(cluster.values("visits")).containsExactly("a", "b");
+    }
+
+    /** It then takes node 1 for another broker than an earlier release named, and forgets what that one has acknowledged. */
+    @Test
+    void nodeOneAloneHasARack() {
+        assertThat(before.brokers()).allMatch(each -> (each.rack() != null) == (each.nodeId() == 1));
+        assertThat(after.brokers()).allMatch(each -> each.rack() == null);
+    }
+
+    /** One try of a send, which gives a broker what was found under its id. Its first topic was looked up before the move. */
+    private static boolean isAcknowledged(MetadataResponseBroker broker, String value) throws IOException {
+        ProduceRequestData request = new ProduceRequestData().setAcks((short) -1);
+        Map.of("orders", before, "audit", after).forEach((topic, metadata) -> {
+            List<PartitionProduceData> led = metadata.topics().find(topic).partitions().stream()
+                    .filter(partition -> partition.leaderId() == broker.nodeId())
+                    .map(partition -> new PartitionProduceData()
+                            .setIndex(partition.partitionIndex())
+                            .setRecords(KafkaJsTest.batchOf(-1, 0, value + partition.partitionIndex())))
+                    .toList();
+            request.topicData().add(new TopicProduceData().setName(topic).setPartitionData(led));
+        });
+        try (Line line = new Line(broker.port())) {
+            return line.call(request, 7, ProduceResponseData.class).responses().stream()
+                    .flatMap(topic -> topic.partitionResponses().stream())
+                    .allMatch(partition -> partition.errorCode() == 0);
+        }
     }
 
     private static MetadataResponseData ask(int node, int listed) throws Exception {

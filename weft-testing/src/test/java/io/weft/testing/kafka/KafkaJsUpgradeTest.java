@@ -1,6 +1,8 @@
 package io.weft.testing.kafka;
 
 import static java.time.Duration.ofMillis;
+import static org.apache.kafka.common.protocol.ApiKeys.METADATA;
+import static org.apache.kafka.common.protocol.ApiKeys.PRODUCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.GroupInfo.Offset;
@@ -115,9 +117,71 @@ class KafkaJsUpgradeTest {
         assertThat(toHome.closed).isTrue();
     }
 
+    /** It may be the client's seed, which would be the same broker after new metadata, with all that it has acknowledged. */
+    @Test
+    void andWithAnyThatHasBeenConnectedToNodeOneBefore() {
+        endUpgrade(15_000);
+        Connection again = home.connect(Software.PERHAPS_KAFKAJS).asking(PRODUCE, 3);
+        Connection afresh = home.connect(Software.PERHAPS_KAFKAJS).asking(PRODUCE, 0);
+
+        send(again, 0, NO_ID, 0, "a");
+        send(afresh, 0, NO_ID, 0, "a");
+        backOff();
+        send(afresh.asking(PRODUCE, 1), 0, NO_ID, 0, "a");
+
+        assertThat(again.closed).isTrue();
+        assertThat(afresh.closed).isFalse();
+        assertThat(home.values("t")).containsExactly("a");
+    }
+
+    @Test
+    void butNotLongAfterTheUpgrade() {
+        endUpgrade(Duration.ofHours(2).toMillis());
+
+        assertThat(send(home.connect(Software.PERHAPS_KAFKAJS).asking(PRODUCE, 3), 0, NO_ID, 0, "a"))
+                .isInstanceOf(Long.class);
+    }
+
+    /** A failover has used three attempts, so kafkajs pauses for 2.4 s. */
+    @Test
+    void aRetryAfterALongPauseIsAnsweredOnTheFirstConnectionToABroker() {
+        endUpgrade(25_000);
+        Connection toHome = home.connect(Software.PERHAPS_KAFKAJS).asking(PRODUCE, 0);
+        assertThat(send(toHome, 0, NO_ID, 0, "a")).isEqualTo(Errors.REQUEST_TIMED_OUT);
+        cluster.world().run(ofMillis(2_400));
+
+        assertThat(send(toHome, 0, NO_ID, 0, "a")).isInstanceOf(Long.class);
+    }
+
+    @Test
+    void soIsThatOfAnIdempotentProducerThatTheHomeHasDisconnected() {
+        endUpgrade(25_000);
+        Connection toHome = reconnectToHome().asking(PRODUCE, 3);
+        assertThat(send(toHome, 0, ID, 0, "a")).isEqualTo(Errors.REQUEST_TIMED_OUT);
+        cluster.world().run(ofMillis(4_800));
+
+        assertThat(send(toHome, 0, ID, 0, "a")).isInstanceOf(Long.class);
+    }
+
+    /** A later connection may be its seed's, and the retry may have waited in vain for metadata. */
+    @Test
+    void otherwiseItIsAnsweredOnceTheClientHasFetchedMetadataThere() {
+        endUpgrade(25_000);
+        Connection again = other.connect(Software.PERHAPS_KAFKAJS).asking(PRODUCE, 3);
+        send(again, 0, NO_ID, 0, "a");
+        cluster.world().run(ofMillis(2_400));
+        assertThat(send(again, 0, NO_ID, 0, "a")).isEqualTo(Errors.REQUEST_TIMED_OUT);
+
+        again.asking(METADATA, 5);
+        cluster.world().run(ofMillis(4_800));
+
+        assertThat(send(again, 0, NO_ID, 0, "a")).isInstanceOf(Long.class);
+    }
+
     /**
      * A client without idempotence connects only after the end, so nothing tells it from one with new metadata. It has asked a listener
-     * that hangs for metadata, and sends more meanwhile. That looks like the retry.
+     * that hangs for metadata, and sends more meanwhile. That looks like the retry. The send loses a part if a close elsewhere makes
+     * this broker the client's seed.
      */
     @Test
     @ExpectedToFail("fix7-kafkajs-loses-after-upgrade")

@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
@@ -110,6 +111,12 @@ final class SimListener {
 
         private Connection(Software software) {
             caller = new Caller(Principal.TRUSTED, software, (short) 7, "test", "", 0, () -> closed = true);
+        }
+
+        /** Tells of a request, as a connection with a socket does. kafkajs numbers those to a broker from 0, across connections. */
+        Connection asking(ApiKeys api, int correlationId) {
+            producer.onRequest(api, correlationId);
+            return this;
         }
 
         /** The batch's offset, or its error. */
