@@ -17,6 +17,9 @@ so forgetting a name of this hour would end healthy producers. Forgetting withou
 Finer stamps need the time of issue in the producer id, which has no bits left, and an open for each step. That was not built. It would shorten the hours, but not end the refusals: a producer that wrote seconds ago may still retry,
 so forgetting it means ending it or storing its retry twice, and a burst faster than that must be refused.
 
+A closed connection does not show that a producer has gone, since one whose answer was lost closes it too, and then retries. So each producer that may retry needs a record, or a refusal of all that are older than some mark.
+The first is bounded by memory, and the second ends producers that are alive. Refusing a new one is the only choice that harms no producer which has written.
+
 **Test.** `IdentityTest.kafkasIdleProducersMakeRoomOnlyWhenNewOnesWouldBeRefused`, and `KafkaNamesRoomTest`, in which `producersThatHaveGoneLeaveRoomForNewOnes` is expected to fail.
 
 **Cost.** Idempotent producers reach their limit an eighth sooner. In a shard that is nearly full, a producer that is over two hours old and sends records as old can get `PRODUCER_FENCED`, where that took a day.

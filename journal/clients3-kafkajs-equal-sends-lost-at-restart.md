@@ -27,7 +27,8 @@ Twelve producers with partitions of their own had 416 failed sends over seven ki
 | Store every repeat (on paper) | A silent duplicate whenever an answer is lost |
 
 **Open.** A true retry does not get its first offset if other records have followed it. Its requests are those of a send that ran out of retries and a new one with equal records, which must come after those others.
-An error is the only answer that is true of both.
+Against mock listeners, kafkajs 2.2.4 sent the same two requests in both cases, even with the same correlation ids, when the first five tries of the failed send could not connect.
+The first offset would put an acknowledged send before records that were acknowledged before it began, and storing it would repeat the retry. An error is the only answer that is true of both.
 
 **Test.** `KafkaJsRetryTest`, and in `KafkaJsTest`: `aNumberThatAnotherSendsFailureBringsBackIsNotAcknowledgedAsARetry`, `aRetryGetsItsFirstOffset`, and `evenIfOtherRecordsHaveFollowedItInThePartition`, which is expected to fail.
 

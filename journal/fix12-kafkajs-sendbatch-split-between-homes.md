@@ -25,7 +25,7 @@ This is right whatever fails. kafkajs gives a broker all the partitions that it 
 | The same, under the id of that client's usual home (on paper) | kafkajs drops a closed address's lowest id. Unless that is the leader's, the seed is left with the wrong id |
 | A new id or rack at each move (on paper) | kafkajs then forgets who has answered, except for its seed |
 
-**Test.** `KafkaJsStandInTest`. It replaces `KafkaJsHomeTest.aSendThatIsSplitBetweenTwoHomesIsStoredWholeOrNotAcknowledged`, which split a send by hand, as kafkajs no longer can.
+**Test.** `KafkaJsStandInTest`. It replaces `KafkaJsHomeTest.aSendThatIsSplitBetweenTwoHomesIsStoredWholeOrNotAcknowledged`, which split a send by hand, as kafkajs no longer can. `andIsStoredWholeOnceTheNewHomeHasAcknowledgedIt` asks the same of a send that is split by the listeners' own metadata.
 
 **Cost.** One listener carries all that kafkajs does, whatever its client ids, and so for others that ask for metadata as it does. The other listeners carry all groups, and those of node 1 move when an upgrade ends. While node 1 has no listener, they see the home twice, `listGroups()` repeats its groups,
 and each idempotent producer's first send there takes a retry. When node 1 returns, kafkajs drops its connection to the stand-in, which can lose the answer to a send that had been queued.

@@ -18,6 +18,15 @@ An error does not stop the client's other sends from using the old leaders while
 So the home also closes the connection once, without storing or answering: any that was made before the upgrade's end, and the first of an idempotent producer whose id may be that old. No time limits this.
 After a close kafkajs drops that broker with whatever it has acknowledged, and begins no send until it has new metadata. The same run now loses none, twice. A close is a refusal by the home, so it is as safe as one.
 
+A producer without idempotence that connected to the home only after the end still lost parts, and on a busy machine it needed no fault for that. So node 1 now has a rack in kafkajs's metadata.
+kafkajs then takes it for another broker, which has acknowledged nothing, and sends it the whole send. Only its seed stays the same broker. That has been connected before,
+which shows in a first correlation id other than 0, so for 30 minutes node 1 closes such a connection too. Both steps only make the client send more again, so neither can lose a record.
+
+| After a rolling upgrade, 36 or 72 idle producers without idempotence send every 400 ms | Records lost before | Now |
+| --- | --- | --- |
+| Node 3 hangs and dies | 688 of 3,888 | 0, in two runs |
+| No fault, on an overloaded machine | 42 of 1,728 | 0 |
+
 **Tried and failed**, on real nodes unless it says otherwise:
 
 | Try | Result |
@@ -26,14 +35,16 @@ After a close kafkajs drops that broker with whatever it has acknowledged, and b
 | The home's error after 500 ms for a busy client | Its retry fenced a part that was still queued elsewhere, of a send that the home had acknowledged before the end. It now waits 4 s |
 | One error for each connection | 5 to 7 of 18 idle producers asked the hung listener for metadata, and retried with the old leaders. A retry that takes over 2 s gets the error again, three times at most |
 | Other listeners refuse without storing (on paper) | Loses the send that straddles the upgrade's end |
-| A new id or rack for the home (on paper) | kafkajs then forgets who has answered, except for its seed |
+| A stand-in closes such connections too (on paper) | It has two ids and a close drops one, so the seed can come back until no retry is left |
+| Other listeners close them (on paper) | kafkajs then picks a new seed at random, which can be a home that has acknowledged a part |
 
 **Open.** While a node of 0.2 runs, every listener has that release's bug, since all must name the same leaders. New ones cannot end it: the first node stops while all are old.
-Afterwards a send can still lose a part if a listener fails before the client has new metadata, in two cases. One is a producer without idempotence that connects to the home only after the end, with leaders from before it.
-It looks like one that has just been disconnected, and a second `send()` that is made while the fetch hangs looks just like the retry. The other is a seed that has acknowledged a part, and stands in because the home fails during that send.
+Afterwards a send can lose a part only if a listener fails before the client has new metadata, and its seed has acknowledged another part and then leads. Either the seed stands in for node 1,
+or a close elsewhere makes node 1 the seed during that send. No metadata makes kafkajs forget its seed's answer. And without idempotence, its first connection to a broker is the same before and after new metadata,
+so a listener that never acknowledged the one could not serve the other.
 
-**Test.** `KafkaJsUpgradeTest`, in which `theHomeDoesNotAcknowledgeAPartOfASendThatIsMadeWhileTheFetchOfMetadataHangs` is expected to fail, `StaleLeadersTest`, and
+**Test.** `KafkaJsUpgradeTest`, in which `theHomeDoesNotAcknowledgeAPartOfASendThatIsMadeWhileTheFetchOfMetadataHangs` is expected to fail, `StaleLeadersTest`, `KafkaJsStandInTest.nodeOneAloneHasARack`, and
 `KafkaJsTest.aSendThatGoesToEarlierLeadersIsStoredWhole`. That one used to write a single partition at three listeners within milliseconds, which the fence against late requests must refuse. It now gives each its own partitions.
 
-**Cost.** In those 30 minutes each kafkajs connection's first send takes one or two retries and up to two seconds, or 4.5 s if it was busy at the end. With `retries: 0` it fails. Parts of that send can be stored twice,
-with idempotence only if the client was busy or has several under way. Otherwise an idempotent one [fails, though it is stored](clients3-kafkajs-equal-sends-lost-at-restart.md). For 15 s, a request that the network holds up is not known as late.
+**Cost.** In those 30 minutes each kafkajs connection's first send takes up to three retries and a few seconds, or 4.5 s if it was busy at the end. With `retries: 0` it fails. Parts of that send can be stored twice,
+with idempotence only if the client was busy or has several under way. Otherwise an idempotent one [fails, though it is stored](clients3-kafkajs-equal-sends-lost-at-restart.md). Other clients that ask for metadata as kafkajs does see node 1's rack too. For 15 s, a request that the network holds up is not known as late.

@@ -19,12 +19,16 @@ The rule only chooses between an error and storing, so it cannot lose a record. 
 | Rule | Result |
 | --- | --- |
 | Count any refusal, unless the listener paused or requests overlap | Misses one try that the network alone has held up |
-| Wait until the client's retries have run out | An idempotent kafkajs retries without end by default |
+| Wait until the client's retries have run out | The listener knows neither their number nor which try it sees first |
 | Never store a repeat | A producer of equal records fails for ever |
 
 **Open.** A retry that [gets its first offset](clients3-kafkajs-equal-sends-lost-at-restart.md) is now never stored again, however often its answers are lost. One that other records have followed in its partition gets an error,
 and no listener can see whether that was heard. It is still stored twice if its client misses the first refusal and a later one too, as when the network stalls twice during one send. Or it misses one, and another send of its own comes next
 and overlaps with no other request.
+
+No rule can end this and still serve equal records. Against mock listeners, kafkajs 2.2.4 made the same four requests, with the same correlation ids and sequence numbers, in two cases. In one, a single send missed three answers.
+In the other, a send missed one answer and heard a refusal, a second send heard another, and a third followed. Storing the fourth request repeats a record in the first case. Acknowledging it without storing loses one in the second.
+Refusing it leaves both clients as they were, so the same choice comes again. A close or a throttle time after the refusal proves nothing either, since a late one reaches a client that pauses before its retry.
 
 **Test.** `KafkaJsRetryTest.everyTryGetsTheFirstOffsetHoweverOftenTheNetworkStalls`, `KafkaJsTest.andSoIsATryThatFollowsThem` and `KafkaJsPauseTest`, whose `andOneThatFollowsTwoStallsOfTheNetwork` is expected to fail.
 `aRepeatThatWasRefusedIsStoredIfTheProgramSendsItAgain` asked that the try after a single refusal is stored, which is this bug as the listener sees it.

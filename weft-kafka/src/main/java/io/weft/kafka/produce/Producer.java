@@ -123,7 +123,8 @@ public final class Producer {
         Optional<DefaultRecordBatch> ofKafkaJs = firstBatchOfKafkaJs(caller, request);
         if (ofKafkaJs.filter(DefaultRecordBatch::hasProducerId).isPresent()
                 && context.listeners().isHome()) {
-            // If it may know old leaders it is disconnected once, and then waits for new metadata however long that takes.
+            // If it may know old leaders it is disconnected once, and then waits for new metadata however long that
+            // takes.
             staleLeaders.allowLongPauses();
         }
         StaleLeaders.Step step = ofKafkaJs.isPresent()

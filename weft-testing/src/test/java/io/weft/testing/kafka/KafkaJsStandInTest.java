@@ -59,7 +59,8 @@ class KafkaJsStandInTest extends OnThreeListeners {
     /** What it gave to the former home is lost with that, and kafkajs sends nothing more to a broker that has answered. */
     @Test
     void andIsStoredWholeOnceTheNewHomeHasAcknowledgedIt() throws Exception {
-        MetadataResponseBroker home = after.brokers().find(leaders(after, "audit").get(0));
+        MetadataResponseBroker home =
+                after.brokers().find(leaders(after, "audit").get(0));
 
         assertThat(isAcknowledged(home, "p")).isTrue();
 
