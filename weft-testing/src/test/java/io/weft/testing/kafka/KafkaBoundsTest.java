@@ -232,6 +232,25 @@ class KafkaBoundsTest extends OnThreeListeners {
         assertThat(caughtUp.highWatermark()).isEqualTo(last + 1);
     }
 
+    /** An error for one partition ends a fetch before it has looked at the log for the others. */
+    @Test
+    void aFetchThatIsCutShortClaimsNoFalseEndAndTheNextIsExact() throws Exception {
+        TopicPartition partition = cluster.create("cut-short", 1).get(0);
+        long read = publish(partition, "read");
+        publishOthers();
+        long unread = publish(partition, "unread");
+        long end = publishOthers();
+
+        try (Line line = line(1)) {
+            assertThat(fetchBesideAnError(line, partition, unread + 1).highWatermark())
+                    .isBetween(unread + 1, end);
+            assertThat(fetchBesideAnError(line, partition, read + 1).highWatermark())
+                    .isStrictlyBetween(read + 1, end + 1);
+            assertThat(fetch(line, partition, unread + 1, 1 << 20).highWatermark())
+                    .isEqualTo(unread + 1);
+        }
+    }
+
     /** Fetches that go on with a replay reuse the bounds, and each here takes one record. */
     @Test
     void aReplaySeesWhatIsAcknowledgedMeanwhileAndASeekHearsOfATrimAtOnce() throws Exception {
@@ -330,13 +349,24 @@ class KafkaBoundsTest extends OnThreeListeners {
         }
     }
 
+    private static PartitionData fetchBesideAnError(Line line, TopicPartition partition, long offset)
+            throws IOException {
+        FetchPartition wanted =
+                new FetchPartition().setPartition(partition.partition()).setFetchOffset(offset);
+        return fetch(line, partition.topic(), List.of(wanted, new FetchPartition().setPartition(1_000)), 1 << 20);
+    }
+
     private static PartitionData fetch(Line line, TopicPartition partition, long offset, int bytes) throws IOException {
-        FetchTopic topic = new FetchTopic()
-                .setTopic(partition.topic())
-                .setPartitions(List.of(new FetchPartition()
-                        .setPartition(partition.partition())
-                        .setFetchOffset(offset)
-                        .setPartitionMaxBytes(bytes)));
+        FetchPartition wanted =
+                new FetchPartition().setPartition(partition.partition()).setFetchOffset(offset);
+        return fetch(line, partition.topic(), List.of(wanted), bytes);
+    }
+
+    /** Returns the answer for the first partition. */
+    private static PartitionData fetch(Line line, String name, List<FetchPartition> wanted, int bytes)
+            throws IOException {
+        wanted.forEach(partition -> partition.setPartitionMaxBytes(bytes));
+        FetchTopic topic = new FetchTopic().setTopic(name).setPartitions(wanted);
         FetchRequestData request = new FetchRequestData()
                 .setTopics(List.of(topic))
                 .setMinBytes(bytes)

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
@@ -24,6 +25,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that carry no sequence number, and are served after their senders have given up on them and gone on. */
 class KafkaLateRequestsTest extends OnThreeListeners {
@@ -81,6 +83,30 @@ class KafkaLateRequestsTest extends OnThreeListeners {
 
             assertThat(waiting.append(topic, plain("v1"))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
         }
+    }
+
+    /** It counts requests for each broker id, so it sends on to a new leader while a batch is open at the former. */
+    @Test
+    @ExpectedToFail("clients5-librdkafka-one-in-flight-reordered")
+    void librdkafkasRetryIsNotStoredAfterWhatItSentToTheNextLeader() throws Exception {
+        String topic = cluster.create("overtaken", 1).get(0).topic();
+        int first = leader(topic);
+        try (Line old = toLeader(topic)) {
+            greet(old);
+            cluster.nodes.node(first).pause();
+            try {
+                old.send(Line.produce(topic, plain("v1")), 9);
+                appendAt(leader(first % 3 + 1, 2, topic), topic, "v2");
+            } finally {
+                cluster.nodes.node(first).resume();
+            }
+            Object outcome = old.outcome();
+            cluster.nodes.awaitReady();
+            if (outcome instanceof Errors error && error.exception() instanceof RetriableException) {
+                appendAt(leader(first, 3, topic), topic, "v1");
+            }
+        }
+        assertThat(cluster.values(topic)).last().isEqualTo("v2");
     }
 
     @Test
