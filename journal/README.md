@@ -106,6 +106,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [clients-kafka-producers-use-up-names](clients-kafka-producers-use-up-names.md) | Kafka producers that had gone used up the names that Weft's own publishers need |
 | [clients3-kafkajs-equal-sends-lost-at-restart](clients3-kafkajs-equal-sends-lost-at-restart.md) | An idempotent kafkajs lost an acknowledged record after a restart, if its records were equal |
 | [clients3-routing-no-longer-gives-partition](clients3-routing-no-longer-gives-partition.md) | A copy with a Kafka record's routing number can land in another partition |
+| [clients5-librdkafka-one-in-flight-reordered](clients5-librdkafka-one-in-flight-reordered.md) | librdkafka with `max.in.flight=1` gets a record stored after later ones when a listener pauses |
 | [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` can still pass messages that were not handled |
 | [finished-member-keeps-keys](finished-member-keeps-keys.md) | A member that has finished and stays open is given keys that nobody then reads |
 | [fix16-kafkajs-sendbatch-stored-twice-at-move](fix16-kafkajs-sendbatch-stored-twice-at-move.md) | An idempotent kafkajs stores a `sendBatch()` twice if its home changes while it connects |
@@ -126,6 +127,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | Id | What happened |
 | --- | --- |
 | [key-sharing-violation-unexplained](key-sharing-violation-unexplained.md) | One overloaded run of groups that share keys reported a broken promise, and its record was lost |
+| [leads-restore-revokes-shared-key](leads-restore-revokes-shared-key.md) | A restore was suspected of revoking a shared key that an absent node still needs |
+| [leads-seek-after-trim-keeps-position-past-end](leads-seek-after-trim-keeps-position-past-end.md) | The seek that follows a trim was suspected of keeping a position past the end of the log |
 
 ### Fixed
 

@@ -45,6 +45,10 @@ chosen, expecting that more clients commit past it. kcat does, as its committed 
 `kcat -e` stops when its offset equals the high watermark, which on a busy log it never would. So every second answer for an
 idle partition has no marker, and gives the client's own offset as the watermark. That is true of the partition.
 
+A fetch that ends before it has looked as far as the log's end does not know whether a partition has more. Its watermark is then above the place that it got to, which can be
+above the latest offset: 5003 for 5002 in one run of `KafkaBoundsTest.aFetchThatIsCutShortClaimsNoFalseEndAndTheNextIsExact`. The client's own offset would stop `kcat -e` before records
+that are there, and an exact one would make every fetch wait for a fresh summary. So it was left.
+
 ## 140. What the log holds of each topic and partition
 
 **The problem.** A Kafka partition's bounds were the whole log's. A group on a quiet topic was out of range once retention had

@@ -97,6 +97,25 @@ class NodeKeysTableTest {
         assertThat(NodeKeys.revoked(root.view())).isEmpty();
     }
 
+    /** Each digit is a key: those that nodes 1 to 3 find on their hosts. In the backup they had 1, 1 and 2. */
+    @ParameterizedTest
+    @ValueSource(strings = {"112", "121", "211"})
+    void aSharedKeyLastsUntilEachRestoredNodeThatHasItHasJoined(String found) {
+        keys.use(join(1, 1, OLD));
+        keys.use(join(2, 2, OLD));
+        keys.use(join(3, 3, NEW));
+        keys.onRestored();
+
+        for (int node = 3; node >= 1; node--) {
+            KeyId key = found.charAt(node - 1) == '1' ? OLD : NEW;
+            assertThat(NodeKeys.revoked(root.view())).doesNotContain(key);
+            keys.use(join(node, 3 + node, key));
+            keys.use(join(node, 6 + node, new KeyId(6 + node, 6 + node)));
+        }
+
+        assertThat(NodeKeys.revoked(root.view())).containsExactlyInAnyOrder(OLD, NEW);
+    }
+
     private UseKey join(int node, long incarnation, KeyId key) {
         root.change(new ViewChange.MemberSet(
                 new Member(node, incarnation, "n:" + node, "", "", "", List.of(), true, false, false)));
