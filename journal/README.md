@@ -118,6 +118,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [kafkajs-stays-at-hung-home](kafkajs-stays-at-hung-home.md) | kafkajs stays at a home that hangs |
 | [kleads-held-request-lands-after-later-record](kleads-held-request-lands-after-later-record.md) | Without idempotence, a request that the network held landed after a later record |
 | [kleads-trimmed-before-kafka-skips-untold](kleads-trimmed-before-kafka-skips-untold.md) | Records that were trimmed before Kafka's clients used their topic are passed untold |
+| [older-member-skips-under-old-rights](older-member-skips-under-old-rights.md) | A member of an earlier release can skip a topic just after a change of its rights |
 | [overtaken-topic-passes-quota](overtaken-topic-passes-quota.md) | A topic beyond `topics.max` can take a message while others use up the quota |
 | [review-kafkajs-third-try-stored-twice](review-kafkajs-third-try-stored-twice.md) | An idempotent kafkajs stored a send twice if it had not heard that a retry was refused |
 | [rollback-of-last-second-unseen](rollback-of-last-second-unseen.md) | A rollback of the voters by less than a second is not found |
@@ -344,6 +345,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [ops4-untrimmed-log-loses-all-groups](ops4-untrimmed-log-loses-all-groups.md) | A recovery gives up every group and name if only checkpoints are lost, though the log was never trimmed |
 | [ops4-voter-plan-hides-loss-of-groups](ops4-voter-plan-hides-loss-of-groups.md) | The plan of a recovery of voters says "all up to there is kept", and every group and name is lost |
 | [ops5-status-hides-cause-behind-dead-server](ops5-status-hides-cause-behind-dead-server.md) | A command showed only that its first server was down, and not why the others refused |
+| [ops5-widened-user-new-group-skips](ops5-widened-user-new-group-skips.md) | A member that opened just after its rights were widened skipped a topic |
 | [order-callback-error-hangs-close](order-callback-error-hangs-close.md) | After a callback threw an Error, flush and close waited for ever |
 | [order-cold-start-forgets-seated-spare](order-cold-start-forgets-seated-spare.md) | A cold start passed over a spare that had just been seated, and lost acknowledged messages with one lost disk |
 | [order-leader-dies-during-drain](order-leader-dies-during-drain.md) | One kill during the drain of a healthy voter stopped the cluster until that node was back |

@@ -14,6 +14,7 @@ import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.wire.Done;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Failure;
 import java.time.Duration;
 import java.time.Instant;
@@ -407,7 +408,8 @@ public final class Reader implements AutoCloseable {
         if (isActive()) {
             Filter filter = new Filter(options.topics(), share.slots());
             cursor.use(filter);
-            subscription = new Subscription(home, options, filter, position, until, inbox);
+            long readScope = membership == null ? Principal.UNKNOWN_SCOPE : membership.readScope();
+            subscription = new Subscription(home, options, filter, readScope, position, until, inbox);
             subscription.open(check, Math.max(position, share.highest()));
         }
     }

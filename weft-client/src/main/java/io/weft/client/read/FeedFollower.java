@@ -40,6 +40,7 @@ final class FeedFollower implements ChunkSource {
     private final Loop loop;
     private final long to;
     private final Filter filter;
+    private final long readScope;
     private final int bufferBytes;
     private final Listener listener;
     private final ArrayDeque<Leg> legs = new ArrayDeque<>();
@@ -72,6 +73,7 @@ final class FeedFollower implements ChunkSource {
             long from,
             long to,
             Filter filter,
+            long readScope,
             int bufferBytes,
             Listener listener) {
         this.workers = workers;
@@ -80,6 +82,7 @@ final class FeedFollower implements ChunkSource {
         this.plan = plan;
         this.to = to;
         this.filter = filter;
+        this.readScope = readScope;
         this.bufferBytes = bufferBytes;
         this.listener = listener;
         this.plannedPosition = from;
@@ -324,6 +327,7 @@ final class FeedFollower implements ChunkSource {
                                 from,
                                 end,
                                 filter,
+                                readScope,
                                 credit,
                                 Math.min(Stripes.MAX_STRETCH, stretch),
                                 heard));

@@ -22,6 +22,7 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
     private final FeedClient client;
     private final long to;
     private final Filter filter;
+    private final long readScope;
     private final int creditBytes;
     private final BooleanSupplier hasRoom;
     private final Listener listener;
@@ -41,6 +42,7 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
             long from,
             long to,
             Filter filter,
+            long readScope,
             int creditBytes,
             BooleanSupplier hasRoom,
             Listener listener) {
@@ -49,6 +51,7 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
         this.nextPosition = from;
         this.to = to;
         this.filter = filter;
+        this.readScope = readScope;
         this.creditBytes = creditBytes;
         this.hasRoom = hasRoom;
         this.listener = listener;
@@ -132,7 +135,7 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
         if (chosen != null && hasRoom.getAsBoolean()) {
             server = chosen;
             pullTicks = 0;
-            pull = Pull.standing(client, chosen, nextPosition, to, filter, creditBytes, this);
+            pull = Pull.standing(client, chosen, nextPosition, to, filter, readScope, creditBytes, this);
         }
     }
 

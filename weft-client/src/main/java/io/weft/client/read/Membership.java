@@ -8,6 +8,7 @@ import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
+import io.weft.protocol.group.GroupMessages.Joined;
 import io.weft.protocol.group.GroupMessages.KeepMember;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
 import io.weft.protocol.group.GroupMessages.News;
@@ -15,9 +16,11 @@ import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.index.IndexMessages;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,7 @@ public final class Membership {
     /** When the first heartbeat that is still unanswered was sent. */
     private volatile long askedNs = NOT_ASKING;
 
+    private volatile long readScope = Principal.UNKNOWN_SCOPE;
     private boolean describing;
     private volatile boolean groupHasFinished;
 
@@ -101,6 +105,11 @@ public final class Membership {
     /** Whether the group has committed all below the position at which this reader stops. Only a standby finds that out. */
     public boolean groupHasFinished() {
         return groupHasFinished;
+    }
+
+    /** The rights of its latest join. They are known before that join's assignment is in the inbox. */
+    public long readScope() {
+        return readScope;
     }
 
     /** For how long the group has not answered. */
@@ -182,8 +191,9 @@ public final class Membership {
         long sentNs = loop.nowNs();
         JoinGroup join = new JoinGroup(
                 options.group(), member, options.shared(), options.topics(), start, options.sessionTimeoutMs(), 0);
-        Consumer<Assignment> onReply = assignment -> {
-            hear(sentNs, new News(assignment));
+        Consumer<Joined> onReply = joined -> {
+            readScope = joined.readScope();
+            hear(sentNs, new News(Objects.requireNonNull(joined.assignment())));
             onJoined.run();
         };
         Join.ask(home.client(), join, onReply, onFailure);

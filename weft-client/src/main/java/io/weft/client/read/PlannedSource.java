@@ -57,8 +57,12 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     private int watchesLeft = FIRST_REPLAN_WATCHES;
     private boolean closed;
 
-    /** What is to be read, and how. */
-    record Wish(Filter filter, RelayUse relays, int bufferBytes) {}
+    /**
+     * What is to be read, and how.
+     *
+     * @param readScope the only rights by which a server may choose the topics, if the filter names none and they are known
+     */
+    record Wish(Filter filter, long readScope, RelayUse relays, int bufferBytes) {}
 
     private enum Path {
         DIRECT,
@@ -231,10 +235,11 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
                         nextPosition,
                         to,
                         filter,
+                        wish.readScope,
                         wish.bufferBytes / 2,
                         this::hasRoom,
                         this);
-            case STRIPED -> new FeedFollower(home.workers(), plan, nextPosition, to, filter, wish.bufferBytes, this);
+            case STRIPED -> new FeedFollower(home.workers(), plan, nextPosition, to, filter, wish.readScope, wish.bufferBytes, this);
         };
     }
 }

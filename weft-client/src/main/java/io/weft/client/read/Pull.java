@@ -1,17 +1,18 @@
 package io.weft.client.read;
 
+import io.weft.protocol.net.Principal;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages.CancelPull;
 import io.weft.protocol.feed.FeedMessages.MoreChunks;
 import io.weft.protocol.feed.FeedMessages.OpenPull;
+import io.weft.protocol.feed.FeedMessages.OpenScopedPull;
 import io.weft.protocol.feed.FeedMessages.Subscribe;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 
 /**
  * A range of positions from one feed server. It takes only frames that begin where the last one ended, and returns
@@ -50,6 +51,7 @@ public final class Pull implements ChunkSource {
             long from,
             long to,
             Filter filter,
+            long readScope,
             int limitBytes,
             int stretch,
             Listener listener) {
@@ -57,18 +59,20 @@ public final class Pull implements ChunkSource {
                 client,
                 server,
                 new OpenPull(client.nextPull(), from, to, filter, limitBytes),
+                false,
+                readScope,
                 stretch,
-                listener,
-                open -> open);
+                listener);
     }
 
     private Pull(
             FeedClient client,
             String server,
             OpenPull open,
+            boolean standing,
+            long readScope,
             int stretch,
-            Listener listener,
-            Function<OpenPull, Record> opening) {
+            Listener listener) {
         this.client = client;
         this.server = server;
         this.link = client.linkTo(server);
@@ -81,14 +85,19 @@ public final class Pull implements ChunkSource {
         this.linkFrames = link.frames;
         this.ticker = client.loop().every(stretch * TICK_NS, this::tick);
         link.pulls.put(id, this);
-        link.session.tell(opening.apply(open));
+        // A server that lacks the right to a named topic denies the pull, but would leave out an unnamed one in silence.
+        if (readScope != Principal.UNKNOWN_SCOPE && open.filter().topics().isEmpty()) {
+            link.session.tell(new OpenScopedPull(open, standing, readScope));
+        } else {
+            link.session.tell(standing ? new Subscribe(open) : open);
+        }
     }
 
     /** One that {@linkplain Subscribe subscribes}. */
     static Pull standing(
-            FeedClient client, String server, long from, long to, Filter filter, int limitBytes, Listener listener) {
+            FeedClient client, String server, long from, long to, Filter filter, long readScope, int limitBytes, Listener listener) {
         OpenPull open = new OpenPull(client.nextPull(), from, to, filter, limitBytes);
-        return new Pull(client, server, open, 1, listener, Subscribe::new);
+        return new Pull(client, server, open, true, readScope, 1, listener);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.weft.client.read;
 
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.memory.MemoryShare;
@@ -49,6 +50,10 @@ final class SharedTail implements ChunkSource.Listener {
     private long readBytes;
     private int ticks;
     private boolean shrunk;
+
+    /** Since a member of a group joined, only servers that let the client read every topic may filter for it. */
+    private boolean scoped;
+
     private volatile boolean moving;
 
     SharedTail(ReadLoop home, RelayUse relays) {
@@ -94,7 +99,9 @@ final class SharedTail implements ChunkSource.Listener {
             Filter wider = members.isEmpty()
                     ? member.wish().filter()
                     : filter.or(member.wish().filter());
-            if (members.isEmpty() || !wider.equals(filter)) {
+            boolean scoping = !scoped && member.wish().readScope() != Principal.UNKNOWN_SCOPE;
+            scoped |= scoping;
+            if (members.isEmpty() || !wider.equals(filter) || scoping) {
                 read(wider);
             }
             members.put(member, fanout);
@@ -156,7 +163,8 @@ final class SharedTail implements ChunkSource.Listener {
 
     private void reopen() {
         if (!members.isEmpty() && source == null) {
-            PlannedSource.Wish wish = new PlannedSource.Wish(filter, relays, largestBuffer());
+            long readScope = scoped ? Principal.ALL_TOPICS : Principal.UNKNOWN_SCOPE;
+            PlannedSource.Wish wish = new PlannedSource.Wish(filter, readScope, relays, largestBuffer());
             source = new PlannedSource(home, wish, position, Long.MAX_VALUE, () -> true, this);
         }
     }
@@ -201,6 +209,7 @@ final class SharedTail implements ChunkSource.Listener {
 
     private void stopIfEmpty() {
         if (members.isEmpty()) {
+            scoped = false;
             closeSource();
             Objects.requireNonNull(ticker).cancel();
         }

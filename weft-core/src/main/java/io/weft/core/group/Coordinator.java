@@ -125,12 +125,12 @@ public final class Coordinator implements Tenant<GroupTable> {
                 lane,
                 JoinGroup.class,
                 (bucket, join) -> Objects.requireNonNull(join(bucket, join, Long.MAX_VALUE)));
-        route(
-                routes,
-                lane,
-                JoinAt.class,
-                (bucket, at) -> new Joined(
-                        join(bucket, at.join(), at.revision()), bucket.state().revision()));
+        route(routes, lane, JoinAt.class, (bucket, at) -> {
+            Assignment assignment = join(bucket, at.join(), at.revision());
+            // An earlier copy of the join may have come through a node that gave it other rights.
+            long readScope = existingOrNew(bucket, at.group()).readScope();
+            return new Joined(assignment, bucket.state().revision(), readScope);
+        });
         route(routes, lane, KeepMember.class, Coordinator::keep);
         route(routes, lane, CommitSlots.class, Coordinator::commit);
         route(routes, lane, KeepLimited.class, (bucket, limited) -> {

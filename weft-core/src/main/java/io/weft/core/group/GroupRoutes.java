@@ -116,7 +116,7 @@ public final class GroupRoutes {
         JoinGroup completed = at.join().from(sender);
         Consumer<Joined> marking = joined -> {
             Assignment assignment = joined.assignment();
-            onAnswer.accept(assignment == null ? joined : new Joined(mark.marked(assignment), joined.revision()));
+            onAnswer.accept(assignment == null ? joined : new Joined(mark.marked(assignment), joined.revision(), joined.readScope()));
         };
         if (cluster.view().hasFormat(3)) {
             ask(cluster, Right.GROUP, new JoinAt(completed, at.revision()), reply, marking);
@@ -126,7 +126,7 @@ public final class GroupRoutes {
                     Right.GROUP,
                     completed,
                     reply,
-                    assignment -> marking.accept(new Joined(assignment, Guarded.NO_REVISION)));
+                    assignment -> marking.accept(new Joined(assignment, Guarded.NO_REVISION, Principal.UNKNOWN_SCOPE)));
         }
     }
 

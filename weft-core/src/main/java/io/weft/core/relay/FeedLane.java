@@ -9,6 +9,7 @@ import io.weft.protocol.feed.FeedMessages;
 import io.weft.protocol.feed.FeedMessages.CancelPull;
 import io.weft.protocol.feed.FeedMessages.MoreChunks;
 import io.weft.protocol.feed.FeedMessages.OpenPull;
+import io.weft.protocol.feed.FeedMessages.OpenScopedPull;
 import io.weft.protocol.feed.FeedMessages.PullFailed;
 import io.weft.protocol.feed.FeedMessages.Subscribe;
 import io.weft.protocol.feed.Filter;
@@ -74,6 +75,7 @@ final class FeedLane {
                 .limitMessages(Filter.MAX_MESSAGE_BYTES)
                 .onNotice(OpenPull.class, (session, open) -> open(session, open, false))
                 .onNotice(Subscribe.class, (session, subscribe) -> open(session, subscribe.pull(), true))
+                .onNotice(OpenScopedPull.class, this::openScoped)
                 .onNotice(MoreChunks.class, (session, more) -> with(session, more.pull(), pull -> pull.grant(more)))
                 .onNotice(CancelPull.class, (session, cancel) -> with(session, cancel.pull(), Served::close))
                 .onWritable(session -> {
@@ -84,6 +86,17 @@ final class FeedLane {
                 })
                 .onClose((session, cause) ->
                         List.copyOf(peer(session).pulls.values()).forEach(Served::close));
+    }
+
+    /** The refusal passes, since it may be this node that has missed a change of rights. If not, the member's group ends it. */
+    private void openScoped(Session session, OpenScopedPull scoped) {
+        if (session.connection().principal().readScope() == scoped.readScope()) {
+            open(session, scoped.pull(), scoped.standing());
+        } else {
+            Failure refusal =
+                    new Failure(Failure.Code.UNAVAILABLE, "this reader has other rights here than in its group");
+            session.tell(new PullFailed(scoped.pull().pull(), refusal));
+        }
     }
 
     private void open(Session session, OpenPull open, boolean standing) {

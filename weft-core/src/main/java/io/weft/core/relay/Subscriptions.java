@@ -1,5 +1,6 @@
 package io.weft.core.relay;
 
+import io.weft.protocol.net.Principal;
 import io.weft.client.read.Chunk;
 import io.weft.client.read.Ending;
 import io.weft.client.read.Inbox;
@@ -163,7 +164,7 @@ final class Subscriptions {
             int bufferBytes = (int) Math.max(LEAST_BUFFER_BYTES, Math.min(MOST_BUFFER_BYTES, fairBytes));
             ReadOptions options = new ReadOptions(
                     filter.topics(), filter.slots(), "", false, 0, RelayUse.NEVER, bufferBytes, STALL_NS);
-            subscription = new Subscription(home, options, filter, from, to, inbox);
+            subscription = new Subscription(home, options, filter, Principal.UNKNOWN_SCOPE, from, to, inbox);
             subscription.open(false);
             hasRead = true;
             reading.add(this);

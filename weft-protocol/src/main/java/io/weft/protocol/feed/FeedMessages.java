@@ -64,6 +64,15 @@ public final class FeedMessages {
     public record Subscribe(OpenPull pull) {}
 
     /**
+     * Opens a pull only if the reader's rights on this connection have that {@linkplain
+     * io.weft.protocol.net.Principal#readScope scope}. It needs format 3.
+     *
+     * @param standing whether it {@linkplain Subscribe subscribes}
+     */
+    @Tag(0x3F9C52D7)
+    public record OpenScopedPull(OpenPull pull, boolean standing, long readScope) {}
+
+    /**
      * Tells lane 0 of the last server of a ring what a reader wants. It counts until it is replaced or dropped, or the
      * session ends. It needs an upgraded cluster.
      *

@@ -93,8 +93,12 @@ public final class GroupMessages {
         }
     }
 
-    /** With no assignment, the sender is not a member. */
-    public record Joined(@Nullable Assignment assignment, long revision) implements Guarded.Answer {
+    /**
+     * With no assignment, the sender is not a member.
+     *
+     * @param readScope the one that the group has on record, or {@link Principal#UNKNOWN_SCOPE} before format 3
+     */
+    public record Joined(@Nullable Assignment assignment, long revision, long readScope) implements Guarded.Answer {
         @Override
         public boolean made() {
             return assignment != null;

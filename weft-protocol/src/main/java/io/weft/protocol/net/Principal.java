@@ -4,6 +4,12 @@ import java.util.List;
 
 /** Who is at the other end of a connection, and what they may do. */
 public interface Principal {
+    /** The {@link #readScope} of those who may read every topic. */
+    long ALL_TOPICS = 0;
+
+    /** Stands for a {@link #readScope} that is not known. No principal has it. */
+    long UNKNOWN_SCOPE = Long.MIN_VALUE;
+
     /** Has every right. This is what nodes are to each other, and everyone is on a cluster without security. */
     Principal TRUSTED = new Principal() {
         @Override
@@ -48,7 +54,7 @@ public interface Principal {
 
     /** A number that two principals share only if they may read the same topics. It is 0 if they may read all. */
     default long readScope() {
-        return mayAll(Right.READ) ? 0 : id();
+        return mayAll(Right.READ) ? ALL_TOPICS : id();
     }
 
     /** {@code PUBLISH} and {@code READ} are held for topics, {@code GROUP} and {@code WATCH} for groups, {@code ADMIN} for all. */

@@ -304,7 +304,7 @@ final class SimConnection implements Connection {
 
     @Override
     public Principal principal() {
-        return peer().machine.principal();
+        return peer().machine.principalAt(machine);
     }
 
     @Override

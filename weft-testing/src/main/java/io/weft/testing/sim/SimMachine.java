@@ -7,6 +7,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ public final class SimMachine {
     private final SimDisk disk;
     private final Traffic traffic = new Traffic();
     private final Map<MemoryUse, Long> memoryLimits = new EnumMap<>(MemoryUse.class);
+    private final Map<SimMachine, Principal> principalsAt = new HashMap<>();
     private @Nullable SimHost host;
     private Principal principal = Principal.TRUSTED;
     private int release = Connection.RELEASE;
@@ -139,6 +141,11 @@ public final class SimMachine {
         principal = who;
     }
 
+    /** The same for one server, whose copy of the users may differ from the others'. */
+    public void actAs(Principal who, SimMachine server) {
+        principalsAt.put(server, who);
+    }
+
     /** Has both ends of its connections take the other for an earlier release, so that they use its formats. */
     public void speakRelease(int earlier) {
         release = earlier;
@@ -157,8 +164,8 @@ public final class SimMachine {
         return release;
     }
 
-    Principal principal() {
-        return principal;
+    Principal principalAt(SimMachine server) {
+        return principalsAt.getOrDefault(server, principal);
     }
 
     boolean isPowered() {

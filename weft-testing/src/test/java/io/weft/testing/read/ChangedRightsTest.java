@@ -15,7 +15,7 @@ class ChangedRightsTest {
     private final Scene scene =
             new Scene(1, 0).topics(batch -> batch % 2 == 0 ? "a" : "b").start();
 
-    private record Reads(Set<String> topics) implements Principal {
+    record Reads(Set<String> topics) implements Principal {
         @Override
         public long id() {
             return 1;

@@ -1,0 +1,74 @@
+package io.weft.testing.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.Weft;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.weft.testing.read.ChangedRightsTest.Reads;
+import io.weft.testing.sim.SimMachine;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Around a change of a user's rights, one of two relays lets a member read less than the node through which it joins. */
+class UnequalRightsTest {
+    private static final Principal NARROW = new Reads(Set.of("a"));
+    private static final Principal WIDE = new Reads(Set.of("a", "b"));
+
+    private final Scene scene =
+            new Scene(1, 2).topics(batch -> batch % 2 == 0 ? "a" : "b").start();
+    private final SimMachine machine = scene.cluster.clientMachine("member");
+
+    @Test
+    void aMemberWithLimitedRightsSkipsNothing() {
+        scene.publish(2_000);
+
+        scene.assertReadAll(member(client(WIDE), "g"));
+    }
+
+    @Test
+    void aMemberWithTheRightToAllTopicsSkipsNothing() {
+        scene.publish(2_000);
+
+        scene.assertReadAll(member(client(Principal.TRUSTED), "g"));
+    }
+
+    @Test
+    void membersThatShareTheTailSkipNothing() {
+        Weft weft = client(Principal.TRUSTED);
+        List<App> members = List.of(member(weft, "g"), member(weft, "h"));
+        scene.startLoad(Duration.ofMillis(10));
+        scene.run(12_000);
+        scene.stopLoad();
+
+        members.forEach(scene::assertReadAll);
+    }
+
+    @Test
+    @ExpectedToFail("older-member-skips-under-old-rights")
+    void aMemberOfAnEarlierReleaseSkipsNothing() {
+        scene.publish(2_000);
+        machine.speakRelease(2);
+
+        scene.assertReadAll(member(client(WIDE), "g"));
+    }
+
+    private Weft client(Principal rights) {
+        machine.actAs(rights);
+        machine.actAs(NARROW, scene.cluster.machine(scene.relays.get(0)));
+        return Weft.on(
+                List.<Loop>of(machine.newLoop()),
+                List.of(scene.cluster.machine(1).address()));
+    }
+
+    private App member(Weft weft, String group) {
+        return new App(
+                        scene.cluster.world(),
+                        machine,
+                        scene.cluster.await(weft.reader().group(group).openAsync()))
+                .committing();
+    }
+}
