@@ -13,6 +13,9 @@ The refusal is a passing one, so the member goes on at another server. If it is 
 
 A shared tail can name no topics even if its members do. Once a member of a group is in it, it asks for the scope of all topics.
 
+That alone was not enough: on real nodes, 3 of 17 members then joined through a node that still had the old rights, read by those everywhere, and committed past all of the new topic.
+So a node asks the root before it passes on a join that names no topics, from a user with a certificate and limited rights. If the user has changed, the join is refused as `DENIED`. This covers clients of every release.
+
 **Test.** `UnequalRightsTest`.
 
-**Cost.** `Joined` has a new field, and there is a new notice. Both wait for format 3. Members of earlier releases are [not covered](older-member-skips-under-old-rights.md).
+**Cost.** `Joined` has a new field, and there is a new notice. Both wait for format 3. Such a join takes some tens of milliseconds longer, and waits while the root has no leader. Members of earlier releases are [not covered](older-member-skips-under-old-rights.md).

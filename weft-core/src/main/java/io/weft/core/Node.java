@@ -104,7 +104,7 @@ public final class Node {
             Sequencer.start(host, agent, epochs, new Coordinator(agent::isUpgraded), root);
         }
         Broker.addFrontRoutes(front);
-        GroupRoutes.addTo(front);
+        GroupRoutes.addTo(front, authenticator);
         summaries.addFrontRoutes(front);
         KeyReporter.addFrontRoutes(front);
         Recovery.addFrontRoutes(front);

@@ -16,7 +16,12 @@ final class Join {
 
     static void ask(ClientContext client, JoinGroup join, Consumer<Joined> onJoined, Consumer<Failure> onFailure) {
         Change.of(client, revision -> new JoinAt(join, revision), ReadLoop.TIMEOUT_NS)
-                .orIfTooNew((onReply, onRefused) -> client.ask(join, ReadLoop.TIMEOUT_NS, assignment -> onReply.accept(new Joined(assignment, Guarded.NO_REVISION, Principal.UNKNOWN_SCOPE)), onRefused))
+                .orIfTooNew((onReply, onRefused) -> client.ask(
+                        join,
+                        ReadLoop.TIMEOUT_NS,
+                        assignment ->
+                                onReply.accept(new Joined(assignment, Guarded.NO_REVISION, Principal.UNKNOWN_SCOPE)),
+                        onRefused))
                 .start(onJoined, onFailure);
     }
 }

@@ -239,7 +239,9 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
                         wish.bufferBytes / 2,
                         this::hasRoom,
                         this);
-            case STRIPED -> new FeedFollower(home.workers(), plan, nextPosition, to, filter, wish.readScope, wish.bufferBytes, this);
+            case STRIPED ->
+                new FeedFollower(
+                        home.workers(), plan, nextPosition, to, filter, wish.readScope, wish.bufferBytes, this);
         };
     }
 }

@@ -1,6 +1,5 @@
 package io.weft.client.read;
 
-import io.weft.protocol.net.Principal;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages.CancelPull;
@@ -10,6 +9,7 @@ import io.weft.protocol.feed.FeedMessages.OpenScopedPull;
 import io.weft.protocol.feed.FeedMessages.Subscribe;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -85,7 +85,8 @@ public final class Pull implements ChunkSource {
         this.linkFrames = link.frames;
         this.ticker = client.loop().every(stretch * TICK_NS, this::tick);
         link.pulls.put(id, this);
-        // A server that lacks the right to a named topic denies the pull, but would leave out an unnamed one in silence.
+        // A server that lacks the right to a named topic denies the pull, but would leave out an unnamed one in
+        // silence.
         if (readScope != Principal.UNKNOWN_SCOPE && open.filter().topics().isEmpty()) {
             link.session.tell(new OpenScopedPull(open, standing, readScope));
         } else {
@@ -95,7 +96,14 @@ public final class Pull implements ChunkSource {
 
     /** One that {@linkplain Subscribe subscribes}. */
     static Pull standing(
-            FeedClient client, String server, long from, long to, Filter filter, long readScope, int limitBytes, Listener listener) {
+            FeedClient client,
+            String server,
+            long from,
+            long to,
+            Filter filter,
+            long readScope,
+            int limitBytes,
+            Listener listener) {
         OpenPull open = new OpenPull(client.nextPull(), from, to, filter, limitBytes);
         return new Pull(client, server, open, true, readScope, 1, listener);
     }

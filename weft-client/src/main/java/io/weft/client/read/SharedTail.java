@@ -1,11 +1,11 @@
 package io.weft.client.read;
 
-import io.weft.protocol.net.Principal;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Failure;
 import java.util.LinkedHashMap;
 import java.util.Map;

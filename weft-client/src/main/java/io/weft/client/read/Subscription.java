@@ -50,7 +50,8 @@ public final class Subscription implements ChunkSource.Listener {
     private boolean closed;
 
     /** Begins a new round in the inbox. Any thread may make, open and close a subscription. */
-    public Subscription(ReadLoop home, ReadOptions options, Filter filter, long readScope, long from, long to, Inbox inbox) {
+    public Subscription(
+            ReadLoop home, ReadOptions options, Filter filter, long readScope, long from, long to, Inbox inbox) {
         this.home = home;
         this.options = options;
         this.wish = new PlannedSource.Wish(filter, readScope, options.relays(), options.bufferBytes());

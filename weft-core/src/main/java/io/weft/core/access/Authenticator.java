@@ -54,6 +54,9 @@ public final class Authenticator {
     private static final Failure UNKNOWN = new Failure(
             Failure.Code.DENIED, "the token or certificate is not known here, or was revoked. See `weft tokens list`");
 
+    private static final Failure REVOKED =
+            new Failure(Failure.Code.DENIED, "the credentials were revoked. Ask for new ones");
+
     // What a user takes on the heap, here and in the root together.
     private static final int USER_BYTES = 1024;
     private static final int NAME_BYTES = 128;
@@ -62,12 +65,18 @@ public final class Authenticator {
     private final MemoryShare memory;
     private final Set<Visit> admitted = new LinkedHashSet<>();
     private Map<String, UserPrincipal> byProof = Map.of();
-    private List<Visit> waiting = new ArrayList<>();
+    private List<Question> waiting = new ArrayList<>();
     private @Nullable Cluster cluster;
     private long version = -1;
     private boolean keptUp;
     private long confirmedNs;
     private boolean asking;
+
+    /** Waits for the answer to a request that the root has yet to be sent. */
+    private interface Question {
+        /** {@code doubt} is null if the copy is now at least as new as the question. */
+        void decide(@Nullable Failure doubt);
+    }
 
     /** One connection of a client. */
     private static final class Visit {
@@ -126,6 +135,28 @@ public final class Authenticator {
         });
     }
 
+    /**
+     * Goes on only if a copy that is newer than this call would let a client read no more than its connection may.
+     * Only a certificate can have come back with more rights. Call it on the front's loop.
+     */
+    public void confirmReadRights(Principal client, Runnable onCurrent, Consumer<Failure> onRefused) {
+        if (!(client instanceof UserPrincipal admittedAs)
+                || !admittedAs.user().tokenHash().isEmpty()
+                || client.mayAll(Principal.Right.READ)) {
+            onCurrent.run();
+            return;
+        }
+        askAbout(doubt -> {
+            if (doubt != null) {
+                onRefused.accept(doubt);
+            } else if (client.equals(byProof.get(proof("", admittedAs.user().name())))) {
+                onCurrent.run();
+            } else {
+                onRefused.accept(REVOKED);
+            }
+        });
+    }
+
     private void add(Cluster joined, AddUser request, PendingChange<Done> change) {
         refresh(
                 joined,
@@ -155,15 +186,22 @@ public final class Authenticator {
     }
 
     private void arrive(Visit visit) {
-        if (admit(visit)) {
-            return;
+        if (!admit(visit)) {
+            askAbout(doubt -> {
+                if (!admit(visit)) {
+                    visit.onRefused.accept(doubt == null ? UNKNOWN : doubt);
+                }
+            });
         }
+    }
+
+    private void askAbout(Question question) {
         if (cluster == null || waiting.size() >= MAX_WAITING) {
-            visit.onRefused.accept(
+            question.decide(
                     cannotCheck(cluster == null ? "it has not joined its cluster" + WITHOUT_ROOT : "it is busy"));
             return;
         }
-        waiting.add(visit);
+        waiting.add(question);
         ask(cluster);
     }
 
@@ -186,7 +224,7 @@ public final class Authenticator {
             return;
         }
         asking = true;
-        List<Visit> asked = waiting;
+        List<Question> asked = waiting;
         waiting = new ArrayList<>();
         long askedNs = loop.nowNs();
         refresh(
@@ -194,17 +232,13 @@ public final class Authenticator {
                 () -> {
                     keptUp = true;
                     confirmedNs = askedNs;
-                    decide(joined, asked, isStale() ? cannotCheck("the root answers too slowly") : UNKNOWN);
+                    decide(joined, asked, isStale() ? cannotCheck("the root answers too slowly") : null);
                 },
                 failure -> decide(joined, asked, cannotCheck(failure.message() + WITHOUT_ROOT)));
     }
 
-    private void decide(Cluster joined, List<Visit> asked, Failure ifUnknown) {
-        for (Visit visit : asked) {
-            if (!admit(visit)) {
-                visit.onRefused.accept(ifUnknown);
-            }
-        }
+    private void decide(Cluster joined, List<Question> asked, @Nullable Failure doubt) {
+        asked.forEach(question -> question.decide(doubt));
         loop.schedule(ASK_PAUSE_NS, () -> {
             asking = false;
             if (!waiting.isEmpty()) {
@@ -234,9 +268,7 @@ public final class Authenticator {
         for (User user : users.users()) {
             byProof.put(proof(user.tokenHash(), user.name()), new UserPrincipal(user));
         }
-        dismiss(
-                visit -> !Objects.equals(byProof.get(visit.proof), visit.principal),
-                new Failure(Failure.Code.DENIED, "the credentials were revoked. Ask for new ones"));
+        dismiss(visit -> !Objects.equals(byProof.get(visit.proof), visit.principal), REVOKED);
     }
 
     private void dismiss(Predicate<Visit> chosen, Failure why) {

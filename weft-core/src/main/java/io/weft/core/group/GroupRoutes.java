@@ -1,5 +1,6 @@
 package io.weft.core.group;
 
+import io.weft.core.access.Authenticator;
 import io.weft.core.cluster.AdminChanges;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.FrontRoutes;
@@ -45,6 +46,7 @@ public final class GroupRoutes {
     private static final int DESCRIPTIONS_AT_ONCE = 8;
 
     private final FrontRoutes front;
+    private final Authenticator users;
     private @Nullable ShardRouter router;
 
     /** For a node's own pages: whose rights a group that names no topics reads with. It needs the admin right. */
@@ -54,12 +56,13 @@ public final class GroupRoutes {
     /** See {@link Principal#readScope}. */
     public record ReadScope(long scope) {}
 
-    private GroupRoutes(FrontRoutes front) {
+    private GroupRoutes(FrontRoutes front, Authenticator users) {
+        this.users = users;
         this.front = front;
     }
 
-    public static void addTo(FrontRoutes front) {
-        GroupRoutes routes = new GroupRoutes(front);
+    public static void addTo(FrontRoutes front, Authenticator users) {
+        GroupRoutes routes = new GroupRoutes(front, users);
         front.onRequest(JoinAt.class, routes::join);
         front.onRequest(JoinGroup.class, routes::joinBare);
         front.onRequest(KeepMember.class, routes::keep);
@@ -104,7 +107,17 @@ public final class GroupRoutes {
         });
     }
 
+    /** With no topics named, rights that have since been widened would have the group pass over the new topics. */
     private void join(Cluster cluster, JoinAt at, Reply<?> reply, Consumer<Joined> onAnswer) {
+        Runnable pass = () -> passJoin(cluster, at, reply, onAnswer);
+        if (at.join().topics().isEmpty()) {
+            users.confirmReadRights(reply.session().connection().principal(), pass, reply::fail);
+        } else {
+            pass.run();
+        }
+    }
+
+    private void passJoin(Cluster cluster, JoinAt at, Reply<?> reply, Consumer<Joined> onAnswer) {
         HistoryMark mark = HistoryMark.of(cluster, reply);
         Principal sender = reply.session().connection().principal();
         for (String topic : at.join().topics()) {
@@ -116,7 +129,10 @@ public final class GroupRoutes {
         JoinGroup completed = at.join().from(sender);
         Consumer<Joined> marking = joined -> {
             Assignment assignment = joined.assignment();
-            onAnswer.accept(assignment == null ? joined : new Joined(mark.marked(assignment), joined.revision(), joined.readScope()));
+            onAnswer.accept(
+                    assignment == null
+                            ? joined
+                            : new Joined(mark.marked(assignment), joined.revision(), joined.readScope()));
         };
         if (cluster.view().hasFormat(3)) {
             ask(cluster, Right.GROUP, new JoinAt(completed, at.revision()), reply, marking);

@@ -205,7 +205,16 @@ public final class Feed {
         }
         return relay == null
                 ? new Assembler(context, from, to, bufferBytes, listener)
-                : new Pull(context.feeds(), relay, from, to, Filter.ALL, Principal.UNKNOWN_SCOPE, bufferBytes, 1, listener);
+                : new Pull(
+                        context.feeds(),
+                        relay,
+                        from,
+                        to,
+                        Filter.ALL,
+                        Principal.UNKNOWN_SCOPE,
+                        bufferBytes,
+                        1,
+                        listener);
     }
 
     private void watch(String relay) {

@@ -1,6 +1,5 @@
 package io.weft.core.relay;
 
-import io.weft.protocol.net.Principal;
 import io.weft.client.read.Chunk;
 import io.weft.client.read.Ending;
 import io.weft.client.read.Inbox;
@@ -15,6 +14,7 @@ import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

@@ -1,17 +1,22 @@
 package io.weft.testing.read;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Weft;
+import io.weft.protocol.admin.AccessMessages.AddUser;
+import io.weft.protocol.admin.AccessMessages.RevokeUser;
+import io.weft.protocol.admin.AccessMessages.Rights;
+import io.weft.protocol.admin.AccessMessages.User;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import io.weft.testing.read.ChangedRightsTest.Reads;
 import io.weft.testing.sim.SimMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Around a change of a user's rights, one of two relays lets a member read less than the node through which it joins. */
 class UnequalRightsTest {
@@ -48,12 +53,34 @@ class UnequalRightsTest {
     }
 
     @Test
+    void noMemberJoinsWithRightsThatHaveBeenWidenedSince() {
+        scene.publish(200);
+        Principal before = create(List.of("a"), 0);
+        scene.cluster.ask(1, new RevokeUser("svc"));
+        Principal after = create(List.of("a", "b"), 1);
+
+        assertThatThrownBy(() -> member(client(before), "g")).hasStackTraceContaining("revoked");
+
+        scene.assertReadAll(member(client(after), "g"));
+    }
+
+    @Test
     @ExpectedToFail("older-member-skips-under-old-rights")
     void aMemberOfAnEarlierReleaseSkipsNothing() {
         scene.publish(2_000);
         machine.speakRelease(2);
 
         scene.assertReadAll(member(client(WIDE), "g"));
+    }
+
+    /** Returns what a node admits the user's certificate as, once it knows of these rights. */
+    private Principal create(List<String> topics, long revocations) {
+        Rights rights = new Rights(List.of(), topics, List.of("g"), false);
+        scene.cluster.ask(1, new AddUser(new User("svc", "", rights), revocations));
+        scene.run(1_000);
+        CompletableFuture<Principal> admitted = new CompletableFuture<>();
+        scene.cluster.node(1).authenticator().check("", "svc", admitted::complete, refusal -> {});
+        return scene.cluster.await(admitted);
     }
 
     private Weft client(Principal rights) {
