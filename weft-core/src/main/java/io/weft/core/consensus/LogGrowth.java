@@ -3,6 +3,7 @@ package io.weft.core.consensus;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +32,13 @@ final class LogGrowth {
 
     /** Adds zeros as far as the disk allows, and returns the file's size. */
     long grow(Disk folder, Disk.File file, long wantedBytes, long leastBytes) throws IOException {
-        long freeBytes = folder.freeBytes();
+        long freeBytes;
+        try {
+            freeBytes = folder.freeBytes();
+        } catch (NoSuchFileException e) {
+            // The folder was deleted. The open file serves until the log is written again.
+            return file.size();
+        }
         if (freeBytes / FREE_FOR_GROWTH >= wantedBytes - file.size()) {
             fill(file, wantedBytes);
         } else if (freeBytes < ZEROS.length) {

@@ -7,6 +7,8 @@ import io.weft.core.host.NodeSettings;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -255,10 +257,19 @@ final class LogStore {
         LogFile log = current;
         if (log != null && spareBytes < log.size() && !rewriting && !growingSpare) {
             growingSpare = true;
-            run(imager, log::growSpare, bytes -> {
+            run(imager, () -> tryGrowingSpare(log), bytes -> {
                 spareBytes = log == current ? bytes : 0;
                 loop.schedule(RETRY_NS, () -> growingSpare = false);
             });
+        }
+    }
+
+    /** A folder that is gone is left to the scrub, or to the next image, which makes it again. */
+    private static long tryGrowingSpare(LogFile log) throws IOException {
+        try {
+            return log.growSpare();
+        } catch (NoSuchFileException e) {
+            return 0;
         }
     }
 
@@ -328,9 +339,22 @@ final class LogStore {
                 warn(e);
                 thread.schedule(RETRY_NS, () -> run(thread, work, onDone));
             } catch (IOException e) {
-                host.halt("cannot use the root's log: " + e.getMessage());
+                host.halt("cannot use the root's log: " + causeOf(e));
             }
         });
+    }
+
+    /** The JDK's message for a missing or forbidden file is only its path. */
+    private static String causeOf(Throwable error) {
+        if (error instanceof NoSuchFileException) {
+            return error.getMessage() + " was deleted while a new log was being written";
+        }
+        if (error instanceof AccessDeniedException) {
+            return error.getMessage() + ": Permission denied";
+        }
+        return error instanceof LogFile.BadSpareException && error.getCause() != null
+                ? causeOf(error.getCause())
+                : String.valueOf(error.getMessage());
     }
 
     private void warn(LogFile.NoRoomException cause) {

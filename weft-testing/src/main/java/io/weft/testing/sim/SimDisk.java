@@ -44,7 +44,9 @@ public final class SimDisk {
     }
 
     public Disk folder(String path) {
-        return simFolder(path);
+        SimFolder folder = simFolder(path);
+        folder.create();
+        return folder;
     }
 
     public void setSyncTime(Duration usual) {
@@ -160,6 +162,11 @@ public final class SimDisk {
     /** Empties the disk. The process must have ended. */
     public void wipe() {
         folders.clear();
+    }
+
+    /** Deletes a folder under a running process. Its open files still work, and the next to ask for it makes it again. */
+    public void deleteFolder(String path) {
+        Objects.requireNonNull(folders.get(path), path).remove();
     }
 
     public Backup backUp() {

@@ -8,6 +8,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.WritableByteChannel;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -25,6 +26,7 @@ final class SimFolder implements Disk {
     private final SortedMap<String, SimFile> files = new TreeMap<>();
     private final SortedMap<String, SimFile> syncedFiles = new TreeMap<>();
     private final List<Consumer<SortedMap<String, SimFile>>> unsynced = new ArrayList<>();
+    private boolean removed;
 
     SimFolder(SimDisk disk, String path) {
         this.disk = disk;
@@ -41,6 +43,23 @@ final class SimFolder implements Disk {
         syncedFiles.put(name, file);
     }
 
+    void create() {
+        removed = false;
+    }
+
+    void remove() {
+        removed = true;
+        files.clear();
+        syncedFiles.clear();
+        unsynced.clear();
+    }
+
+    private void requireFolder() throws NoSuchFileException {
+        if (removed) {
+            throw new NoSuchFileException(path);
+        }
+    }
+
     void losePower(RandomGenerator random, double garbledShare) {
         keep(random.nextInt(unsynced.size() + 1));
         files.clear();
@@ -55,6 +74,7 @@ final class SimFolder implements Disk {
 
     @Override
     public File open(String name) throws IOException {
+        requireFolder();
         before(Operation.OPEN, name);
         SimFile existing = files.get(name);
         SimFile file = existing == null ? new SimFile() : existing;
@@ -77,13 +97,15 @@ final class SimFolder implements Disk {
     }
 
     @Override
-    public List<String> list() {
+    public List<String> list() throws IOException {
+        requireFolder();
         return List.copyOf(files.keySet());
     }
 
     @Override
     public void rename(String from, String to) throws IOException {
         before(Operation.RENAME, from);
+        requireFolder();
         existing(from);
         change(names -> names.put(to, names.remove(from)));
     }
@@ -101,7 +123,8 @@ final class SimFolder implements Disk {
     }
 
     @Override
-    public long freeBytes() {
+    public long freeBytes() throws IOException {
+        requireFolder();
         return disk.freeBytes();
     }
 

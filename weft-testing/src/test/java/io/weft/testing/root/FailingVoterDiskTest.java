@@ -10,8 +10,11 @@ import io.weft.protocol.front.Status;
 import io.weft.protocol.front.Survival;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimDisk;
+import io.weft.testing.sim.SimHost;
 import io.weft.testing.sim.SimMachine;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,6 +71,57 @@ class FailingVoterDiskTest {
         cluster.machines().forEach(SimMachine::cutPower);
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
+    }
+
+    /** The growth of the spare, which follows a new log, or that of the log itself comes upon it before the check does. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aVoterWhoseFolderIsDeletedWritesItsLogAgain(boolean afterNewLog) {
+        cluster.set("root.snapshot.entries", "1000");
+        start();
+        int node = aFollower();
+        SimDisk disk = cluster.machine(node).disk();
+        Publisher publisher =
+                cluster.await(cluster.client("publisher").publisher().openAsync());
+        List<String> first = logs(disk);
+        while (afterNewLog && logs(disk).equals(first)) {
+            Future<?> ack = publisher.publish("t", new byte[1]);
+            cluster.world().runUntil("an ack", ofSeconds(5), () -> ack.isDone() || !first.equals(logs(disk)));
+        }
+
+        disk.deleteFolder("root/raft");
+        for (int i = 0; i < 400; i++) {
+            cluster.await(publisher.publish("t", new byte[1]));
+        }
+        cluster.world().run(ofSeconds(22));
+
+        assertThat(cluster.machine(node).isRunning()).isTrue();
+        assertThat(logs(disk)).hasSize(1);
+        cluster.machines().forEach(SimMachine::cutPower);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+    }
+
+    @Test
+    void aVoterWhoseNewLogIsDeletedBeforeItIsNamedStopsAndSaysSo() {
+        start();
+        SimMachine machine = cluster.machine(aFollower());
+        SimHost host = Objects.requireNonNull(machine.host());
+        Publisher publisher =
+                cluster.await(cluster.client("publisher").publisher().openAsync());
+        machine.expectHalt();
+        machine.disk().failWhere((operation, path) -> {
+            if (operation == SimDisk.Operation.RENAME && path.equals("root/raft/spare")) {
+                machine.disk().deleteFolder("root/raft");
+            }
+            return false;
+        });
+
+        for (int i = 0; i < 300; i++) {
+            cluster.await(publisher.publish("t", new byte[1]));
+        }
+
+        assertThat(host.haltReason()).contains("root/raft was deleted");
     }
 
     private static List<String> logs(SimDisk disk) {
