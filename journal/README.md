@@ -206,8 +206,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [core4-dead-connection-stops-repair](core4-dead-connection-stops-repair.md) | A connection that had gone silent stopped repair |
 | [core4-dead-index-connections-hang-client](core4-dead-index-connections-hang-client.md) | A client whose connections had gone silent could not ask for bounds or open readers |
 | [core4-leader-without-new-connections-keeps-lead](core4-leader-without-new-connections-keeps-lead.md) | A leader that took no new connections kept the lead |
+| [core5-leader-that-cannot-dial-fells-everyone](core5-leader-that-cannot-dial-fells-everyone.md) | A node that could not dial was elected, and declared all healthy nodes dead again and again |
 | [core5-oversized-line-loses-good-ones](core5-oversized-line-loses-good-ones.md) | A message that broke a limit was never refused on a thin link, and those behind it were lost |
+| [core5-two-nodes-on-a-machine-hide-no-new-connections](core5-two-nodes-on-a-machine-hide-no-new-connections.md) | A leader whose machine took no new connections kept the lead, if a second node ran there |
 | [crashing-voter-keeps-its-seat](crashing-voter-keeps-its-seat.md) | A voter that keeps crashing keeps its seat |
+| [deleted-root-folder-stops-voter](deleted-root-folder-stops-voter.md) | A voter whose folder was deleted sometimes stopped, and gave no cause |
 | [deletion-races](deletion-races.md) | A record can arrive while its Kafka topic is deleted, and a topic beyond topics.max can take a message |
 | [different-seeds-form-two-roots](different-seeds-form-two-roots.md) | First voters with different seeds formed two roots, which gave positions twice |
 | [drain-counts-dead-disk](drain-counts-dead-disk.md) | A drain counted a broker whose disk had failed, and stopped all publishing |

@@ -106,6 +106,12 @@ public final class Pinger {
                 && target.missed >= 2 + morePings + (target.hasAnswered ? target.extraTicks : 2);
     }
 
+    /** Whether a member is watched, and has taken a connection or had one within the last timeout. It need not answer on it. */
+    public boolean isConnected(long incarnation) {
+        Target target = targets.get(incarnation);
+        return target != null && target.unconnectedTicks < TICKS;
+    }
+
     private boolean isCutOff() {
         int others = 0;
         for (Target target : targets.values()) {
@@ -136,6 +142,7 @@ public final class Pinger {
         private @Nullable Session session;
         private boolean hasAnswered;
         private int missed;
+        private int unconnectedTicks;
         private int breaks;
         private int extraTicks;
         private int patientForTicks;
@@ -159,6 +166,7 @@ public final class Pinger {
                 extraTicks = 0;
             }
             allowFor(lateTicks);
+            unconnectedTicks = session != null && session.wasWelcomed() ? 0 : unconnectedTicks + 1;
             // A new connection gets through as soon as a link heals, where the old one waits out TCP's back-off.
             if (++missed % (2 * TICKS) == 0) {
                 disconnect();

@@ -4,8 +4,8 @@ import io.weft.core.cluster.Dials.Dial;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.RoundTrips;
 import io.weft.protocol.net.Loop;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  *
  * <p>Every few seconds each node dials the next in a ring. If a dial fails, its two ends and the voters all dial each other, twice. A node
  * is failing if both times it answered the leader, all dials to it or all from it failed, and that was not so for a majority of the voters.
+ * Dials within a machine pass no firewall, so it is enough that those to or from the other machines failed.
  */
 final class DialCheck {
     private static final long PAUSE_NS = 4_000_000_000L;
@@ -95,7 +96,13 @@ final class DialCheck {
                 if (suspects.isEmpty()) {
                     end(Set.of());
                 } else {
-                    examine(suspects);
+                    // The fault may be their machine's, and the ring need not lead into it at each of its nodes.
+                    Set<String> machines =
+                            suspects.stream().map(Member::machine).collect(Collectors.toSet());
+                    examine(Stream.concat(
+                                    suspects.stream(),
+                                    ring.stream().filter(member -> machines.contains(member.machine())))
+                            .toList());
                 }
             });
         }
@@ -119,20 +126,45 @@ final class DialCheck {
 
         private void dialAll(List<Member> group, Consumer<Set<Long>> onFound) {
             ask(group, member -> group.stream().filter(other -> !other.equals(member)), failed -> {
-                Set<Long> found = failed.keySet().stream()
-                        .filter(node -> failsOneWay(node, failed))
-                        .collect(Collectors.toSet());
-                long sound = voters.stream()
-                        .map(Member::incarnation)
-                        .filter(voter -> failed.containsKey(voter) && !found.contains(voter))
-                        .count();
-                onFound.accept(sound > faults ? found : Set.of());
+                List<Member> answered = group.stream()
+                        .filter(member -> failed.containsKey(member.incarnation()))
+                        .toList();
+                Set<Long> nodes = find(answered, failed, Member::id);
+                Set<Long> withMachines = new HashSet<>(nodes);
+                withMachines.addAll(find(answered, failed, Member::machine));
+                // Of two machines, each fails with the other, and then only single nodes can be told apart.
+                onFound.accept(Stream.of(withMachines, nodes)
+                        .filter(found -> leavesMostVoters(found, failed.keySet()))
+                        .findFirst()
+                        .orElse(Set.of()));
             });
         }
 
-        private static boolean failsOneWay(Long node, Map<Long, List<Long>> failed) {
-            List<Long> others = new ArrayList<>(failed.keySet());
-            others.remove(node);
+        private boolean leavesMostVoters(Set<Long> found, Set<Long> answered) {
+            return voters.stream()
+                            .map(Member::incarnation)
+                            .filter(voter -> answered.contains(voter) && !found.contains(voter))
+                            .count()
+                    > faults;
+        }
+
+        /** Those that fail with all that are in another place. */
+        private static Set<Long> find(
+                List<Member> answered, Map<Long, List<Long>> failed, Function<Member, Object> place) {
+            Set<Long> found = new HashSet<>();
+            for (Member node : answered) {
+                List<Long> others = answered.stream()
+                        .filter(other -> !place.apply(other).equals(place.apply(node)))
+                        .map(Member::incarnation)
+                        .toList();
+                if (failsOneWay(node.incarnation(), others, failed)) {
+                    found.add(node.incarnation());
+                }
+            }
+            return found;
+        }
+
+        private static boolean failsOneWay(Long node, List<Long> others, Map<Long, List<Long>> failed) {
             return failed.getOrDefault(node, List.of()).containsAll(others)
                     || others.stream()
                             .allMatch(other ->

@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The leader is a witness too. It pings the accused, the voters and the shards' owners, and its word is enough after a
  * longer silence: an owner that only the leader cannot reach is of no use either. Before it comes to that, the
- * {@link SlowNodeDetector} has the leader hand over if the fault is more likely its own.
+ * {@link SlowNodeDetector} has the leader hand over if the fault is more likely its own. A leader that passes barriers but
+ * cannot connect to a majority of the voters knows that it is, so its word alone is not enough, and it hands over.
  */
 final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
@@ -152,7 +153,7 @@ final class FailureDetector {
 
     /** A leader that was cut off finds everybody silent. The barrier keeps it from acting on that when it is back. */
     private void judge() {
-        if (judging || !leadership.isActive() || verdicts().isEmpty()) {
+        if (judging || !leadership.isActive() || verdicts(true).isEmpty()) {
             return;
         }
         judging = true;
@@ -160,15 +161,45 @@ final class FailureDetector {
         leadership.barrier(inTouch -> {
             judging = false;
             if (inTouch && loop.nowNs() - askedNs < timeoutNs) {
-                verdicts().forEach(this::condemn);
+                boolean isSound = connectsToMostVoters();
+                verdicts(isSound).forEach(this::condemn);
+                if (!isSound && !pinger.silentLong().isEmpty()) {
+                    handOver();
+                }
             } else {
                 pinger.watch(List.of());
             }
         });
     }
 
+    private boolean connectsToMostVoters() {
+        return consensus.voters().stream()
+                        .filter(voter -> voter.node() == consensus.leader() || isConnected(voter.node()))
+                        .count()
+                > state.faults();
+    }
+
+    private boolean isConnected(int node) {
+        Member member = state.view().members().get(node);
+        return member != null && pinger.isConnected(member.incarnation());
+    }
+
+    private void handOver() {
+        ClusterView view = state.view();
+        consensus.handOver(
+                node -> {
+                    Member member = view.members().get(node);
+                    return member != null && member.up() && !SlowNodes.in(view).includes(member);
+                },
+                done -> {
+                    if (done) {
+                        LOG.warn("This node gave up the lead, because it cannot connect to most voters");
+                    }
+                });
+    }
+
     /** The clearest cases first, and the condemned bear no witness, so two sides of a split do not fell each other. */
-    private List<Member> verdicts() {
+    private List<Member> verdicts(boolean isOwnWordEnough) {
         reports.values()
                 .removeIf(report -> !isFresh(report) || !state.view().isUp(report.watcher(), report.incarnation()));
         Map<Long, Set<Integer>> witnesses = new TreeMap<>(Comparator.reverseOrder());
@@ -176,7 +207,7 @@ final class FailureDetector {
                 witnesses.computeIfAbsent(accused, key -> new TreeSet<>()).add(witness));
         reports.values().forEach(report -> testify.accept(report.watcher(), report.silent()));
         testify.accept(consensus.leader(), pinger.silent());
-        List<Long> longSilent = pinger.silentLong();
+        List<Long> longSilent = isOwnWordEnough ? pinger.silentLong() : List.of();
         List<Map.Entry<Long, Set<Integer>>> cases = new ArrayList<>(witnesses.entrySet());
         cases.sort(Comparator.comparingInt(accusation -> -accusation.getValue().size()));
         List<Member> dead = new ArrayList<>();

@@ -306,8 +306,16 @@ final class SlowNodeDetector {
                     && up(Stream.of(node))
                             .allMatch(member -> reports.isQuick(member.incarnation()) && canDial(member)));
             int room = state.faults() + state.view().members().size() / 16 - listed.size();
-            List<Member> added = found.stream().limit(Math.max(0, room)).toList();
-            added.forEach(member -> listed.add(member.id()));
+            List<Member> added = new ArrayList<>();
+            for (Member member : found) {
+                // A machine without new connections is one fault, however many nodes it has.
+                boolean isSameFault = !canDial(member)
+                        && up(listed.stream()).anyMatch(other -> other.machine().equals(member.machine()));
+                if (isSameFault || room-- > 0) {
+                    added.add(member);
+                    listed.add(member.id());
+                }
+            }
             boolean forgets = waited && before.nodes().isEmpty() && added.isEmpty();
             SlowNodes after = new SlowNodes(listed, forgets ? 0 : before.findings() + added.size());
             if (after.equals(before)) {

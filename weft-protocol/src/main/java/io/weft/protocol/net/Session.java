@@ -37,6 +37,7 @@ public final class Session implements Receiver {
     private @Nullable Failure closedBy;
     private @Nullable Object attachment;
     private History peerHistory = History.NONE;
+    private boolean welcomed;
     private Runnable whenClosed = () -> {};
 
     /** {@code open} gives the connection whose frames this session will receive. */
@@ -57,6 +58,11 @@ public final class Session implements Receiver {
     /** On an outgoing session that has had a frame: the history that its node had when it was let in. */
     public History peerHistory() {
         return peerHistory;
+    }
+
+    /** On an outgoing session: whether its dial got through, and its node let it in. */
+    public boolean wasWelcomed() {
+        return welcomed;
     }
 
     public boolean isOpen() {
@@ -146,6 +152,7 @@ public final class Session implements Receiver {
     @Override
     public void onWelcome(History history) {
         peerHistory = history;
+        welcomed = true;
     }
 
     @Override
