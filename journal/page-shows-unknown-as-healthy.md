@@ -9,6 +9,6 @@ It also said "healthy" while a disk had failed, a voter was absent, or a needed 
 
 **Fix.** `Soundness` judges, in the node. A cluster is healthy only if all is known and nothing is lacking. The page says so if the disks' state is not known, and marks a broker that cannot store.
 
-**Test.** `SoundnessTest`.
+**Test.** `SoundnessTest` and `SurveyTest`.
 
 **Cost.** The page says "degraded" in more cases, all of them true.

@@ -55,6 +55,25 @@ These were checked by a second independent review.
 | `SecurityTest` | As strict. One case has topics of its own, since another read them |
 | `SimListener`, `Peer`, `KafkaJsTest.batchOf` | Helpers gained options, and do the same without them |
 
+These were checked by a third.
+
+| Test | Verdict |
+| --- | --- |
+| `ChosenCommitTest.aLateOneDoesNotPassWhatASeekLeftOutAndARewindBroughtBack` | Tried, and it fails. It asked for more than is promised, and release 0.2's code stores that position too. The commit passes only what the program's own seek went over, on keys held without a break, once that has been handed over again. `RewoundCommitTest` **asks less** only in that |
+| `EmptyLogTest` | Tried, and it passes, but by chance: open segments alone may vary by more than its limit. Over 1.8 GB of commits the total levels off, less than 18 MiB higher. The new form allowed a larger single step, so the first limit is back for all but the open segments. Both forms fail without the fix |
+| `TrimProgressTest.anAdminsTrimThatIsRepeatedGoesOnWithItsReading` | Tried, and it fails. It wanted a refusal while every broker counted as down, which is promised not to happen. The new form is refused six times, and fails if a repeated trim reads afresh. The case with the thin links now also wants the cluster healthy again, with the new start |
+| `UntoldLossTest.aTrimOfAStoppedLogWaitsForItsBrokersAndIsTold` | It wanted the same refusal. The case that stays is what release 0.2 promised, and the loss must still be told exactly |
+| `LargeBatchStepsTest` | It drove one class and was expected to fail. `LargeBatchesTest` has the same batches and times on a cluster, and fails without the fix |
+| `AdminCommandsTest` | Tried, and it fails. It wanted a group named as losing messages whose topic has none. That group is back, and must not be named |
+| `LostAnswersTest` | As strict. Tried, and one case fails, since the old filter no longer matches what a node sends to a shard. The assertions are the same |
+| `KafkaJsUpgradeTest`, the home's close | Tried, and it fails for an idempotent producer, since it sent on a connection that the home had closed. The new form **asks less** of progress, by one try: see [the open bug](fix18-kafkajs-runs-out-of-retries-after-upgrade.md). The case without idempotence needed no change, and is restored. A retry that comes first after the close has a case again |
+| `history` and `quiet` in the interop check | As strict, by reading. The conditions are the same, and a consumer that dies now fails the check at once |
+| `spec/journal.pml` | As strict. It has the code's new order, commit before page cache. It holds, and all six removed guards are still found. It does not model garbled blocks |
+| `KafkaBoundsTest`, `KafkaOutageTest`, `KafkaSecurityTest`, `KafkaEmptyBatchTest`, `KafkaTopicTableTest` | Stricter |
+| `Line`, `LoneRoot` | `Line` gained options. `LoneRoot` now ignores queries that are registered, and has no limit on shards. No assertion rests on either |
+| `SoundnessTest` | It failed without three of the eight conditions that were taken out in turn. Now it does without each. Nothing failed if the page's survey took no answer for good disks, or if `weft status` listed no failed disk in an upgrade: `SurveyTest` and `StatusInAnUpgradeTest` now do |
+| `UpgradeStepsTest.whichDisksHaveFailedIsNotKnownUntilThen`, `VoterChangesTest.aColdStartThatWaitsForAVoterWithoutItsRoleNamesTheRole` | Each fails without its fix |
+
 **Test.** `BusyServersTest`, and those in the table.
 
 **Cost.** A subscriber leaves a slow server about half a second later, and up to 10 s later if two others have just been as slow. It sends up to two more echoes at each probe meanwhile.

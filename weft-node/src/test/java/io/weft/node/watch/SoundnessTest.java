@@ -6,6 +6,7 @@ import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,21 +43,50 @@ class SoundnessTest {
                 .isEqualTo(new Soundness(false, 0, List.of(), List.of()));
     }
 
+    @Test
+    void anyOneLackIsEnough() {
+        List<Status.Node> three = nodes(3, id -> true, 3);
+
+        assertThat(Soundness.of(report(1, false, three, 0, List.of()), GOOD_DISKS))
+                .as("not ready")
+                .isEqualTo(new Soundness(false, 1, List.of(), List.of()));
+        assertThat(Soundness.of(report(1, true, three, 1, List.of()), GOOD_DISKS))
+                .as("short of copies")
+                .isEqualTo(new Soundness(false, 1, List.of(), List.of()));
+        assertThat(Soundness.of(report(1, true, nodes(4, id -> id != 4, 3), 0, List.of()), GOOD_DISKS))
+                .as("a spare is down")
+                .isEqualTo(new Soundness(false, 1, List.of(), List.of()));
+        assertThat(Soundness.of(report(1, true, nodes(5, id -> true, 5), 0, List.of(5)), GOOD_DISKS))
+                .as("a voter that can be spared is absent")
+                .isEqualTo(new Soundness(false, 1, List.of(), List.of()));
+        assertThat(Soundness.of(status(2, 1, List.of()), GOOD_DISKS))
+                .as("too few nodes")
+                .isEqualTo(new Soundness(false, 0, List.of(), List.of()));
+    }
+
     private static Optional<Status.Report> status(int size, int leader, List<Integer> absentVoters) {
-        List<Status.Node> nodes = IntStream.rangeClosed(1, size)
+        return report(leader, true, nodes(size, id -> true, 3), 0, absentVoters);
+    }
+
+    private static Optional<Status.Report> report(
+            int leader, boolean ready, List<Status.Node> nodes, long shortOfCopies, List<Integer> absentVoters) {
+        return Optional.of(new Status.Report(
+                "test", 1, 1, leader, 0, 0, ready, "", nodes, List.of(), 0, shortOfCopies, absentVoters));
+    }
+
+    private static List<Status.Node> nodes(int size, IntPredicate up, int voters) {
+        return IntStream.rangeClosed(1, size)
                 .mapToObj(id -> new Status.Node(
                         id,
-                        true,
+                        up.test(id),
                         "host" + id + ":7400",
                         List.of("broker", "sequencer"),
                         "host" + id,
                         "",
                         1,
-                        id <= 3,
+                        id <= voters,
                         false,
                         0))
                 .toList();
-        return Optional.of(
-                new Status.Report("test", 1, 1, leader, 0, 0, true, "", nodes, List.of(), 0, 0, absentVoters));
     }
 }

@@ -47,7 +47,7 @@ class KafkaJsUpgradeTest {
     @ValueSource(longs = {NO_ID, ID})
     void theHomeAcknowledgesNothingUntilTheClientHasHadToFetchMetadata(long id) {
         endUpgrade(15_000);
-        Connection toHome = reconnectToHome();
+        Connection toHome = id == NO_ID ? home.connect(Software.PERHAPS_KAFKAJS) : reconnectToHome();
 
         assertThat(send(toHome, 0, id, 0, "a")).isEqualTo(Errors.REQUEST_TIMED_OUT);
         assertThat(home.values("t")).isEmpty();
@@ -66,6 +66,19 @@ class KafkaJsUpgradeTest {
         assertThat(home.values("t")).containsExactly("b");
         assertThat(send(toHome, 1, ID, 0, "b")).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
         assertThat(toHome.retired).isFalse();
+        assertThat(home.values("t")).containsExactly("b");
+    }
+
+    @Test
+    void norIfTheRetryIsTheFirstRequestSinceTheClose() {
+        endUpgrade(15_000);
+        Connection toHome = reconnectToHome();
+        send(other.connect(Software.PERHAPS_KAFKAJS), 1, ID, 0, "b");
+
+        send(toHome, 1, ID, 0, "b");
+        backOff();
+
+        assertThat(send(toHome, 1, ID, 0, "b")).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
         assertThat(home.values("t")).containsExactly("b");
     }
 

@@ -61,11 +61,12 @@ class AdminCommandsTest {
         try (Weft client = cluster.connect()) {
             client.groups()
                     .commitOffsets("kafka", 1, Map.of("#idle", new Offset(0, ""), "default/0", new Offset(2, "")));
+            client.groups().commitOffsets("elsewhere", 1, Map.of("#idle", new Offset(0, ""), "t/0", new Offset(2, "")));
             client.groups().commitOffsets("counters", 1, Map.of("any", new Offset(0, "")));
         }
         assertThat(weft.run("admin trim 3 --dry-run").expect(0).err())
                 .contains("slow is at 1, and would lose 2 unread", "kafka is at 2")
-                .doesNotContain("done", "counters");
+                .doesNotContain("done", "elsewhere", "counters");
         assertThat(cluster.status().start()).isZero();
 
         assertThat(weft.run("admin trim 2").expect(0).err())

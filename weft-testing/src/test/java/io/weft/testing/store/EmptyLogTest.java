@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Weft;
+import io.weft.core.host.Disk;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimMachine;
+import java.io.IOException;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -22,13 +25,20 @@ class EmptyLogTest {
      * size. So the total swings by up to 24 MiB, and only a long run tells that from growth. Keeping all would take 240 MB.
      */
     @Test
-    void whatTheCommitsTakeDoesNotGrowWithoutBound() {
+    void whatTheCommitsTakeDoesNotGrowWithoutBound() throws IOException {
         commit30Megabytes();
         long before = usedBytes();
+        long openBefore = openBytes();
         for (int round = 0; round < 4; round++) {
             commit30Megabytes();
 
-            assertThat(usedBytes() - before).isLessThan(24 << 20);
+            long grown = usedBytes() - before;
+            assertThat(grown).isLessThan(24 << 20);
+            if (round == 0) {
+                assertThat(grown - (openBytes() - openBefore))
+                        .as("apart from open segments")
+                        .isLessThan(10 << 20);
+            }
             assertThat(closedCopies()).as("of 60 a round").isLessThan(10);
         }
         assertThat(cluster.await(weft.groups().describeAsync("g")).offsets()).isEqualTo(offsets(599, 50));
@@ -52,6 +62,22 @@ class EmptyLogTest {
                 .flatMap(node -> node.disk().paths().stream())
                 .filter(path -> path.endsWith(".segment"))
                 .count();
+    }
+
+    private long openBytes() throws IOException {
+        long bytes = 0;
+        for (SimMachine node : cluster.machines()) {
+            for (String path : node.disk().paths()) {
+                if (path.endsWith(".open")) {
+                    int slash = path.lastIndexOf('/');
+                    try (Disk.File file =
+                            node.disk().folder(path.substring(0, slash)).open(path.substring(slash + 1))) {
+                        bytes += file.size();
+                    }
+                }
+            }
+        }
+        return bytes;
     }
 
     private long usedBytes() {

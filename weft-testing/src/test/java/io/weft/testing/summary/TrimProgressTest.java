@@ -111,6 +111,7 @@ class TrimProgressTest {
         refusalsOfTrim();
         cluster.world().run(ofSeconds(180));
 
+        assertThat(cluster.awaitHealthy().start()).isEqualTo(3999);
         Summary summary = cluster.await(weft.log().summarizeAsync(List.of(new Partitioned("plain", 5))))
                 .get(0);
         assertThat(IntStream.range(0, 5)
