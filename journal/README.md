@@ -119,6 +119,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [kleads-held-request-lands-after-later-record](kleads-held-request-lands-after-later-record.md) | Without idempotence, a request that the network held landed after a later record |
 | [kleads-trimmed-before-kafka-skips-untold](kleads-trimmed-before-kafka-skips-untold.md) | Records that were trimmed before Kafka's clients used their topic are passed untold |
 | [older-member-skips-under-old-rights](older-member-skips-under-old-rights.md) | A member of an earlier release can skip a topic just after a change of its rights |
+| [ops5-old-log-name-goes-back-to-zero](ops5-old-log-name-goes-back-to-zero.md) | After going back to an old log, a name can fall to 0 though none of its messages was trimmed |
 | [overtaken-topic-passes-quota](overtaken-topic-passes-quota.md) | A topic beyond `topics.max` can take a message while others use up the quota |
 | [review-kafkajs-third-try-stored-twice](review-kafkajs-third-try-stored-twice.md) | An idempotent kafkajs stored a send twice if it had not heard that a retry was refused |
 | [rollback-of-last-second-unseen](rollback-of-last-second-unseen.md) | A rollback of the voters by less than a second is not found |

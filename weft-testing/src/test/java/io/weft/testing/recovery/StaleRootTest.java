@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The root goes back to a log whose checkpoints have been replaced and deleted since. No broker loses a byte. */
 class StaleRootTest {
@@ -186,6 +187,27 @@ class StaleRootTest {
         assertThat(position("billing")).isEqualTo(16);
         assertThat(position("reader")).isEqualTo(END);
         assertThat(open("loader").orderedBefore()).isLessThanOrEqualTo(15);
+    }
+
+    @Test
+    @ExpectedToFail("ops5-old-log-name-goes-back-to-zero")
+    void aNameKeepsItsCountIfOnlyOthersMessagesHaveBeenTrimmedSince() {
+        // A restart closes the epoch log's segment, so that the forgotten trim deletes it.
+        cluster.world().run(ofSeconds(12));
+        site.killAll();
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        publish("early", 10);
+        cluster.world().run(ofSeconds(5));
+        publish("late", 10);
+        copyVotersAfter(12);
+        publish("late", 3);
+        cluster.world().run(ofSeconds(70));
+        cluster.await(site.client().admin().trim(END + 9));
+
+        goBackAfter(90, true);
+
+        assertThat(open("late").orderedBefore()).isEqualTo(10);
     }
 
     @Test
