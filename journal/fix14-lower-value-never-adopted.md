@@ -1,18 +1,19 @@
-# A lower value that came with replaced nodes was not taken
+# A lower value that comes with replaced nodes is not taken
 
 **Found by** an independent test of [the fix for removals](removed-node-lowers-retention.md), on real processes.
 
 **How it showed.** Brokers with `retention.bytes=1GB` were replaced by ones with 20MB. The cluster kept 1GB, also after they had all restarted. Release 0.2 takes 20MB.
 
-**Cause.** A value fell only when a node's file had changed to it. The root kept no earlier values, so it could not tell a new one from a line that had been overruled.
+**Cause.** A value falls only when a node's file has changed to it.
 
-**Fix.** The root remembers the values that files have given (`SeenValues`). It takes one that all files agree on if that is *new*: no file gave it until the cluster's value was last chosen.
-That is the promised rule, "all of those nodes have started with the same new value". A line that lost to a larger one, or that the cluster was raised from, is not new.
-So neither the removal of the node with the largest value nor nodes from an old image delete anything.
+**Open.** The root gets the same commands in two histories. In one, new nodes have a lower value on purpose. In the other, the value was raised in the old nodes' files, and new nodes come from an image that still has
+the earlier line. Any rule that takes the value deletes messages early in the second, for good, while a disk that fills in the first loses nothing.
+`weft status` names the nodes whose files differ, and `weft admin settings` sets the value. The changelog has the step.
 
-**Considered.** Taking a value once every node has restarted would delete at some routine restart or crash, perhaps months later.
+**Considered.** Taking it once every node has restarted would delete at some routine restart, perhaps months later. Taking it once every node is newer than the value would let a removal delete.
 
-**Test.** `EarlyDeletionTest.aLowerLimitIsTakenOnceEveryBrokerHasRestartedWithIt` and `aBrokerThatReplacesTheOnlyOneLowersTheLimitOnlyToANewValue`. `removingTheNodeWithTheLargestLimitDeletesNothing` still passes.
+**Tried and undone.** The root remembered the values that files had given, and took a lower one that all files agreed on if it had never been overruled
+([the patch](alternatives/adopt-new-lower-value.patch)). An independent test then had it delete the log early in two ways: after [a dropped role](fix22-dropped-role-lowers-retention-for-good.md),
+and with [an old image](fix22-old-image-lowers-retention-after-upgrade.md). Release 0.2 kept no earlier values, so the second cannot be told from this bug's own case.
 
-**Cost.** Going back to an earlier value takes an edit or `weft admin settings`. In format 3 the root's snapshot has the values, up to 4,096, beyond which none is new.
-Values that had left all files before the upgrade ended are not known, and count as new, as in release 0.2.
+**Test.** `EarlyDeletionTest.aLowerLimitIsTakenOnceEveryBrokerHasRestartedWithIt` is expected to fail. `removingTheNodeWithTheLargestLimitDeletesNothing` shows the rule.

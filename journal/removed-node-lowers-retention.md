@@ -10,7 +10,6 @@ The expiries of groups and publishers could fall in the same way.
 **Fix.** A value falls only when the report that completes the agreement changes that node's own line. A removal, a dropped role or a new node can only raise it.
 So a fall always follows an edit. It could hurt an operator who lowers a value by replacing every node, or who removes the last node instead of editing its file.
 Then more is kept than was meant, `weft status` names the files that have no effect, and `weft admin settings` sets the value.
-[A later fix](fix14-lower-value-never-adopted.md) takes a lower value in those two cases if it is new.
 
 **Test.** `EarlyDeletionTest.removingTheNodeWithTheLargestLimitDeletesNothing`.
 

@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>While the log is empty it follows from the set of files alone, and not from the order in which they came. The first
  *       message waits for the file of every node that is up and has a say.
  *   <li>It changes when the files of all those nodes state the same other value. From format 3 on, it falls only if one
- *       of them has just changed to that, or if that is {@link SeenValues new}.
+ *       of them has just changed to that, and not because a node has left or joined.
  *   <li>An admin can set it, and then no file counts any more.
  * </ul>
  *
@@ -56,10 +56,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SettingsRegistry implements RootPart {
     private static final int VERSION = 1;
-
-    /** From format 3 on, the {@link SeenValues} follow. */
-    private static final int VERSION_WITH_SEEN = 2;
-
     private static final String RETENTION_BYTES = StoreSettings.RETENTION_BYTES.key();
 
     private static final Failure UNREPORTED =
@@ -71,7 +67,6 @@ public final class SettingsRegistry implements RootPart {
     private final RootState root;
     private final SortedMap<String, Value> values = new TreeMap<>();
     private final SortedSet<String> setByAdmin = new TreeSet<>();
-    private final SeenValues seen = new SeenValues();
     /** Most nodes have the same file, so a large cluster costs little. */
     private final Map<List<FileValue>, SortedSet<Integer>> nodesByFile = new LinkedHashMap<>();
 
@@ -191,7 +186,6 @@ public final class SettingsRegistry implements RootPart {
         if (!nodesByFile.getOrDefault(report.file, Collections.emptySortedSet()).contains(report.node)) {
             Set<String> changed = changedKeys(report);
             forgetFile(report.node);
-            see(report.file, root.end() > 0);
             nodesByFile.computeIfAbsent(report.file, file -> new TreeSet<>()).add(report.node);
             if (root.end() == 0 && !isNew()) {
                 report.file.stream()
@@ -215,15 +209,7 @@ public final class SettingsRegistry implements RootPart {
                 .collect(Collectors.toSet());
     }
 
-    private void see(List<FileValue> file, boolean asNew) {
-        if (root.view().hasFormat(3)) {
-            file.forEach(given -> seen.see(given.value, asNew));
-        }
-    }
-
     private void forgetFile(int node) {
-        // Those that came before format 3 have not been seen yet.
-        nodesByFile.keySet().forEach(file -> see(file, false));
         nodesByFile.values().removeIf(nodes -> nodes.remove(node) && nodes.isEmpty());
     }
 
@@ -247,9 +233,10 @@ public final class SettingsRegistry implements RootPart {
             boolean allReported = everyMember || (root.view().hasFormat(3) && haveAllReported(key));
             boolean allStated = votes.stream().allMatch(Vote::stated);
             boolean allSame = votes.stream().allMatch(vote -> vote.value.number == largest.number);
-            boolean isMeant = changed.contains(key) || seen.isNew(largest) || !falls(largest, votes);
             boolean adopts = values.containsKey(key) && !isNew()
-                    ? allStated && (isEmpty || (allReported && allSame && isMeant))
+                    ? allStated
+                            && (isEmpty
+                                    || (allReported && allSame && (changed.contains(key) || !falls(largest, votes))))
                     : isEmpty || allReported;
             if (adopts && !setByAdmin.contains(key)) {
                 put(largest);
@@ -317,7 +304,6 @@ public final class SettingsRegistry implements RootPart {
             values.keySet().removeIf(key -> family(key).equals(RETENTION_BYTES));
         }
         values.put(value.key, value);
-        seen.onChosen(value.key);
     }
 
     private static String family(String key) {
@@ -361,19 +347,14 @@ public final class SettingsRegistry implements RootPart {
                 .map(entry -> new SavedFile(entry.getKey(), List.copyOf(entry.getValue())))
                 .toList();
         Wire.write(
-                out.writeByte(seen.isEmpty() ? VERSION : VERSION_WITH_SEEN),
+                out.writeByte(VERSION),
                 SavedSettings.class,
                 new SavedSettings(List.copyOf(values.values()), List.copyOf(setByAdmin), files));
-        if (!seen.isEmpty()) {
-            seen.save(out);
-        }
     }
 
     @Override
     public void load(ByteBuf in) {
-        int version = in.readByte();
-        MalformedException.require(
-                version == VERSION || version == VERSION_WITH_SEEN, "unknown version of the cluster's settings");
+        MalformedException.require(in.readByte() == VERSION, "unknown version of the cluster's settings");
         SavedSettings saved = Wire.read(in, SavedSettings.class);
         values.clear();
         saved.values.forEach(value -> values.put(value.key, value));
@@ -381,9 +362,5 @@ public final class SettingsRegistry implements RootPart {
         setByAdmin.addAll(saved.setByAdmin);
         nodesByFile.clear();
         saved.files.forEach(file -> nodesByFile.put(file.file, new TreeSet<>(file.nodes)));
-        seen.clear();
-        if (version == VERSION_WITH_SEEN) {
-            seen.load(in);
-        }
     }
 }

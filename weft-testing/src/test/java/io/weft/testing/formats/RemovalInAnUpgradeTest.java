@@ -84,6 +84,36 @@ class RemovalInAnUpgradeTest {
         assertThat(values(cluster)).as("its old file no longer counts").containsEntry("retention.time", "2h");
     }
 
+    /** The value was raised under release 0.2, and the image that new nodes come from still has the earlier line. */
+    @Test
+    void norDoNodesFromAnOldImageThatReplaceAllOthersLater() throws IOException {
+        SimCluster cluster = startWithOddNode("retention.time", "1h", "1h");
+        List<Integer> upgraded = List.copyOf(cluster.ids());
+        upgraded.forEach(node -> upgrade(cluster, node));
+        cluster.world().run(ofSeconds(30));
+        assertThat(cluster.node(1).format()).isEqualTo(3);
+        for (int added = 0; added < 3; added++) {
+            int node = cluster.addNode("root,broker,sequencer");
+            cluster.set(node, "retention.time", "10s").start(node);
+        }
+        cluster.awaitHealthy();
+        Admin admin = Weft.on(List.of(cluster.clientMachine("operator").newLoop()), List.of("n5:7400"))
+                .admin();
+
+        for (int node : upgraded) {
+            cluster.await(admin.drain(node));
+            cluster.world().run(ofSeconds(10));
+            cluster.stop(node);
+            cluster.world().run(ofSeconds(5));
+            cluster.await(admin.remove(node));
+        }
+
+        assertThat(cluster.await(admin.settings()))
+                .filteredOn(setting -> setting.key().equals("retention.time"))
+                .extracting(ClusterSetting::value)
+                .containsExactly("1h");
+    }
+
     @Test
     void theAdviceKeepsEachBrokersOwnLimit() throws IOException {
         SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0.1.0.zip")));
