@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileStore;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -48,7 +49,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public File open(String name) throws IOException {
-        return new OpenFile(FileChannel.open(path.resolve(name), CREATE, READ, WRITE));
+        return new OpenFile(translating(() -> FileChannel.open(path.resolve(name), CREATE, READ, WRITE)));
     }
 
     @Override
@@ -88,7 +89,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public List<String> list() throws IOException {
-        try (Stream<Path> entries = Files.list(path)) {
+        try (Stream<Path> entries = translating(() -> Files.list(path))) {
             return entries.filter(Files::isRegularFile)
                     .map(entry -> entry.getFileName().toString())
                     .sorted()
@@ -98,7 +99,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void rename(String from, String to) throws IOException {
-        Files.move(path.resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+        translating(() -> Files.move(path.resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE));
     }
 
     @Override
@@ -113,7 +114,18 @@ public final class FileDisk implements Disk {
 
     @Override
     public long freeBytes() throws IOException {
-        return store.getUsableSpace();
+        return translating(store::getUsableSpace);
+    }
+
+    /** The JDK's message for a missing or forbidden file is only its path. */
+    private static <T> T translating(Call<T> call) throws IOException {
+        try {
+            return call.run();
+        } catch (NoSuchFileException e) {
+            throw new FileNotFoundException(e.getFile() + " was deleted");
+        } catch (AccessDeniedException e) {
+            throw new IOException(e.getMessage() + ": Permission denied", e);
+        }
     }
 
     private static void create(Path folder) throws IOException {
@@ -132,9 +144,13 @@ public final class FileDisk implements Disk {
     }
 
     private static void sync(Path folder) throws IOException {
-        try (FileChannel channel = FileChannel.open(folder, READ)) {
+        try (FileChannel channel = translating(() -> FileChannel.open(folder, READ))) {
             channel.force(true);
         }
+    }
+
+    private interface Call<T> {
+        T run() throws IOException;
     }
 
     private record OpenFile(FileChannel channel) implements File, FileSource {

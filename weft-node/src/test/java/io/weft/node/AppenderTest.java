@@ -10,6 +10,7 @@ import io.weft.core.host.Disk;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +103,22 @@ class AppenderTest {
 
     private static long deviceReadBytes(Path counters) throws IOException {
         return Long.parseLong(Files.readString(counters).replaceAll("(?s).*read_bytes: (\\d+).*", "$1"));
+    }
+
+    @Test
+    void aFolderThatHasVanishedIsSaidToBeDeleted() throws IOException {
+        Disk disk = new FileDisk(folder).folder("inner");
+        Files.delete(folder.resolve("inner"));
+
+        assertThat(List.<ThrowingCallable>of(
+                        () -> disk.open("a"),
+                        () -> disk.rename("a", "b"),
+                        disk::list,
+                        disk::syncFolder,
+                        disk::freeBytes))
+                .allSatisfy(call -> assertThatThrownBy(call)
+                        .isInstanceOf(FileNotFoundException.class)
+                        .hasMessageEndingWith(" was deleted"));
     }
 
     @Test

@@ -2,8 +2,8 @@ package io.weft.core.consensus;
 
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
+import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +35,7 @@ final class LogGrowth {
         long freeBytes;
         try {
             freeBytes = folder.freeBytes();
-        } catch (NoSuchFileException e) {
+        } catch (FileNotFoundException e) {
             // The folder was deleted. The open file serves until the log is written again.
             return file.size();
         }

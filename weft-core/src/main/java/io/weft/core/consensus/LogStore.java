@@ -6,9 +6,8 @@ import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
+import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -268,7 +267,7 @@ final class LogStore {
     private static long tryGrowingSpare(LogFile log) throws IOException {
         try {
             return log.growSpare();
-        } catch (NoSuchFileException e) {
+        } catch (FileNotFoundException e) {
             return 0;
         }
     }
@@ -339,22 +338,9 @@ final class LogStore {
                 warn(e);
                 thread.schedule(RETRY_NS, () -> run(thread, work, onDone));
             } catch (IOException e) {
-                host.halt("cannot use the root's log: " + causeOf(e));
+                host.halt("cannot use the root's log: " + e.getMessage());
             }
         });
-    }
-
-    /** The JDK's message for a missing or forbidden file is only its path. */
-    private static String causeOf(Throwable error) {
-        if (error instanceof NoSuchFileException) {
-            return error.getMessage() + " was deleted while a new log was being written";
-        }
-        if (error instanceof AccessDeniedException) {
-            return error.getMessage() + ": Permission denied";
-        }
-        return error instanceof LogFile.BadSpareException && error.getCause() != null
-                ? causeOf(error.getCause())
-                : String.valueOf(error.getMessage());
     }
 
     private void warn(LogFile.NoRoomException cause) {

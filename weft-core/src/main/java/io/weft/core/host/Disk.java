@@ -11,6 +11,9 @@ import java.util.List;
  * <p>A power cut may drop or tear whatever has not been synced: a file's bytes until {@link File#sync}, and its
  * creation, renaming or deletion until {@link #syncFolder}. Blocks are written whole, and a torn one may hold anything. So
  * synced bytes that share a block with new ones must be durable somewhere else too, until that block has been synced again.
+ *
+ * <p>If the folder has been deleted, opening, listing, renaming, syncing it and asking for its free space throw {@link
+ * java.io.FileNotFoundException}.
  */
 public interface Disk {
     /** How many bytes there are from an offset in a file to the start of a block, which may be none. */

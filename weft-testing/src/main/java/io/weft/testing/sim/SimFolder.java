@@ -8,7 +8,6 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.WritableByteChannel;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -54,9 +53,9 @@ final class SimFolder implements Disk {
         unsynced.clear();
     }
 
-    private void requireFolder() throws NoSuchFileException {
+    private void requireFolder() throws FileNotFoundException {
         if (removed) {
-            throw new NoSuchFileException(path);
+            throw new FileNotFoundException(path + " was deleted");
         }
     }
 
