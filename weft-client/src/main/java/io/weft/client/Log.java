@@ -32,6 +32,9 @@ import java.util.stream.Stream;
 
 /** Questions about the log as a whole. Each fails with a {@link WeftException} if the cluster cannot answer. */
 public final class Log {
+    /** Of topics' names in one question. Well below what a node takes in one request. */
+    private static final int MAX_CHARS_ASKED = 1 << 20;
+
     private final Weft weft;
     private final ReadLoop home;
 
@@ -65,9 +68,10 @@ public final class Log {
      */
     public CompletableFuture<List<Summary>> summarizeAsync(List<Partitioned> topics) {
         int count = 0;
-        for (int partitions = 0; count < topics.size(); count++) {
+        for (int partitions = 0, chars = 0; count < topics.size(); count++) {
             partitions += topics.get(count).partitions();
-            if (partitions > SummaryMessages.MAX_PARTITIONS_ASKED) {
+            chars += topics.get(count).topic().length();
+            if (partitions > SummaryMessages.MAX_PARTITIONS_ASKED || chars > MAX_CHARS_ASKED) {
                 List<Partitioned> rest = topics.subList(count, topics.size());
                 return summarizeAsync(topics.subList(0, count))
                         .thenCompose(first -> summarizeAsync(rest)

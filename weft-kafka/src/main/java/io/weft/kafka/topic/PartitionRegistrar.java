@@ -3,8 +3,10 @@ package io.weft.kafka.topic;
 import io.weft.client.Log;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,15 +42,30 @@ final class PartitionRegistrar {
     }
 
     private void send() {
-        Set<Partitioned> sent = Set.copyOf(pending);
-        sending = !sent.isEmpty();
+        sending = !pending.isEmpty();
         if (sending) {
-            log.setPartitionsAsync(List.copyOf(sent)).whenComplete((done, thrown) -> {
-                if (thrown == null) {
-                    pending.removeAll(sent);
-                }
-                loop.schedule(thrown == null ? 0 : RETRY_NS, this::send);
-            });
+            send(List.copyOf(pending).iterator(), false);
         }
+    }
+
+    /** A refusal holds up no other piece: topics for which the root has no memory are refused every time. */
+    private void send(Iterator<Partitioned> round, boolean refused) {
+        List<Partitioned> piece = new ArrayList<>();
+        while (round.hasNext() && piece.size() < TopicTable.TOPICS_AT_ONCE) {
+            Partitioned topic = round.next();
+            if (pending.contains(topic)) {
+                piece.add(topic);
+            }
+        }
+        if (piece.isEmpty()) {
+            loop.schedule(refused ? RETRY_NS : 0, this::send);
+            return;
+        }
+        log.setPartitionsAsync(piece).whenComplete((done, thrown) -> {
+            if (thrown == null) {
+                piece.forEach(pending::remove);
+            }
+            send(round, refused || thrown != null);
+        });
     }
 }

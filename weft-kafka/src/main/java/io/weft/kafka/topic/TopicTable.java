@@ -46,6 +46,9 @@ public final class TopicTable {
     public static final String GROUP = KafkaGroups.PARTITION_COUNTS;
     public static final int MAX_PARTITIONS = 4096;
 
+    /** So many fit one request to the cluster, and one change of a group, whatever their names. */
+    static final int TOPICS_AT_ONCE = 1000;
+
     private static final Pattern LIMIT = Pattern.compile(TopicSettings.MAX_BATCH_BYTES + "=(\\d{1,9})");
     private static final int MAX_TOPICS = 10_000;
     private static final int MAX_PARTITIONS_IN_ALL = 200_000;
@@ -228,9 +231,22 @@ public final class TopicTable {
             return completedFuture(Set.of());
         }
         CompletableFuture<Set<String>> created =
-                lastCreation.handle((done, thrown) -> wanted).thenCompose(topics -> attempt(topics, revives, 1));
+                lastCreation.handle((done, thrown) -> wanted).thenCompose(topics -> createInPieces(topics, revives));
         lastCreation = created;
         return created.copy();
+    }
+
+    private CompletableFuture<Set<String>> createInPieces(Map<String, Shape> wanted, boolean revives) {
+        return attempt(wanted, revives, 1).thenCompose(first -> {
+            if (first.size() < TOPICS_AT_ONCE) {
+                return completedFuture(first);
+            }
+            Map<String, Shape> rest = new HashMap<>(wanted);
+            first.forEach(rest::remove);
+            return createInPieces(rest, revives)
+                    .thenApply(later ->
+                            Stream.concat(first.stream(), later.stream()).collect(Collectors.toSet()));
+        });
     }
 
     private CompletableFuture<Set<String>> createDefault(Collection<String> topics) {
@@ -259,7 +275,7 @@ public final class TopicTable {
         return taken.register().write(added).thenCompose(done -> stored.get()).thenApply(read -> added.keySet());
     }
 
-    /** A topic that is being deleted may have got a message, so it comes back only as it was. */
+    /** One piece at most. A topic that is being deleted may have got a message, so it comes back only as it was. */
     private static Map<String, Offset> admissible(
             Map<String, Shape> wanted, boolean revives, Map<String, Offset> present) {
         Map<String, Offset> added = new HashMap<>();
@@ -270,7 +286,9 @@ public final class TopicTable {
         for (Map.Entry<String, Shape> topic : new TreeMap<>(wanted).entrySet()) {
             Offset old = present.get(topic.getKey());
             int partitions = topic.getValue().partitions;
-            if (old != null && revives && KafkaGroups.hasDeletionMark(old.note())) {
+            if (added.size() == TOPICS_AT_ONCE) {
+                break;
+            } else if (old != null && revives && KafkaGroups.hasDeletionMark(old.note())) {
                 added.put(topic.getKey(), new Offset(old.offset(), KafkaGroups.withoutDeletionMark(old.note())));
             } else if (old == null
                     && !topic.getKey().equals(WHOLE_LOG)

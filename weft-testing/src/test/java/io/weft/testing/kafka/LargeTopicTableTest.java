@@ -1,0 +1,97 @@
+package io.weft.testing.kafka;
+
+import static io.weft.client.KafkaGroups.PARTITION_COUNTS;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.GroupInfo.Offset;
+import io.weft.client.Weft;
+import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.SharedSettings;
+import io.weft.kafka.topic.TopicAdmin;
+import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.testing.cluster.SimCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** The most topics with the longest names are more than one request to the cluster may hold. */
+class LargeTopicTableTest {
+    private static final int MOST = 10_000;
+    private static final long NONE = Long.MAX_VALUE;
+    private static final SharedSettings SETTINGS = new SharedSettings(1, 1, NONE, NONE, NONE, NONE, NONE);
+
+    private final SimCluster cluster = new SimCluster(1, 1).start();
+    private final Weft client = cluster.client("operator");
+    private final Loop loop = Objects.requireNonNull(cluster.machine(1).host()).newLoop("kafka");
+
+    @Test
+    void aListenerThatStartsHasEveryTopicSummarized() {
+        for (int from = 0; from < MOST; from += 1000) {
+            Map<String, Offset> entries =
+                    names(from, from + 1000).stream().collect(Collectors.toMap(name -> name, name -> new Offset(2, "")));
+            cluster.await(client.groups().commitOffsetsAsync(PARTITION_COUNTS, 1, entries));
+        }
+
+        startListener();
+        cluster.world().run(ofSeconds(3));
+
+        assertThat(countByPartitionsSet(names(0, MOST))).isEqualTo(Map.of(2, (long) MOST));
+    }
+
+    @Test
+    void oneRequestCreatesTopicsUpToTheLimit() {
+        TopicAdmin admin = startListener();
+        CreateTopicsRequestData request = new CreateTopicsRequestData();
+        names(0, MOST + 7)
+                .forEach(name -> request.topics()
+                        .add(new CreatableTopic()
+                                .setName(name)
+                                .setNumPartitions(1)
+                                .setReplicationFactor((short) -1)));
+
+        Map<Errors, Long> outcomes =
+                cluster.await(Futures.on(loop, () -> admin.create(Caller.SELF, request))).topics().stream()
+                        .collect(Collectors.groupingBy(
+                                topic -> Errors.forCode(topic.errorCode()), Collectors.counting()));
+
+        assertThat(outcomes).isEqualTo(Map.of(Errors.NONE, (long) MOST, Errors.POLICY_VIOLATION, 7L));
+    }
+
+    /** A refusal of its size would be taken for that of a cluster which keeps no summaries. */
+    @Test
+    void aQuestionAboutManyLongNamesIsAnswered() {
+        List<String> names = names(0, 20_000);
+        cluster.await(client.log().setPartitionsAsync(List.of(new Partitioned(names.get(0), 2))));
+
+        assertThat(countByPartitionsSet(names)).isEqualTo(Map.of(2, 1L, 0, 19_999L));
+    }
+
+    private TopicAdmin startListener() {
+        Weft weft = Weft.on(List.of(loop), List.of(cluster.machine(1).address()));
+        return new TopicAdmin(new TopicTable(loop, weft, 1, () -> SETTINGS), () -> SETTINGS);
+    }
+
+    /** Those without a summary count under -1. */
+    private Map<Integer, Long> countByPartitionsSet(List<String> names) {
+        List<Partitioned> asked =
+                names.stream().map(name -> new Partitioned(name, 1)).toList();
+        return cluster.await(client.log().summarizeAsync(asked)).stream()
+                .collect(Collectors.groupingBy(
+                        summary -> summary.topic() == null ? -1 : summary.topic().partitionsSet(),
+                        Collectors.counting()));
+    }
+
+    private static List<String> names(int from, int to) {
+        return IntStream.range(from, to).mapToObj("%0249d"::formatted).toList();
+    }
+}
