@@ -112,6 +112,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix14-lower-value-never-adopted](fix14-lower-value-never-adopted.md) | A lower value that comes with replaced nodes is not taken |
 | [fix16-kafkajs-sendbatch-stored-twice-at-move](fix16-kafkajs-sendbatch-stored-twice-at-move.md) | An idempotent kafkajs stores a `sendBatch()` twice if its home changes while it connects |
 | [fix18-kafkajs-runs-out-of-retries-after-upgrade](fix18-kafkajs-runs-out-of-retries-after-upgrade.md) | kafkajs runs out of retries after an upgrade |
+| [fix20-later-kafka-python-never-reaches-end](fix20-later-kafka-python-never-reaches-end.md) | kafka-python 2.0.6 with a client id of its own can stay short of a partition's latest offset |
 | [fix7-kafkajs-loses-after-upgrade](fix7-kafkajs-loses-after-upgrade.md) | kafkajs lost sent records until it had fetched metadata after an upgrade |
 | [fix9-commit-after-trim-seek-stores-nothing](fix9-commit-after-trim-seek-stores-nothing.md) | Just after the seek that follows a trim, a commit of earlier work succeeded and stored nothing |
 | [forgotten-leader-of-replaced-voters](forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
@@ -245,6 +246,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix17-large-batches-stall-retention](fix17-large-batches-stall-retention.md) | Retention all but stopped if one batch took the leader a second to read |
 | [fix18-commit-after-rewind-fenced](fix18-commit-after-rewind-fenced.md) | After a seek back to its last commit, a member's chosen position was refused or not stored |
 | [fix18-member-widened-to-all-not-ended](fix18-member-widened-to-all-not-ended.md) | A member whose rights were widened to all topics went on, and its group later skipped a topic |
+| [fix20-large-table-stops-summaries](fix20-large-table-stops-summaries.md) | With a large table of Kafka's topics, new topics got no summaries, and their consumers passed trims untold |
+| [fix20-many-topics-in-one-request-time-out](fix20-many-topics-in-one-request-time-out.md) | One request that created thousands of topics with long names failed every time |
 | [fix22-dropped-role-lowers-retention-for-good](fix22-dropped-role-lowers-retention-for-good.md) | A dropped role lowered retention, and deleted the log |
 | [fix22-old-image-lowers-retention-after-upgrade](fix22-old-image-lowers-retention-after-upgrade.md) | Nodes from an old image lowered retention after an upgrade |
 | [fix6-one-thin-broker-holds-publisher](fix6-one-thin-broker-holds-publisher.md) | A thin link to one broker held a publisher for 15 s, and two lost its messages |

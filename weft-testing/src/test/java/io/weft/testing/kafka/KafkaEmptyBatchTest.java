@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who is moved to the latest offset by a batch with no records, on which kafka-python up to 2.0.2 throws. */
 @Timeout(180)
@@ -98,6 +99,18 @@ class KafkaEmptyBatchTest {
     @Test
     void norWithAClientIdOfItsOwn() throws Exception {
         assertThat(recordsInBatchesAtTheEnd("billing")).isEmpty();
+    }
+
+    /** It sends the same bytes as 2.0.2 does in {@link #norWithAClientIdOfItsOwn}, so only one of the two can pass. */
+    @Test
+    @ExpectedToFail("fix20-later-kafka-python-never-reaches-end")
+    void kafkaPython206GetsItWithAClientIdOfItsOwn() throws Exception {
+        assertThat(recordsInBatchesAtTheEnd("billing")).containsExactly(0);
+    }
+
+    @Test
+    void kafkaPython206GetsItWithItsDefaultClientId() throws Exception {
+        assertThat(recordsInBatchesAtTheEnd("kafka-python-2.0.6")).containsExactly(0);
     }
 
     @Test
