@@ -11,5 +11,7 @@ still pass their keys round in any order. Any other replaced key, and a removed 
 
 **Test.** `NodeKeysTableTest.aNodeThatStaysAwayAfterARestoreKeepsNoOtherKeyGood` and `restoredNodesMayPassTheirKeysRoundInAnyOrder`.
 
-**Cost.** If one restored node gets a new key and another gets its old one, the second must join first. Otherwise it is refused, and needs a new certificate, as in release 0.2.
-The root cannot tell that node from somebody who has stolen the replaced key.
+**Cost.** If one restored node got a new key and another got its old one, the second had to join first. That [locked voters out](fix22-restore-on-new-host-revokes-voters-key.md), so such keys now last until every voter has joined.
+
+**Open.** An absent voter or spare still keeps those keys good: the root cannot tell it from somebody who has stolen one. `weft admin revoke` ends one at once.
+`RestoredKeysTest.theOldKeyEndsWhileAVoterStaysAway` is expected to fail.

@@ -5,6 +5,7 @@ import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
+import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * been removed or has joined with another. The revoked keys are a fact of the view, so every node hears of them.
  *
  * <p>A restore may put each node on another's host, with that host's key. A node that first joins with the key of one that is
- * still away leaves its own to that one. So no more keys are good than there are nodes.
+ * still away leaves its own to that one. A key that a node gives up otherwise stays good until every voter has
+ * joined, since one of those may have it, and the root may need that voter to elect a leader.
  */
 public final class NodeKeys implements RootPart {
     /** An operator's revocations are refused beyond this. Those of removed and replaced keys never are. */
@@ -37,6 +39,9 @@ public final class NodeKeys implements RootPart {
 
     /** The keys kept for nodes that have not joined since a restore. A snapshot has them under the negative ids. */
     private final SortedMap<Integer, KeyId> restored = new TreeMap<>();
+
+    /** The keys of a backup that their nodes have not come back with. A snapshot has them under id 0. */
+    private final List<KeyId> unclaimed = new ArrayList<>();
 
     /** The fact. */
     @Tag(0xA4CB5A7E)
@@ -82,7 +87,11 @@ public final class NodeKeys implements RootPart {
     @Override
     public void onMemberRemoved(int node) {
         retire(keys.remove(node));
-        retire(restored.remove(node));
+        KeyId kept = restored.remove(node);
+        if (kept != null) {
+            unclaimed.add(kept);
+        }
+        retireUnclaimed();
     }
 
     Done use(UseKey command) {
@@ -98,11 +107,23 @@ public final class NodeKeys implements RootPart {
             restored.entrySet().stream()
                     .filter(away -> away.getValue().equals(command.key))
                     .findFirst()
-                    .ifPresent(away -> away.setValue(kept));
+                    .ifPresentOrElse(away -> away.setValue(kept), () -> {
+                        unclaimed.add(kept);
+                        unclaimed.remove(command.key);
+                    });
         }
         retire(keys.put(command.node, command.key));
-        retire(kept);
+        retireUnclaimed();
         return new Done();
+    }
+
+    private void retireUnclaimed() {
+        if (state.view().members().values().stream()
+                .allMatch(member -> !member.has(Role.ROOT) || keys.containsKey(member.id()))) {
+            while (!unclaimed.isEmpty()) {
+                retire(unclaimed.remove(0));
+            }
+        }
     }
 
     Done revoke(Revoke command) {
@@ -122,7 +143,7 @@ public final class NodeKeys implements RootPart {
     }
 
     private void retire(@Nullable KeyId key) {
-        if (key != null && !keys.containsValue(key) && !restored.containsValue(key)) {
+        if (key != null && !keys.containsValue(key) && !restored.containsValue(key) && !unclaimed.contains(key)) {
             addRevoked(key);
         }
     }
@@ -140,6 +161,7 @@ public final class NodeKeys implements RootPart {
         List<Use> uses = new ArrayList<>();
         keys.forEach((node, key) -> uses.add(new Use(node, key)));
         restored.forEach((node, key) -> uses.add(new Use(-node, key)));
+        unclaimed.forEach(key -> uses.add(new Use(0, key)));
         Wire.write(out, Saved.class, new Saved(uses));
     }
 
@@ -147,8 +169,13 @@ public final class NodeKeys implements RootPart {
     public void load(ByteBuf in) {
         keys.clear();
         restored.clear();
-        Wire.read(in, Saved.class)
-                .uses
-                .forEach(use -> (use.node < 0 ? restored : keys).put(Math.abs(use.node), use.key));
+        unclaimed.clear();
+        for (Use use : Wire.read(in, Saved.class).uses) {
+            if (use.node == 0) {
+                unclaimed.add(use.key);
+            } else {
+                (use.node < 0 ? restored : keys).put(Math.abs(use.node), use.key);
+            }
+        }
     }
 }

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.access.NodeKeys.UseKey;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ViewChange;
+import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.RootMachine;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import java.util.List;
@@ -20,7 +21,8 @@ class NodeKeysTableTest {
     private static final KeyId NEW = new KeyId(2, 2);
 
     private final RootMachine root = new RootMachine();
-    private final NodeKeys keys = new NodeKeys(root);
+    private NodeKeys keys = new NodeKeys(root);
+    private int voters;
 
     @Test
     void aSharedKeyEndsWithItsLastNodeAlsoAfterASnapshot() {
@@ -116,9 +118,66 @@ class NodeKeysTableTest {
         assertThat(NodeKeys.revoked(root.view())).containsExactlyInAnyOrder(OLD, NEW);
     }
 
+    /** Node 1 moves to a new host, node 2 to that of node 1, and node 3 to that of node 2. */
+    @ParameterizedTest
+    @ValueSource(strings = {"123", "132", "213", "231", "312", "321"})
+    void restoredVotersMayMoveAlongInAnyOrderAlsoAcrossSnapshots(String order) {
+        restoreVoters();
+
+        for (int node : order.chars().map(Character::getNumericValue).toArray()) {
+            assertThat(NodeKeys.revoked(root.view())).isEmpty();
+            keys.use(join(node, 3 + node, key(node == 1 ? 4 : node - 1)));
+            ByteBuf snapshot = Unpooled.buffer();
+            keys.save(snapshot);
+            keys = new NodeKeys(root);
+            keys.load(snapshot);
+        }
+
+        assertThat(NodeKeys.revoked(root.view())).containsExactly(key(3));
+    }
+
+    @Test
+    void anAbsentVoterKeepsOnlyUnclaimedKeysGoodAndOnlyUntilItIsRemoved() {
+        restoreVoters();
+        keys.use(join(1, 4, key(4)));
+        keys.use(join(2, 5, key(1)));
+        keys.use(join(2, 6, key(5)));
+        assertThat(NodeKeys.revoked(root.view())).containsExactly(key(1));
+
+        root.change(new ViewChange.MemberRemoved(3));
+        keys.onMemberRemoved(3);
+        assertThat(NodeKeys.revoked(root.view())).containsExactlyInAnyOrder(key(1), key(2), key(3));
+    }
+
+    @Test
+    void aSecondRestoreStillKnowsTheUnclaimedKeys() {
+        restoreVoters();
+        keys.use(join(1, 4, key(4)));
+        keys.onRestored();
+
+        keys.use(join(1, 5, key(4)));
+        keys.use(join(3, 6, key(3)));
+        assertThat(NodeKeys.revoked(root.view())).isEmpty();
+        keys.use(join(2, 7, key(2)));
+        assertThat(NodeKeys.revoked(root.view())).containsExactly(key(1));
+    }
+
+    private void restoreVoters() {
+        voters = 3;
+        for (int node = 1; node <= voters; node++) {
+            keys.use(join(node, node, key(node)));
+        }
+        keys.onRestored();
+    }
+
+    private static KeyId key(int number) {
+        return new KeyId(number, number);
+    }
+
     private UseKey join(int node, long incarnation, KeyId key) {
+        List<Role> roles = node <= voters ? List.of(Role.ROOT) : List.of();
         root.change(new ViewChange.MemberSet(
-                new Member(node, incarnation, "n:" + node, "", "", "", List.of(), true, false, false)));
+                new Member(node, incarnation, "n:" + node, "", "", "", roles, true, false, false)));
         return new UseKey(node, incarnation, key);
     }
 }

@@ -101,6 +101,30 @@ class NodeKeysTest {
         await(() -> Files.readString(cluster.node(1).log()).contains(address(4) + " failed: its key was revoked"));
     }
 
+    @Test
+    void aRestoredVoterMayBringTheKeyOfOneThatJoinedWithANewOne() throws Exception {
+        start(new Layout().nodes(3));
+        Path backup = folder.resolve("backup");
+        admin.feed("a\n", "publish").expect(0);
+        admin.run("admin backup", backup).expect(0);
+        Authority.open(cluster.folder()).issueNode("new-host", List.of("127.0.0.1"));
+        for (LocalNode node : cluster.nodes()) {
+            node.kill();
+            node.wipe();
+            admin.run("restore --config", node.settingsFile(), backup).expect(0);
+        }
+        cluster.node(1).set(Map.of("tls.cert", "new-host.pem", "tls.key", "new-host.key"));
+        cluster.node(2).set(Map.of("tls.cert", "node-1.pem", "tls.key", "node-1.key"));
+        cluster.node(3).set(Map.of("tls.cert", "node-2.pem", "tls.key", "node-2.key"));
+        cluster.up();
+
+        admin.feed("b\n", "publish").expect(0);
+        assertThat(List.of("node-1", "node-2")).noneMatch(this::isRevoked);
+        await(() -> isRevoked("node-3"));
+        assertThat(cluster.nodes()).allMatch(LocalNode::isRunning);
+        assertThat(admin.run("read").expect(0).lines()).containsExactly("a", "b");
+    }
+
     /** The steps of docs/security.md. */
     @Test
     void theCaCanBeChangedWhileClientsCarryOn() throws Exception {
