@@ -4,6 +4,7 @@ import io.weft.protocol.front.Describe;
 import io.weft.protocol.front.Describe.Topology;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.summary.SummaryMessages.AskSummaries;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
@@ -45,8 +46,8 @@ public final class ClientContext {
     public ClientContext(Loop unbound, List<String> seeds, Binding binding) {
         this.loop = new BoundLoop(unbound, binding, this::onStranger);
         this.binding = binding;
-        this.calls = new FrontCalls(loop, Service.FRONT, seeds);
-        this.summaryCalls = new FrontCalls(loop, Service.SUMMARY, seeds);
+        this.calls = new FrontCalls(loop, Service.FRONT, new Describe(), seeds);
+        this.summaryCalls = new FrontCalls(loop, Service.SUMMARY, new AskSummaries(List.of()), seeds);
         onHistoryEnded(this::close);
     }
 

@@ -1,6 +1,5 @@
 package io.weft.client.context;
 
-import io.weft.protocol.front.Describe;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
@@ -40,6 +39,7 @@ final class FrontCalls {
 
     private final Loop loop;
     private final Service service;
+    private final Request<?> greeting;
     private final List<String> seeds;
     private final ArrayDeque<Call<?>> waiting = new ArrayDeque<>();
     private final Set<Call<?>> running = new LinkedHashSet<>();
@@ -62,8 +62,10 @@ final class FrontCalls {
     private Loop.@Nullable Timer idleTimer;
     private @Nullable Failure closedBy;
 
-    FrontCalls(Loop loop, Service service, List<String> seeds) {
+    /** {@code greeting} is a request without effect that this service answers in every release. */
+    FrontCalls(Loop loop, Service service, Request<?> greeting, List<String> seeds) {
         this.service = service;
+        this.greeting = greeting;
         this.loop = loop;
         this.seeds = List.copyOf(seeds);
         this.addresses = this.seeds;
@@ -220,7 +222,7 @@ final class FrontCalls {
                 });
             } else if (release == 0) {
                 // A node drops the connection at a request that it does not know, so its release must be known first.
-                used.call(new Describe(), attemptNs, described -> attempt(), onAttemptFailed);
+                used.call(greeting, attemptNs, answer -> attempt(), onAttemptFailed);
             } else {
                 loop.execute(() -> fail(Request.TOO_NEW));
             }
