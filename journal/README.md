@@ -357,6 +357,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [ops4-voter-plan-hides-loss-of-groups](ops4-voter-plan-hides-loss-of-groups.md) | The plan of a recovery of voters says "all up to there is kept", and every group and name is lost |
 | [ops5-status-hides-cause-behind-dead-server](ops5-status-hides-cause-behind-dead-server.md) | A command showed only that its first server was down, and not why the others refused |
 | [ops5-widened-user-new-group-skips](ops5-widened-user-new-group-skips.md) | A member that opened just after its rights were widened skipped a topic |
+| [ops6-plan-counts-trimmed-messages](ops6-plan-counts-trimmed-messages.md) | A recovery gave up messages that had been trimmed, and set their names back |
 | [order-callback-error-hangs-close](order-callback-error-hangs-close.md) | After a callback threw an Error, flush and close waited for ever |
 | [order-cold-start-forgets-seated-spare](order-cold-start-forgets-seated-spare.md) | A cold start passed over a spare that had just been seated, and lost acknowledged messages with one lost disk |
 | [order-leader-dies-during-drain](order-leader-dies-during-drain.md) | One kill during the drain of a healthy voter stopped the cluster until that node was back |

@@ -8,6 +8,7 @@ import io.weft.core.catalog.Losses;
 import io.weft.core.catalog.Remains;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.cluster.Lineage;
 import io.weft.core.cluster.Member;
 import io.weft.core.cluster.UnconfirmedLoss;
@@ -157,7 +158,7 @@ final class Inquiry {
                 id,
                 remains.cuts().size(),
                 down,
-                id.isEmpty() ? 0 : root.view.start(),
+                id.isEmpty() ? 0 : DeferredTrim.firstKept(root.view),
                 id.isEmpty() ? 0 : root.end,
                 lostMessages,
                 ranges,
@@ -171,7 +172,7 @@ final class Inquiry {
     }
 
     private void lose(long firstPosition, long endPosition) {
-        long first = Math.max(firstPosition, root.view.start());
+        long first = Math.max(firstPosition, DeferredTrim.firstKept(root.view));
         if (first >= endPosition) {
             return;
         }
@@ -197,7 +198,7 @@ final class Inquiry {
         public boolean wants(long epoch, Granted slice) {
             return slice.messages() > 0
                     && slice.firstPosition() <= lastPosition
-                    && slice.endPosition() > root.view.start();
+                    && slice.endPosition() > DeferredTrim.firstKept(root.view);
         }
 
         @Override

@@ -3,6 +3,7 @@ package io.weft.core.shard;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Slice;
 import io.weft.core.index.EpochSalvage;
@@ -59,7 +60,7 @@ final class NameSalvage implements EpochSalvage.Visitor {
         this.lacking = lacking;
         this.earlier = GivenUp.of(view);
         this.unapplied = CountsSetBack.in(view);
-        this.start = view.start();
+        this.start = DeferredTrim.firstKept(view);
         for (int number = 0; number < Buckets.COUNT; number++) {
             Bucket bucket = buckets.get(number);
             bucket.lastingNames().forEach(name -> byFirstIdentity.put(name.firstId(), new Tally(bucket, name)));
