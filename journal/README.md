@@ -191,6 +191,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [clients5-migrated-group-shown-empty](clients5-migrated-group-shown-empty.md) | Kafka's tools showed Weft's readers as an empty group, if its name had just been a Kafka group's |
 | [clients5-seek-to-last-commit-ignored](clients5-seek-to-last-commit-ignored.md) | A seek back to the last commit was ignored if `position()` had just returned that number |
 | [closed-sockets-counted-twice](closed-sockets-counted-twice.md) | A flood of refused clients let some more in than the node had files to spare for |
+| [cluster-up-before-voters-vote](cluster-up-before-voters-vote.md) | `weft cluster up` returned before the cluster could survive a failure |
 | [commit-with-epoch-0-skips-after-recovery](commit-with-epoch-0-skips-after-recovery.md) | After a recovery or a restore, a Kafka commit with the leader epoch 0 made its group skip |
 | [core-failed-publish-drops-or-blanks-others](core-failed-publish-drops-or-blanks-others.md) | An error while a batch was built damaged or dropped other messages |
 | [core-idle-publishers-refused-as-too-many](core-idle-publishers-refused-as-too-many.md) | Idle publishers lost messages as "too many publishers", below the limit |

@@ -55,6 +55,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private static final Duration READY_TIMEOUT = Duration.ofSeconds(90);
     private static final Duration READY_TIMEOUT_PER_NODE = Duration.ofSeconds(2);
+    private static final Duration VOTERS_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration QUIET_WAIT = Duration.ofSeconds(10);
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
@@ -167,13 +168,40 @@ public final class LocalCluster implements AutoCloseable {
         return node(id);
     }
 
-    /** Starts the nodes that are not running, and waits until all have joined and a publish would succeed. */
+    /** Starts the nodes that are not running, and waits until all have joined, a publish would succeed and the voters vote. */
     public void up() throws IOException {
         nodes.forEach(LocalNode::awaitEnding);
         for (LocalNode node : nodes) {
             node.start();
         }
         awaitReady(nodes);
+        awaitVoters();
+    }
+
+    /** A voter joins before it has its seat, and until then the root may stop with another. One that cannot vote is only named. */
+    private void awaitVoters() {
+        long deadlineNs = System.nanoTime() + VOTERS_TIMEOUT.toNanos();
+        for (String late = lateVoters(); late != null; late = lateVoters()) {
+            if (System.nanoTime() - deadlineNs > 0) {
+                System.err.println("weft: " + late + ": see `weft status`");
+                return;
+            }
+            LockSupport.parkNanos(POLL_NS);
+        }
+    }
+
+    /** Why a running voter may not vote yet, or null. */
+    private @Nullable String lateVoters() {
+        try {
+            List<Integer> absent = status().absentVoters();
+            List<Integer> late = nodes.stream()
+                    .filter(node -> absent.contains(node.id()) && node.isRunning())
+                    .map(LocalNode::id)
+                    .toList();
+            return late.isEmpty() ? null : "root voters " + late + " do not vote yet";
+        } catch (IOException e) {
+            return e.getMessage();
+        }
     }
 
     /** Waits until the nodes that are running have all joined, and a publish would succeed. */
