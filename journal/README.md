@@ -214,6 +214,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [core5-leader-that-cannot-dial-fells-everyone](core5-leader-that-cannot-dial-fells-everyone.md) | A node that could not dial was elected, and declared all healthy nodes dead again and again |
 | [core5-oversized-line-loses-good-ones](core5-oversized-line-loses-good-ones.md) | A message that broke a limit was never refused on a thin link, and those behind it were lost |
 | [core5-two-nodes-on-a-machine-hide-no-new-connections](core5-two-nodes-on-a-machine-hide-no-new-connections.md) | A leader whose machine took no new connections kept the lead, if a second node ran there |
+| [core6-deleted-group-takes-its-old-fence](core6-deleted-group-takes-its-old-fence.md) | A deleted group took a commit under its old fence, if that was 0 |
 | [core6-first-question-taken-for-old-release](core6-first-question-taken-for-old-release.md) | A healthy cluster was taken for an old release, so a Kafka consumer passed trimmed records untold |
 | [crashing-voter-keeps-its-seat](crashing-voter-keeps-its-seat.md) | A voter that keeps crashing keeps its seat |
 | [deleted-root-folder-stops-voter](deleted-root-folder-stops-voter.md) | A voter whose folder was deleted sometimes stopped, and gave no cause |

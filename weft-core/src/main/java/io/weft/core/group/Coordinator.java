@@ -299,11 +299,14 @@ public final class Coordinator implements Tenant<GroupTable> {
     }
 
     private static Attempt commitOffsets(Owned<GroupTable> bucket, CommitOffsets commit) {
+        Dropped.checkNoMark(commit.offsets());
         Group group = existingOrNew(bucket, commit.group());
-        boolean staleListener = bucket.state().get(commit.group()) == null
+        boolean isNew = bucket.state().get(commit.group()) == null;
+        boolean noFenceLeft = isNew && group.fence() == Long.MAX_VALUE;
+        boolean staleListener = isNew
                 && commit.fence() < bucket.state().freeFence(commit.group())
                 && commit.offsets().stream().anyMatch(offset -> offset.name().equals(KafkaGroups.IDLE));
-        if (commit.fence() < group.fence() || staleListener) {
+        if (commit.fence() < group.fence() || noFenceLeft || staleListener) {
             throw new Refusal(
                     Failure.Code.FENCED,
                     "group " + commit.group() + " has a later fence, or was deleted under this one");

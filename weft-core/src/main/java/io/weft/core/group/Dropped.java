@@ -1,7 +1,9 @@
 package io.weft.core.group;
 
+import io.weft.core.root.Refusal;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.Offset;
+import io.weft.protocol.wire.Failure;
 import java.util.Collection;
 import java.util.List;
 
@@ -18,6 +20,16 @@ final class Dropped {
 
     static boolean isMark(Offset offset) {
         return offset.name().startsWith(PREFIX);
+    }
+
+    /** A program's own offset of such a name would be hidden, and taken for a mark. */
+    static void checkNoMark(List<Offset> offsets) {
+        for (Offset offset : offsets) {
+            if (isMark(offset)) {
+                throw new Refusal(
+                        Failure.Code.INVALID, "the offset's name " + offset.name() + " is reserved: choose another");
+            }
+        }
     }
 
     static String describe(Offset mark) {
