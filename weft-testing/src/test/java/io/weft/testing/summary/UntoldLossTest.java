@@ -3,6 +3,8 @@ package io.weft.testing.summary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.GroupInfo.Offset;
+import io.weft.client.KafkaGroups;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.protocol.memory.MemoryUse;
@@ -51,6 +53,20 @@ class UntoldLossTest {
     @ExpectedToFail("kleads-trimmed-before-kafka-skips-untold")
     void aTrimFromBeforeTheTopicsNumberOfPartitionsWasChosenIsTold() {
         start();
+        List<Long> positions = publish();
+        cluster.await(weft.admin().trim(positions.get(3002)));
+        cluster.await(weft.log().setPartitionsAsync(ORDERS));
+
+        assertThat(earliest()).isEqualTo(positions.get(3001) + 1);
+    }
+
+    /** As just after an upgrade from release 0.1: the listeners' table has the number, and the root has yet to hear it. */
+    @Test
+    @ExpectedToFail("fix27-trim-between-pieces-untold")
+    void aTrimFromBeforeAListenerHasPassedOnItsTableIsTold() {
+        start();
+        cluster.await(
+                weft.groups().commitOffsetsAsync(KafkaGroups.PARTITION_COUNTS, 1, Map.of("orders", new Offset(4, ""))));
         List<Long> positions = publish();
         cluster.await(weft.admin().trim(positions.get(3002)));
         cluster.await(weft.log().setPartitionsAsync(ORDERS));
