@@ -255,6 +255,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix20-many-topics-in-one-request-time-out](fix20-many-topics-in-one-request-time-out.md) | One request that created thousands of topics with long names failed every time |
 | [fix22-dropped-role-lowers-retention-for-good](fix22-dropped-role-lowers-retention-for-good.md) | A dropped role lowered retention, and deleted the log |
 | [fix22-old-image-lowers-retention-after-upgrade](fix22-old-image-lowers-retention-after-upgrade.md) | Nodes from an old image lowered retention after an upgrade |
+| [fix25-listed-node-keeps-unreachable-leader](fix25-listed-node-keeps-unreachable-leader.md) | A leader without new connections kept the lead while another node was listed as slow |
 | [fix6-one-thin-broker-holds-publisher](fix6-one-thin-broker-holds-publisher.md) | A thin link to one broker held a publisher for 15 s, and two lost its messages |
 | [fix7-kafkajs-equal-send-dropped](fix7-kafkajs-equal-send-dropped.md) | A new send of an idempotent kafkajs was dropped, if one that failed had equal records |
 | [fix7-kafkajs-sends-nothing-after-hang](fix7-kafkajs-sends-nothing-after-hang.md) | After a listener hung and died, kafkajs reported thousands of sends as done, and none was stored |

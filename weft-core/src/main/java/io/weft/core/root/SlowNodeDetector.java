@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * <p>A node that the {@link DialCheck} finds is listed likewise.
  *
  * <p>Nothing flaps: the lead never goes back by itself, only a few nodes are listed at once, and a node leaves the list only
- * by being found quick, after a wait that doubles with each finding. Disks are not measured, since no commit needs a given one.
+ * by being found quick, after a wait that doubles with each finding, or for one that cannot dial. Disks are not measured, since no commit needs a given one.
  */
 final class SlowNodeDetector {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
@@ -305,7 +305,12 @@ final class SlowNodeDetector {
             listed.removeIf(node -> waited
                     && up(Stream.of(node))
                             .allMatch(member -> reports.isQuick(member.incarnation()) && canDial(member)));
-            int room = state.faults() + state.view().members().size() / 16 - listed.size();
+            int places = state.faults() + state.view().members().size() / 16;
+            if (listed.size() >= places && found.stream().anyMatch(member -> !canDial(member))) {
+                // A node that is slow, or was, does less harm than one without new connections.
+                listed.removeIf(node -> up(Stream.of(node)).allMatch(SlowNodeDetector.this::canDial));
+            }
+            int room = places - listed.size();
             List<Member> added = new ArrayList<>();
             for (Member member : found) {
                 // A machine without new connections is one fault, however many nodes it has.

@@ -59,6 +59,26 @@ class NewConnectionsTest {
         assertThat(owners(cluster.status())).contains(4);
     }
 
+    /** Node 4 has healed, but after three findings it would hold the list's only place for 40 s. */
+    @Test
+    void theLeaderHandsOverThoughAnotherNodeIsStillListed() {
+        cluster.addNode("broker,sequencer");
+        int leader = start().rootLeader();
+        for (int findings = 1; findings <= 3; findings++) {
+            cluster.awaitStatus("it has shards", report -> owners(report).contains(4));
+            cluster.world().run(ofSeconds(3));
+            dropDials(4, Way.IN);
+            cluster.world().run(ofSeconds(15));
+            cluster.world().network().heal();
+        }
+        assertThat(cluster.metric(FOUND)).isEqualTo(3);
+
+        dropDials(leader, Way.IN);
+        cluster.world().run(ofSeconds(15));
+
+        assertThat(cluster.status().rootLeader()).isNotIn(0, leader);
+    }
+
     @ParameterizedTest
     @EnumSource
     void allNodesOfTheLeadersMachineLoseTheirWork(Way way) {
