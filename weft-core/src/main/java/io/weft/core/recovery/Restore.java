@@ -8,6 +8,7 @@ import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
 import io.weft.core.replica.SegmentImport;
 import io.weft.core.root.Root;
+import io.weft.core.root.RootMachine;
 import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
 import io.weft.protocol.admin.RecoveryMessages.Snapshot;
 import io.weft.protocol.wire.Wire;
@@ -15,6 +16,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.UUID;
 
 /** Fills one node's empty folders with what the node of its id held when a backup was taken. */
@@ -35,6 +38,9 @@ public final class Restore {
         List<SegmentCopy> own = snapshot.segments().stream()
                 .filter(segment -> Arrays.stream(segment.nodes()).anyMatch(holder -> holder == node))
                 .toList();
+        if (!voter && own.isEmpty()) {
+            requireMember(snapshot, node);
+        }
         if (settings.get(NodeSettings.FAULTS) != snapshot.faults()) {
             throw new IOException("the backup is of a cluster with faults=" + snapshot.faults() + ": set that");
         }
@@ -66,6 +72,15 @@ public final class Restore {
 
     private static long runOf(Snapshot snapshot) {
         return UUID.nameUUIDFromBytes(Wire.toBytes(Snapshot.class, snapshot)).getLeastSignificantBits();
+    }
+
+    private static void requireMember(Snapshot snapshot, int node) throws IOException {
+        SortedSet<Integer> nodes = new TreeSet<>(RootMachine.membersIn(snapshot.state()));
+        nodes.addAll(snapshot.voters());
+        if (!nodes.contains(node)) {
+            throw new IOException("the backup has no node " + node + ": set node.id to one of " + nodes
+                    + ", and restore each of those. A node with another id needs no restore, and joins with empty folders");
+        }
     }
 
     private static void requireRole(Settings settings, Role role, boolean had) throws IOException {

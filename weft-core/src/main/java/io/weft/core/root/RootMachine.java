@@ -3,6 +3,7 @@ package io.weft.core.root;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.ClusterView;
+import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ShardInfo;
 import io.weft.core.cluster.Upgrade;
 import io.weft.core.cluster.ViewChange;
@@ -269,13 +270,25 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         return FORMAT_1_PARTS.contains(part) ? 1 : FORMAT_2_PARTS.contains(part) ? 2 : 3;
     }
 
-    @Override
-    public void load(ByteBuf in) {
+    /** The ids of the members in a saved state. */
+    public static List<Integer> membersIn(byte[] state) {
+        ByteBuf in = Unpooled.wrappedBuffer(state);
+        readVersion(in);
+        return Wire.read(in, Saved.class).view.members().stream().map(Member::id).toList();
+    }
+
+    private static int readVersion(ByteBuf in) {
         int version = in.readByte();
         if (version < 1 || version > Upgrade.NEWEST_FORMAT) {
             throw new IllegalStateException(
                     "the root's snapshot was written by a later version of Weft: upgrade this node");
         }
+        return version;
+    }
+
+    @Override
+    public void load(ByteBuf in) {
+        int version = readVersion(in);
         Saved saved = Wire.read(in, Saved.class);
         view = saved.view.toView(version == 1 ? List.of() : Wire.read(in, SavedFacts.class).facts);
         nextEpoch = saved.nextEpoch;

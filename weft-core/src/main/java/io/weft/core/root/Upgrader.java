@@ -1,6 +1,7 @@
 package io.weft.core.root;
 
 import io.weft.core.cluster.Member;
+import io.weft.core.cluster.Origin;
 import io.weft.core.cluster.PeerMessages.Ping;
 import io.weft.core.cluster.PeerMessages.Pong;
 import io.weft.core.cluster.Upgrade;
@@ -55,16 +56,22 @@ final class Upgrader {
         } else if (!state.view().upgraded() || state.view().hasFormat(Upgrade.NEWEST_FORMAT)) {
             return;
         }
-        List<Long> incarnations = members.incarnations();
-        if (incarnations.stream().allMatch(this::knowsNewestFormat)) {
-            leadership.submit(new Members.RaiseFormat(Upgrade.NEWEST_FORMAT, incarnations));
+        if (state.view().members().values().stream().allMatch(this::knowsNewestFormat)) {
+            leadership.submit(new Members.RaiseFormat(Upgrade.NEWEST_FORMAT, members.incarnations()));
         } else {
             state.view().members().values().forEach(this::ask);
         }
     }
 
-    private boolean knowsNewestFormat(long incarnation) {
-        return releaseByIncarnation.getOrDefault(incarnation, 0) >= Upgrade.NEWEST_FORMAT;
+    private boolean knowsNewestFormat(Member member) {
+        return releaseByIncarnation.getOrDefault(member.incarnation(), 0) >= Upgrade.NEWEST_FORMAT
+                || isAbsentSinceRestore(member);
+    }
+
+    /** One release restores all nodes, and only from format 3 on does a restore leave an origin. The history begins first. */
+    private boolean isAbsentSinceRestore(Member member) {
+        Origin origin = member.address().isEmpty() ? state.view().fact(Origin.class) : null;
+        return origin != null && origin.backup() != 0 && !origin.isPending();
     }
 
     private void ask(Member member) {

@@ -110,6 +110,27 @@ class BackupTest {
         assertThatThrownBy(() -> restore(cluster, holder)).hasMessageContaining("is damaged");
     }
 
+    /** The sequencer is a member, though it gets nothing from the backup. */
+    @Test
+    void aRestoreRefusesANodeThatTheBackupDoesNotHave() {
+        SimCluster cluster = new SimCluster(5, 1);
+        int sequencer = cluster.addNode("sequencer");
+        Site site = new Site(cluster.start());
+        SortedMap<Long, String> acknowledged = site.publish("kept", 3);
+        site.backUp("backup");
+        site.wipeAll();
+        int stranger = cluster.addNode("broker");
+
+        assertThatThrownBy(() -> restore(cluster, stranger))
+                .hasMessageContaining("the backup has no node 5")
+                .hasMessageContaining("[1, 2, 3, 4]");
+
+        assertThat(site.disk(stranger).paths()).isEmpty();
+        site.restore("backup", 1, 2, 3, sequencer);
+        site.restartAll();
+        assertThat(site.read()).isEqualTo(acknowledged);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aRepeatedBackupCopiesAgainWhatIsDamaged(boolean underCache) {
