@@ -362,6 +362,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [ops5-status-hides-cause-behind-dead-server](ops5-status-hides-cause-behind-dead-server.md) | A command showed only that its first server was down, and not why the others refused |
 | [ops5-widened-user-new-group-skips](ops5-widened-user-new-group-skips.md) | A member that opened just after its rights were widened skipped a topic |
 | [ops6-plan-counts-trimmed-messages](ops6-plan-counts-trimmed-messages.md) | A recovery gave up messages that had been trimmed, and set their names back |
+| [ops6-restore-of-02-backup-trims-log](ops6-restore-of-02-backup-trims-log.md) | Repair trimmed a restored backup of 0.2 when one broker started late |
+| [ops6-restore-succeeds-for-unknown-nodes](ops6-restore-succeeds-for-unknown-nodes.md) | A restore succeeded for nodes that the backup does not have |
 | [order-callback-error-hangs-close](order-callback-error-hangs-close.md) | After a callback threw an Error, flush and close waited for ever |
 | [order-cold-start-forgets-seated-spare](order-cold-start-forgets-seated-spare.md) | A cold start passed over a spare that had just been seated, and lost acknowledged messages with one lost disk |
 | [order-leader-dies-during-drain](order-leader-dies-during-drain.md) | One kill during the drain of a healthy voter stopped the cluster until that node was back |

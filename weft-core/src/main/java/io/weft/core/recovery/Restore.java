@@ -78,8 +78,9 @@ public final class Restore {
         SortedSet<Integer> nodes = new TreeSet<>(RootMachine.membersIn(snapshot.state()));
         nodes.addAll(snapshot.voters());
         if (!nodes.contains(node)) {
-            throw new IOException("the backup has no node " + node + ": set node.id to one of " + nodes
-                    + ", and restore each of those. A node with another id needs no restore, and joins with empty folders");
+            throw new IOException(
+                    "the backup has no node " + node + ": set node.id to one of " + nodes
+                            + ", and restore each of those. A node with another id needs no restore, and joins with empty folders");
         }
     }
 

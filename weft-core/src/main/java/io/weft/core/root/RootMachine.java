@@ -274,7 +274,9 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     public static List<Integer> membersIn(byte[] state) {
         ByteBuf in = Unpooled.wrappedBuffer(state);
         readVersion(in);
-        return Wire.read(in, Saved.class).view.members().stream().map(Member::id).toList();
+        return Wire.read(in, Saved.class).view.members().stream()
+                .map(Member::id)
+                .toList();
     }
 
     private static int readVersion(ByteBuf in) {
