@@ -133,6 +133,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 | Id | What happened |
 | --- | --- |
+| [fix26-sealed-copies-differ](fix26-sealed-copies-differ.md) | Sealed copies of a segment differed between nodes |
 | [key-sharing-violation-unexplained](key-sharing-violation-unexplained.md) | One overloaded run of groups that share keys reported a broken promise, and its record was lost |
 | [leads-restore-revokes-shared-key](leads-restore-revokes-shared-key.md) | A restore was suspected of revoking a shared key that an absent node still needs |
 | [leads-seek-after-trim-keeps-position-past-end](leads-seek-after-trim-keeps-position-past-end.md) | The seek that follows a trim was suspected of keeping a position past the end of the log |
