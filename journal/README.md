@@ -109,6 +109,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [clients3-routing-no-longer-gives-partition](clients3-routing-no-longer-gives-partition.md) | A copy with a Kafka record's routing number can land in another partition |
 | [clients5-librdkafka-one-in-flight-reordered](clients5-librdkafka-one-in-flight-reordered.md) | librdkafka with `max.in.flight=1` gets a record stored after later ones when a listener pauses |
 | [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` can still pass messages that were not handled |
+| [core6-deleted-group-takes-its-old-fence](core6-deleted-group-takes-its-old-fence.md) | A deleted group takes a commit under its old fence, if that was 0 |
 | [finished-member-keeps-keys](finished-member-keeps-keys.md) | A member that has finished and stays open is given keys that nobody then reads |
 | [fix14-lower-value-never-adopted](fix14-lower-value-never-adopted.md) | A lower value that comes with replaced nodes is not taken |
 | [fix16-kafkajs-sendbatch-stored-twice-at-move](fix16-kafkajs-sendbatch-stored-twice-at-move.md) | An idempotent kafkajs stores a `sendBatch()` twice if its home changes while it connects |
@@ -216,7 +217,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [core5-leader-that-cannot-dial-fells-everyone](core5-leader-that-cannot-dial-fells-everyone.md) | A node that could not dial was elected, and declared all healthy nodes dead again and again |
 | [core5-oversized-line-loses-good-ones](core5-oversized-line-loses-good-ones.md) | A message that broke a limit was never refused on a thin link, and those behind it were lost |
 | [core5-two-nodes-on-a-machine-hide-no-new-connections](core5-two-nodes-on-a-machine-hide-no-new-connections.md) | A leader whose machine took no new connections kept the lead, if a second node ran there |
-| [core6-deleted-group-takes-its-old-fence](core6-deleted-group-takes-its-old-fence.md) | A deleted group took a commit under its old fence, if that was 0 |
 | [core6-first-question-taken-for-old-release](core6-first-question-taken-for-old-release.md) | A healthy cluster was taken for an old release, so a Kafka consumer passed trimmed records untold |
 | [crashing-voter-keeps-its-seat](crashing-voter-keeps-its-seat.md) | A voter that keeps crashing keeps its seat |
 | [deleted-root-folder-stops-voter](deleted-root-folder-stops-voter.md) | A voter whose folder was deleted sometimes stopped, and gave no cause |
@@ -257,6 +257,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix22-dropped-role-lowers-retention-for-good](fix22-dropped-role-lowers-retention-for-good.md) | A dropped role lowered retention, and deleted the log |
 | [fix22-old-image-lowers-retention-after-upgrade](fix22-old-image-lowers-retention-after-upgrade.md) | Nodes from an old image lowered retention after an upgrade |
 | [fix25-listed-node-keeps-unreachable-leader](fix25-listed-node-keeps-unreachable-leader.md) | A leader without new connections kept the lead while another node was listed as slow |
+| [fix29-deleted-groups-fill-memory](fix29-deleted-groups-fill-memory.md) | Deleted groups that had used no fence filled the sequencers' memory |
+| [fix29-refused-restore-marks-folder](fix29-refused-restore-marks-folder.md) | A restore that was refused for its id marked the folder, so its advice failed |
 | [fix6-one-thin-broker-holds-publisher](fix6-one-thin-broker-holds-publisher.md) | A thin link to one broker held a publisher for 15 s, and two lost its messages |
 | [fix7-kafkajs-equal-send-dropped](fix7-kafkajs-equal-send-dropped.md) | A new send of an idempotent kafkajs was dropped, if one that failed had equal records |
 | [fix7-kafkajs-sends-nothing-after-hang](fix7-kafkajs-sends-nothing-after-hang.md) | After a listener hung and died, kafkajs reported thousands of sends as done, and none was stored |

@@ -1,4 +1,4 @@
-# A deleted group took a commit under its old fence, if that was 0
+# A deleted group takes a commit under its old fence, if that was 0
 
 **Found by** an independent test of the core. Release 0.2 has it too.
 
@@ -8,9 +8,15 @@ So it did under `Long.MAX_VALUE`. And an offset whose name began with `#dropped:
 **Cause.** A deletion kept the next fence only if the group's was above 0, which also stands for a group of readers that never had one. The highest fence has no next.
 The marks of dropped topics share the names of programs' offsets.
 
-**Fix.** A deletion also keeps a fence if the group has a program's offsets. A name that was deleted under one of the two highest fences takes no more offsets. A name like a mark's is refused.
+**Fix, in part.** A name that was deleted under one of the two highest fences takes no more offsets. A name like a mark's is refused.
 
-**Test.** `OwnOffsetsTest`.
+**Open.** Fence 0.
 
-**Cost.** A program that always uses fence 0 must take a higher one after a deletion, and each name that it deletes keeps a few bytes of its bucket's quota, as under any other fence.
-A group with fence 0 and no offsets left cannot be told from one that never had any, and keeps no fence. No format changes.
+**Tried and undone.** A deletion also kept a fence if the group had a program's offsets. A kept fence is never dropped, so [jobs that use none then filled the memory](fix29-deleted-groups-fill-memory.md),
+which is worse. It also missed a group whose offsets had all been removed.
+
+**Left to try.** Let such groups share their bucket's fence of forgotten groups, and refuse a lower one for a group that does not exist. That would also refuse fence 0 for every new name in the bucket, which programs of 0.2 use.
+
+**Test.** `OwnOffsetsTest`, in which `alsoIfThatIsZero` is expected to fail.
+
+**Cost.** None.

@@ -37,8 +37,10 @@ public final class NodeProcess {
 
     /** Fills a node's empty folders from a backup. */
     public static Restore.Restored restore(Configuration configuration, Path backup) throws IOException {
+        BackupFolder folder = new BackupFolder(new FileDisk(backup));
+        Restore.manifestWith(configuration.settings().get(NodeSettings.NODE_ID), folder);
         try (ProcessHost host = new ProcessHost(configuration)) {
-            Restore.Restored restored = Restore.node(host, new BackupFolder(new FileDisk(backup)));
+            Restore.Restored restored = Restore.node(host, folder);
             host.shutOutEarlierReleases();
             return restored;
         }

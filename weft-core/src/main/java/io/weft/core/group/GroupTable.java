@@ -200,7 +200,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         } else if (change instanceof DeleteGroup) {
             groups.remove(change.group());
             deletedAt = revision;
-            if (group.fence() > 0 || group.hasOwnOffsets()) {
+            if (group.fence() > 0) {
                 keep(new Deleted(change.group(), Math.min(group.fence(), Long.MAX_VALUE - 1) + 1));
             }
         }

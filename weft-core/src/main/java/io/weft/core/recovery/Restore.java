@@ -30,17 +30,11 @@ public final class Restore {
     public static Restored node(Host host, BackupFolder backup) throws IOException {
         Settings settings = host.settings();
         int node = settings.get(NodeSettings.NODE_ID);
-        Snapshot snapshot = backup.manifest();
-        if (snapshot == null) {
-            throw new IOException("that folder has no finished backup");
-        }
+        Snapshot snapshot = manifestWith(node, backup);
         boolean voter = snapshot.voters().contains(node);
         List<SegmentCopy> own = snapshot.segments().stream()
                 .filter(segment -> Arrays.stream(segment.nodes()).anyMatch(holder -> holder == node))
                 .toList();
-        if (!voter && own.isEmpty()) {
-            requireMember(snapshot, node);
-        }
         if (settings.get(NodeSettings.FAULTS) != snapshot.faults()) {
             throw new IOException("the backup is of a cluster with faults=" + snapshot.faults() + ": set that");
         }
@@ -74,14 +68,21 @@ public final class Restore {
         return UUID.nameUUIDFromBytes(Wire.toBytes(Snapshot.class, snapshot)).getLeastSignificantBits();
     }
 
-    private static void requireMember(Snapshot snapshot, int node) throws IOException {
+    /** Refuses a node that the backup does not have. It needs no folder of that node, which would be marked with the wrong id. */
+    public static Snapshot manifestWith(int node, BackupFolder backup) throws IOException {
+        Snapshot snapshot = backup.manifest();
+        if (snapshot == null) {
+            throw new IOException("that folder has no finished backup");
+        }
         SortedSet<Integer> nodes = new TreeSet<>(RootMachine.membersIn(snapshot.state()));
         nodes.addAll(snapshot.voters());
+        snapshot.segments().forEach(segment -> Arrays.stream(segment.nodes()).forEach(nodes::add));
         if (!nodes.contains(node)) {
             throw new IOException(
                     "the backup has no node " + node + ": set node.id to one of " + nodes
                             + ", and restore each of those. A node with another id needs no restore, and joins with empty folders");
         }
+        return snapshot;
     }
 
     private static void requireRole(Settings settings, Role role, boolean had) throws IOException {

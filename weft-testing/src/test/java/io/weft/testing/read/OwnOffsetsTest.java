@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The named offsets of a program that divides the work itself. */
 class OwnOffsetsTest {
@@ -19,7 +20,7 @@ class OwnOffsetsTest {
     private final Groups groups = cluster.client("program").groups();
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 1, Long.MAX_VALUE})
+    @ValueSource(longs = {1, Long.MAX_VALUE})
     void aDeletedGroupRefusesItsLastFence(long fence) {
         cluster.await(groups.commitOffsetsAsync("job", fence, OFFSETS));
         cluster.await(groups.deleteAsync("job"));
@@ -30,8 +31,23 @@ class OwnOffsetsTest {
     }
 
     @Test
-    void andGivesOneThatItTakes() {
+    @ExpectedToFail("core6-deleted-group-takes-its-old-fence")
+    void alsoIfThatIsZero() {
+        aDeletedGroupRefusesItsLastFence(0);
+    }
+
+    /** A fence is kept for good, so jobs that use none would in the end leave no room for any group. */
+    @Test
+    void aJobThatUsesNoFenceLeavesNothingBehind() {
         cluster.await(groups.commitOffsetsAsync("job", 0, OFFSETS));
+        cluster.await(groups.deleteAsync("job"));
+
+        assertThat(cluster.await(groups.fenceAsync("job"))).isZero();
+    }
+
+    @Test
+    void aDeletedGroupGivesAFenceThatItTakes() {
+        cluster.await(groups.commitOffsetsAsync("job", 1, OFFSETS));
         cluster.await(groups.deleteAsync("job"));
 
         cluster.await(groups.commitOffsetsAsync("job", cluster.await(groups.fenceAsync("job")), OFFSETS));
