@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,7 +20,8 @@ final class DataFolder implements AutoCloseable {
     /** The releases that know formats 1 and 2 take only this. */
     private static final int FIRST_VERSION = 1;
 
-    private static final int NEWEST_VERSION = 3;
+    private static final int NEWEST_VERSION = 4;
+    private static final List<Integer> VERSIONS = List.of(FIRST_VERSION, 3, NEWEST_VERSION);
     private static final Pattern MARK = Pattern.compile("weft\\.v(\\d{1,9})\\.(.+)\\.node(\\d{1,9})");
     /** A killed process can hold its lock for a moment longer. */
     private static final int LOCK_TRIES = 40;
@@ -45,9 +47,11 @@ final class DataFolder implements AutoCloseable {
 
     /** Has earlier releases refuse the folder, since it may now hold what they would misread. */
     void shutOutEarlierReleases() throws IOException {
-        if (disk.list().contains(markOf(FIRST_VERSION))) {
-            disk.rename(markOf(FIRST_VERSION), markOf(NEWEST_VERSION));
-            disk.syncFolder();
+        for (int version : VERSIONS) {
+            if (version < NEWEST_VERSION && disk.list().contains(markOf(version))) {
+                disk.rename(markOf(version), markOf(NEWEST_VERSION));
+                disk.syncFolder();
+            }
         }
     }
 
@@ -77,7 +81,7 @@ final class DataFolder implements AutoCloseable {
                 continue;
             }
             int version = Integer.parseInt(mark.group(1));
-            if (version != FIRST_VERSION && version != NEWEST_VERSION) {
+            if (!VERSIONS.contains(version)) {
                 throw new IOException(path + " holds data of format " + version + ", and this Weft reads up to format "
                         + NEWEST_VERSION + ". Run the version that wrote it, or a later one");
             }
@@ -87,7 +91,7 @@ final class DataFolder implements AutoCloseable {
                         + ". Check data.dir, node.id and cluster.id");
             }
         }
-        if (!disk.list().contains(markOf(NEWEST_VERSION))) {
+        if (VERSIONS.stream().map(this::markOf).noneMatch(disk.list()::contains)) {
             disk.open(markOf(FIRST_VERSION)).close();
             disk.syncFolder();
         }

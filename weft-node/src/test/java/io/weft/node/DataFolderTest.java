@@ -35,7 +35,7 @@ class DataFolderTest {
         }
         new DataFolder(path, "ours", 1).close();
 
-        assertThat(new FileDisk(path).list()).containsExactly("lock", "weft.v3.ours.node1");
+        assertThat(new FileDisk(path).list()).containsExactly("lock", "weft.v4.ours.node1");
         assertThatThrownBy(() -> new DataFolder(path, "ours", 2)).hasMessageContaining("belongs to node 1");
     }
 

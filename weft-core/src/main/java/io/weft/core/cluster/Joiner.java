@@ -178,7 +178,7 @@ final class Joiner {
 
     private void onRefused(Failure failure, Cluster cluster) {
         if (failure.equals(Upgrade.OUTDATED) && !Upgrade.hasMark(process, Upgrade.NEWEST_FORMAT)) {
-            process = Upgrade.marked(process, Upgrade.NEWEST_FORMAT);
+            process = Upgrade.withNextMark(process);
             joinAfter(0, cluster);
         } else if (failure.isPassing() || (failure.code() == Failure.Code.FENCED && ++refusals < PATIENCE)) {
             joinAfter(2 * timeoutNs, cluster);

@@ -334,7 +334,7 @@ public final class NodeAgent implements Agent {
                 return;
             }
             if (views.view().hasFormat(Upgrade.NEWEST_FORMAT) && !before.view().hasFormat(Upgrade.NEWEST_FORMAT)) {
-                LOG.info("The cluster's upgrade has ended: no node runs release 0.1 or 0.2");
+                LOG.info("The cluster's upgrade has ended: it has format {}", Upgrade.NEWEST_FORMAT);
             }
             if (!history.equals(host.historyGate().history())) {
                 LOG.info("Node {} has the history {}", joiner.self().id(), history);

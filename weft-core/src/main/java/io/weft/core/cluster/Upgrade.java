@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  * that of its own format. The number was all random in format 1, so the roots of every release keep it, and agree on it.
  */
 public final class Upgrade {
-    public static final int NEWEST_FORMAT = 3;
+    public static final int NEWEST_FORMAT = 4;
 
     public static final Failure UNFINISHED = new Failure(
             Failure.Code.UNAVAILABLE, "some nodes run an older release of Weft: upgrade or remove them first");
@@ -41,9 +41,12 @@ public final class Upgrade {
     /** Marks a command of the root that format 2 does not have. It fails as {@link #UNFINISHED} until the cluster has format 3. */
     public interface Format3 {}
 
+    /** Marks a command of the root that format 3 does not have. It fails as {@link #UNFINISHED} until the cluster has format 4. */
+    public interface Format4 {}
+
     /** The first format that has a command. */
     public static int formatOf(Request<?> command) {
-        return command instanceof Format3 ? 3 : command instanceof Required ? 2 : 1;
+        return command instanceof Format4 ? 4 : command instanceof Format3 ? 3 : command instanceof Required ? 2 : 1;
     }
 
     /** A process begins with the mark of format 2, which clusters of both older formats take. */
@@ -53,6 +56,11 @@ public final class Upgrade {
 
     public static long marked(long process, int format) {
         return (MARK_BASE + format) << Integer.SIZE | process & 0xFFFF_FFFFL;
+    }
+
+    /** The same process with the mark of the next format. */
+    public static long withNextMark(long process) {
+        return process + (1L << Integer.SIZE);
     }
 
     public static boolean hasMark(long process, int format) {

@@ -176,10 +176,11 @@ final class Members implements RootPart {
 
     private Done raiseFormat(RaiseFormat command) {
         if (machine.view().format() == command.format - 1 && incarnations().equals(command.incarnations)) {
-            if (machine.end() > 0) {
+            if (command.format == 3 && machine.end() > 0) {
                 machine.change(ViewChange.FactSet.of(new Upgrade.Ended(machine.wallMs())));
             }
             machine.change(ViewChange.FactSet.of(new Upgrade.Finished(command.format)));
+            machine.parts().forEach(part -> part.onFormatRaised(command.format));
         }
         return new Done();
     }

@@ -39,6 +39,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
             Set.of("catalog", "checkpoints", "epochs", "members", "shards", "topics", "users");
 
     private static final Set<String> FORMAT_2_PARTS = Set.of("histories", "keys", "recovery", "settings", "summaries");
+    private static final Set<String> FORMAT_3_PARTS = Set.of("changes", "rollbacks");
 
     private final List<RootPart> parts = new ArrayList<>();
     private final Map<Integer, Function<byte[], Object>> commands = new HashMap<>();
@@ -267,7 +268,9 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     }
 
     private static int firstFormatOf(String part) {
-        return FORMAT_1_PARTS.contains(part) ? 1 : FORMAT_2_PARTS.contains(part) ? 2 : 3;
+        return FORMAT_1_PARTS.contains(part)
+                ? 1
+                : FORMAT_2_PARTS.contains(part) ? 2 : FORMAT_3_PARTS.contains(part) ? 3 : 4;
     }
 
     /** The ids of the members in a saved state. */

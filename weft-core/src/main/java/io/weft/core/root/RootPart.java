@@ -73,6 +73,12 @@ public interface RootPart {
     /** Runs after a node has started or stopped draining. */
     default void onDrainingChanged(Member member) {}
 
+    /**
+     * Runs once for each step from format 3 on, in a new cluster too, when the view has just got this format. A part migrates
+     * its state here. Parts hear it in the order in which they were added.
+     */
+    default void onFormatRaised(int format) {}
+
     /** Runs in the first entry of a log that has been restored from a backup. */
     default void onRestored() {}
 

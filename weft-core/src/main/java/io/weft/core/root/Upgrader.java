@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The leader's part in an {@link Upgrade}. Joins show which members know format 2. For format 3 it pings each member, since only
+ * The leader's part in an {@link Upgrade}. Joins show which members know format 2. For later formats it pings each member, since only
  * the process with that incarnation answers, and its connection tells its release.
  */
 final class Upgrader {
@@ -52,19 +52,22 @@ final class Upgrader {
     private void advance() {
         if (members.canFinishUpgrade()) {
             leadership.submit(new Members.FinishUpgrade());
-        } else if (!state.view().upgraded() || state.view().hasFormat(Upgrade.NEWEST_FORMAT)) {
+        } else if (!state.view().upgraded()) {
             return;
         }
-        if (state.view().members().values().stream().allMatch(this::knowsNewestFormat)) {
-            leadership.submit(new Members.RaiseFormat(Upgrade.NEWEST_FORMAT, members.incarnations()));
-        } else {
-            state.view().members().values().forEach(this::ask);
+        for (int format = Math.max(3, state.view().format() + 1); format <= Upgrade.NEWEST_FORMAT; format++) {
+            if (!isKnownToAll(format)) {
+                state.view().members().values().forEach(this::ask);
+                return;
+            }
+            leadership.submit(new Members.RaiseFormat(format, members.incarnations()));
         }
     }
 
-    private boolean knowsNewestFormat(Member member) {
-        return releaseByIncarnation.getOrDefault(member.incarnation(), 0) >= Upgrade.NEWEST_FORMAT
-                || isAbsentSinceRestore(member);
+    private boolean isKnownToAll(int format) {
+        return state.view().members().values().stream()
+                .allMatch(member -> releaseByIncarnation.getOrDefault(member.incarnation(), 0) >= format
+                        || isAbsentSinceRestore(member));
     }
 
     /** One release restores all nodes, and only from format 3 on does a restore leave an origin. The history begins first. */

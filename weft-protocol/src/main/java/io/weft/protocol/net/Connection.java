@@ -13,7 +13,7 @@ public interface Connection {
     int MAX_FRAME_BYTES = 32 << 20;
 
     /** Counts the releases that changed what is sent. Release 0.1 is 1. */
-    int RELEASE = 3;
+    int RELEASE = 4;
 
     /** Allocates a frame with its header. Write the body to it, then send it. */
     ByteBuf frame(FrameType type, int expectedBodyBytes);

@@ -100,7 +100,7 @@ class FormatsTest {
         cluster.world().run(Duration.ofSeconds(5));
         assertThat(cluster.await(cluster.client("late").historyAsync())).isEqualTo(recovered);
         assertThat(cluster.await(early.log().boundsAsync()).end()).isPositive();
-        assertThat(cluster.node(3).format()).isEqualTo(3);
+        assertThat(cluster.node(3).format()).isEqualTo(4);
         StoredCluster.check(cluster);
     }
 

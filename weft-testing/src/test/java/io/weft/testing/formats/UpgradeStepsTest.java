@@ -29,7 +29,7 @@ class UpgradeStepsTest {
 
     @Test
     void aNewClusterHasItAtOnce() {
-        assertThat(formats(new SimCluster(1, 1).start())).containsOnly(3);
+        assertThat(formats(new SimCluster(1, 1).start())).containsOnly(4);
     }
 
     @Test
@@ -90,6 +90,12 @@ class UpgradeStepsTest {
         cluster.start(3);
         cluster.world().run(Duration.ofSeconds(5));
         assertThat(formats(cluster)).containsOnly(3);
+
+        cluster.stop(3);
+        cluster.machine(3).speakRelease(4);
+        cluster.start(3);
+        cluster.world().run(Duration.ofSeconds(5));
+        assertThat(formats(cluster)).containsOnly(4);
 
         cluster.stop(2);
         cluster.start(2);

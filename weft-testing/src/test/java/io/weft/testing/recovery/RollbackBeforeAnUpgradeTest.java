@@ -35,7 +35,7 @@ class RollbackBeforeAnUpgradeTest {
         cluster.awaitHealthy();
         site.restartAll();
         site.publish("late", 60);
-        assertThat(cluster.node(WITNESS).format()).isEqualTo(3);
+        assertThat(cluster.node(WITNESS).format()).isEqualTo(4);
         site.killAll();
         latest = copyVoters();
         VOTERS.forEach(node -> site.disk(node).restore(old.get(node - 1)));
