@@ -4,6 +4,7 @@ import static io.weft.protocol.wire.MalformedException.require;
 import static io.weft.protocol.wire.Wire.readLength;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.weft.protocol.wire.Wire.Codec;
@@ -45,7 +46,7 @@ final class Codecs {
     private static final ClassValue<Codec> RECORDS = new ClassValue<>() {
         @Override
         protected Codec computeValue(Class<?> type) {
-            return Handwritten.class.isAssignableFrom(type) ? handwritten(type) : new RecordCodec(type);
+            return Handwritten.class.isAssignableFrom(type) ? handwritten(type) : declared(type);
         }
     };
 
@@ -57,7 +58,7 @@ final class Codecs {
             return simple;
         }
         if (type instanceof ParameterizedType generic && generic.getRawType() == List.class) {
-            return list(of(generic.getActualTypeArguments()[0]));
+            return list(nested(generic.getActualTypeArguments()[0]));
         }
         if (type instanceof Class<?> plain && plain.isEnum()) {
             return enumeration(plain.getEnumConstants());
@@ -71,6 +72,37 @@ final class Codecs {
         throw new IllegalArgumentException("no wire form for " + type);
     }
 
+    /** For a type that other bytes may follow. */
+    private static Codec nested(Type type) {
+        if (type instanceof Class<?> plain && endsWithItsBuffer(plain)) {
+            throw new IllegalArgumentException(type + " has added components and no length, so it cannot be nested");
+        }
+        return of(type);
+    }
+
+    private static boolean endsWithItsBuffer(Class<?> type) {
+        if (type.isRecord()) {
+            return !type.isAnnotationPresent(Sized.class)
+                    && Arrays.stream(type.getRecordComponents())
+                            .anyMatch(part -> part.isAnnotationPresent(Added.class));
+        }
+        return type.isSealed() && Arrays.stream(type.getPermittedSubclasses()).anyMatch(Codecs::endsWithItsBuffer);
+    }
+
+    private static Codec declared(Class<?> type) {
+        Codec components = new RecordCodec(type);
+        if (!type.isAnnotationPresent(Sized.class)) {
+            return components;
+        }
+        return codec(
+                (out, value) -> {
+                    int start = out.writeInt(0).writerIndex();
+                    components.write(out, value);
+                    out.setInt(start - Integer.BYTES, out.writerIndex() - start);
+                },
+                in -> components.read(in.readSlice(readLength(in, 1))));
+    }
+
     private static Codec handwritten(Class<?> type) {
         Function<ByteBuf, Object> reader;
         try {
@@ -78,7 +110,7 @@ final class Codecs {
             field.setAccessible(true);
             reader = ((Handwritten.Reader<?>) field.get(null))::read;
         } catch (NoSuchFieldException e) {
-            reader = new RecordCodec(type)::read;
+            reader = declared(type)::read;
         } catch (IllegalAccessException e) {
             throw new IllegalArgumentException(e);
         }
@@ -176,9 +208,12 @@ final class Codecs {
         };
     }
 
-    private record Component(Method accessor, Codec codec, boolean nullable) {}
+    private record Component(Method accessor, Codec codec, boolean nullable, boolean added) {}
 
     private static final class RecordCodec implements Codec {
+        /** What an absent component is read from. */
+        private static final byte[] ZEROS = new byte[Long.BYTES];
+
         private final List<Component> components = new ArrayList<>();
         private final Constructor<?> constructor;
 
@@ -188,7 +223,11 @@ final class Codecs {
                 Method accessor = component.getAccessor();
                 accessor.setAccessible(true);
                 boolean nullable = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
-                components.add(new Component(accessor, of(component.getGenericType()), nullable));
+                boolean added = component.isAnnotationPresent(Added.class);
+                if (!added && components.stream().anyMatch(Component::added)) {
+                    throw new IllegalArgumentException("the added components of " + type + " must come last");
+                }
+                components.add(new Component(accessor, nested(component.getGenericType()), nullable, added));
             }
             try {
                 constructor = type.getDeclaredConstructor(
@@ -222,8 +261,9 @@ final class Codecs {
             Object[] values = new Object[components.size()];
             for (int i = 0; i < values.length; i++) {
                 Component component = components.get(i);
-                if (!component.nullable || in.readBoolean()) {
-                    values[i] = component.codec.read(in);
+                ByteBuf source = component.added && !in.isReadable() ? Unpooled.wrappedBuffer(ZEROS) : in;
+                if (!component.nullable || source.readBoolean()) {
+                    values[i] = component.codec.read(source);
                 }
             }
             try {

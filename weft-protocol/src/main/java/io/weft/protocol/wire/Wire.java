@@ -17,7 +17,7 @@ import java.util.Objects;
  * <p>Components are written in order, big-endian: {@code boolean}, {@code int}, {@code long}, {@code double}, enums (a
  * byte), strings, {@code byte[]}, {@code int[]}, {@code long[]} and lists (each after a 4-byte length), records, and
  * sealed interfaces of records (after the record's tag). A {@code @Nullable} component follows a presence byte. A record's
- * {@link Tag} and components are part of the format.
+ * {@link Tag} and components are part of the format, but it can gain {@link Added} ones.
  *
  * <p>A {@code ByteBuf} is written as a {@code byte[]} is, and read as a view of the input. See also {@link Handwritten}.
  */

@@ -48,9 +48,16 @@ class FormatsTest {
                 .isEmpty();
     }
 
-    /** An enum may have gained constants at its end. */
+    /** An enum may have gained constants at its end, a sealed interface members, and a record added components. */
     private static boolean isKeptIn(String pinned, String current) {
-        return current.equals(pinned) || (pinned.matches("\\S+ = [A-Z_, ]+") && current.startsWith(pinned + ", "));
+        int end = pinned.indexOf(')');
+        if (end >= 0) {
+            return current.startsWith(pinned.substring(0, end))
+                    && current.substring(end).replaceFirst("^(, )?\\+[^)]*", "").equals(pinned.substring(end));
+        }
+        return pinned.matches("\\S+ = [A-Z_, ]+")
+                ? (current + ", ").startsWith(pinned + ", ")
+                : List.of(current.split(" ")).containsAll(List.of(pinned.split(" ")));
     }
 
     @ParameterizedTest

@@ -4,7 +4,9 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.lang.reflect.ParameterizedType;
@@ -38,14 +40,18 @@ public final class WireTypes {
             Stream<String> members = Stream.of(type.getPermittedSubclasses()).map(Class::getSimpleName);
             return name + " = " + join(members.sorted(), " | ");
         }
-        return name + "(" + join(Stream.of(type.getRecordComponents()).map(WireTypes::form), ", ") + ")"
+        return (type.isAnnotationPresent(Sized.class) ? name + " sized" : name) + "("
+                + join(Stream.of(type.getRecordComponents()).map(WireTypes::form), ", ") + ")"
                 + join(replies(type).map(reply -> " -> " + name(reply)), "")
                 + (type.isAnnotationPresent(Tag.class) ? " #%08X".formatted(Wire.tag(type)) : "");
     }
 
     private static String form(RecordComponent component) {
         boolean nullable = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
-        return name(component.getGenericType()) + (nullable ? "? " : " ") + component.getName();
+        return (component.isAnnotationPresent(Added.class) ? "+" : "")
+                + name(component.getGenericType())
+                + (nullable ? "? " : " ")
+                + component.getName();
     }
 
     private static String name(Type type) {
