@@ -1,12 +1,12 @@
 package io.weft.node;
 
 import io.weft.core.Node;
-import io.weft.core.cluster.OneCall;
-import io.weft.core.cluster.PeerMessages;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
+import io.weft.core.membership.PeerMessages;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Failure;
 import java.util.HashSet;

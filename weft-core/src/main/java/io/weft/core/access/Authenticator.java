@@ -2,9 +2,9 @@ package io.weft.core.access;
 
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.FrontRoutes;
-import io.weft.core.cluster.PendingChange;
-import io.weft.core.cluster.RequestLimiter;
+import io.weft.core.front.FrontRoutes;
+import io.weft.core.front.PendingChange;
+import io.weft.core.front.RequestLimiter;
 import io.weft.protocol.admin.AccessMessages;
 import io.weft.protocol.admin.AccessMessages.AddUser;
 import io.weft.protocol.admin.AccessMessages.ListUsers;

@@ -2,9 +2,9 @@ package io.weft.core.access;
 
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.FrontRoutes;
-import io.weft.core.cluster.Member;
+import io.weft.core.front.FrontRoutes;
 import io.weft.core.host.Host;
+import io.weft.core.view.Member;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.admin.AccessMessages.RevokeKey;
 import io.weft.protocol.wire.Failure;

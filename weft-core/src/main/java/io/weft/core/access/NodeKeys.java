@@ -1,15 +1,15 @@
 package io.weft.core.access;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.Upgrade;
-import io.weft.core.cluster.ViewChange;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
+import io.weft.core.view.Upgrade;
+import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;

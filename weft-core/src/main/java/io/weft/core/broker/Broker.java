@@ -2,10 +2,10 @@ package io.weft.core.broker;
 
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.FrontRoutes;
-import io.weft.core.cluster.RequestLimiter;
 import io.weft.core.cluster.ShardRequests;
 import io.weft.core.cluster.ShardRouter;
+import io.weft.core.front.FrontRoutes;
+import io.weft.core.front.RequestLimiter;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.replica.Pusher;

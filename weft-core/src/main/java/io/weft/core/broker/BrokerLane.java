@@ -4,7 +4,6 @@ import static io.weft.protocol.wire.MalformedException.require;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.Member;
 import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
@@ -13,6 +12,7 @@ import io.weft.core.replica.Pusher;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.shard.Descriptors;
 import io.weft.core.summary.RecentBatches;
+import io.weft.core.view.Member;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Batches;

@@ -1,8 +1,8 @@
 package io.weft.core.broker;
 
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.RetentionLag;
 import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.RetentionLag;
 import java.util.List;
 
 /**

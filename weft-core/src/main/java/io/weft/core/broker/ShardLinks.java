@@ -1,8 +1,8 @@
 package io.weft.core.broker;
 
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.GatheredShards;
-import io.weft.core.cluster.ShardInfo;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.GatheredShards;
+import io.weft.core.view.ShardInfo;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;

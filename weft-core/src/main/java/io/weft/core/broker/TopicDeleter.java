@@ -4,8 +4,8 @@ import static io.weft.client.KafkaGroups.PARTITION_COUNTS;
 
 import io.weft.client.KafkaGroups;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.PendingChange;
 import io.weft.core.cluster.ShardRouter;
+import io.weft.core.front.PendingChange;
 import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.admin.DeleteTopics.Outcome;
 import io.weft.protocol.front.Buckets;

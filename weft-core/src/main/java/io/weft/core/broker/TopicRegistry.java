@@ -1,14 +1,14 @@
 package io.weft.core.broker;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.SettingsInForce;
-import io.weft.core.cluster.Upgrade;
-import io.weft.core.cluster.ViewChange;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.summary.SummaryTable;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Upgrade;
+import io.weft.core.view.ViewChange;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.publish.ListTopics;
 import io.weft.protocol.wire.MalformedException;

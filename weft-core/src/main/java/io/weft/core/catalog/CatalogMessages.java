@@ -1,9 +1,9 @@
 package io.weft.core.catalog;
 
-import io.weft.core.cluster.Upgrade;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
+import io.weft.core.view.Upgrade;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;

@@ -1,11 +1,11 @@
 package io.weft.core.catalog;
 
 import io.weft.core.catalog.CatalogMessages.Closed;
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Member;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

@@ -1,10 +1,7 @@
 package io.weft.core.catalog;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.DeferredTrim;
-import io.weft.core.cluster.RetentionLag;
 import io.weft.core.cluster.SettingsInForce;
-import io.weft.core.cluster.ViewChange;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;
@@ -13,6 +10,9 @@ import io.weft.core.root.Requests;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.view.DeferredTrim;
+import io.weft.core.view.RetentionLag;
+import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.AdminMessages;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;

@@ -1,8 +1,8 @@
 package io.weft.core.catalog;
 
-import io.weft.core.cluster.RetentionLag;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
+import io.weft.core.view.RetentionLag;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;

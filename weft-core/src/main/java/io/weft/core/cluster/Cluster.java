@@ -1,5 +1,7 @@
 package io.weft.core.cluster;
 
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;

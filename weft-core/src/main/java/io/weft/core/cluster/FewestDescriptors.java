@@ -1,6 +1,9 @@
 package io.weft.core.cluster;
 
 import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
+import io.weft.core.view.Upgrade;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;

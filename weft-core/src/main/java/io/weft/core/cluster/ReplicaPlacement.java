@@ -1,6 +1,7 @@
 package io.weft.core.cluster;
 
 import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.view.Member;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collection;

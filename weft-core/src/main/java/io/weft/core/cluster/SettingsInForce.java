@@ -1,6 +1,7 @@
 package io.weft.core.cluster;
 
 import io.weft.core.host.Settings;
+import io.weft.core.view.ClusterView;
 import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.protocol.wire.Tag;
 import java.util.HashMap;
@@ -24,7 +25,7 @@ public record SettingsInForce(List<SettingText> values) {
         return fact == null ? own : fact.over(own);
     }
 
-    Settings over(Settings own) {
+    public Settings over(Settings own) {
         Map<String, String> merged = new HashMap<>(own.values());
         // Release 0.2 took M for minutes, and may have stored it.
         values.forEach(value -> merged.put(value.key(), value.value().replaceFirst("M$", "m")));

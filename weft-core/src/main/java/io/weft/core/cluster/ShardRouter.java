@@ -1,5 +1,10 @@
 package io.weft.core.cluster;
 
+import io.weft.core.timeline.Lineage;
+import io.weft.core.timeline.UnconfirmedLoss;
+import io.weft.core.view.GatheredShards;
+import io.weft.core.view.ShardInfo;
+import io.weft.core.view.Shortage;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Routes;

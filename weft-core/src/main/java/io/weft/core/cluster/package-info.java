@@ -1,2 +1,2 @@
-/** A node's membership, its view of the cluster, and its ways to the root and the shards. */
+/** What a role uses of the cluster: the current view, and its ways to the root and the shards. */
 package io.weft.core.cluster;

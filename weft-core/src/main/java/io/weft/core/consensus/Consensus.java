@@ -2,7 +2,7 @@ package io.weft.core.consensus;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ClusterView;
+import io.weft.core.view.ClusterView;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;

@@ -1,11 +1,11 @@
 package io.weft.core.consensus;
 
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.LeaderTerms;
-import io.weft.core.cluster.Lineage;
-import io.weft.core.cluster.Origin;
-import io.weft.core.cluster.Rollback;
 import io.weft.core.consensus.Image.Summary;
+import io.weft.core.timeline.LeaderTerms;
+import io.weft.core.timeline.Lineage;
+import io.weft.core.timeline.Origin;
+import io.weft.core.timeline.Rollback;
+import io.weft.core.view.ClusterView;
 import io.weft.protocol.net.History;
 import org.jspecify.annotations.Nullable;
 

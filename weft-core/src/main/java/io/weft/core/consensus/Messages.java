@@ -1,9 +1,9 @@
 package io.weft.core.consensus;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.Origin;
-import io.weft.core.cluster.VoterSearch;
 import io.weft.core.consensus.Change.Entry;
+import io.weft.core.membership.VoterSearch;
+import io.weft.core.timeline.Origin;
 import io.weft.protocol.wire.Handwritten;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;

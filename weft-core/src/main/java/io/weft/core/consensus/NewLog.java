@@ -1,11 +1,11 @@
 package io.weft.core.consensus;
 
-import io.weft.core.cluster.OneCall;
 import io.weft.core.consensus.Messages.Standing;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;

@@ -1,13 +1,13 @@
 package io.weft.core.consensus;
 
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Origin;
-import io.weft.core.cluster.Rollback;
 import io.weft.core.consensus.Change.Entry;
 import io.weft.core.consensus.Image.Summary;
 import io.weft.core.consensus.Messages.Standing;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
+import io.weft.core.timeline.Origin;
+import io.weft.core.timeline.Rollback;
+import io.weft.core.view.ClusterView;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;

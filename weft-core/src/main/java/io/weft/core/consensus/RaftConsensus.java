@@ -3,7 +3,6 @@ package io.weft.core.consensus;
 import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.VoterSearch;
 import io.weft.core.consensus.Messages.Admitted;
 import io.weft.core.consensus.Messages.Envelope;
 import io.weft.core.consensus.Messages.FetchImage;
@@ -15,6 +14,7 @@ import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
+import io.weft.core.membership.VoterSearch;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;

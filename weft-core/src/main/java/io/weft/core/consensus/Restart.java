@@ -2,13 +2,13 @@ package io.weft.core.consensus;
 
 import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
-import io.weft.core.cluster.VoterSearch;
 import io.weft.core.consensus.Image.Summary;
 import io.weft.core.consensus.Messages.JoinVoters;
 import io.weft.core.consensus.Messages.Standing;
 import io.weft.core.consensus.Messages.Survey;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
+import io.weft.core.membership.VoterSearch;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;

@@ -2,9 +2,9 @@ package io.weft.core.group;
 
 import io.weft.client.KafkaGroups;
 import io.weft.core.cluster.ShardRouter;
-import io.weft.core.cluster.Shortage;
 import io.weft.core.root.Refusal;
 import io.weft.core.shard.Tenant;
+import io.weft.core.view.Shortage;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.group.GroupMessages;

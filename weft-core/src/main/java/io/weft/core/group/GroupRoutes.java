@@ -1,12 +1,12 @@
 package io.weft.core.group;
 
 import io.weft.core.access.Authenticator;
-import io.weft.core.cluster.AdminChanges;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.FrontRoutes;
-import io.weft.core.cluster.RequestLimiter;
-import io.weft.core.cluster.ShardInfo;
 import io.weft.core.cluster.ShardRouter;
+import io.weft.core.front.AdminChanges;
+import io.weft.core.front.FrontRoutes;
+import io.weft.core.front.RequestLimiter;
+import io.weft.core.view.ShardInfo;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.Assignment;

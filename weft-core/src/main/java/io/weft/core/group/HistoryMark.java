@@ -1,7 +1,7 @@
 package io.weft.core.group;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.Lineage;
+import io.weft.core.timeline.Lineage;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Failure;

@@ -1,13 +1,13 @@
 package io.weft.core.index;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.Shortage;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.host.Host;
 import io.weft.core.index.EpochMessages.AddSpan;
 import io.weft.core.index.EpochMessages.StoreBlock;
 import io.weft.core.index.EpochMessages.TrimEpochs;
 import io.weft.core.root.Leadership;
+import io.weft.core.view.Shortage;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;

@@ -2,12 +2,12 @@ package io.weft.core.index;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.Shortage;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Slice;
 import io.weft.core.index.EpochMessages.AskDirectory;
 import io.weft.core.index.EpochMessages.Directory;
+import io.weft.core.view.Shortage;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
 import java.util.List;

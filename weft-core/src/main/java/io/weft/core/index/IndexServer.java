@@ -2,12 +2,12 @@ package io.weft.core.index;
 
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.DeferredTrim;
-import io.weft.core.cluster.Tree;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.host.Host;
 import io.weft.core.index.EpochMessages.NewEpochs;
+import io.weft.core.view.DeferredTrim;
+import io.weft.core.view.Tree;
 import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.IndexMessages.FollowEntries;

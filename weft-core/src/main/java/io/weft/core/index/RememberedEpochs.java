@@ -2,12 +2,12 @@ package io.weft.core.index;
 
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.Tree;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.host.Steps;
 import io.weft.core.index.EpochMessages.FollowEpochs;
 import io.weft.core.index.EpochMessages.NewEpochs;
+import io.weft.core.view.Member;
+import io.weft.core.view.Tree;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;

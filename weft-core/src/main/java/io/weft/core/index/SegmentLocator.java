@@ -1,10 +1,10 @@
 package io.weft.core.index;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.Tree;
 import io.weft.core.segment.SegmentInfo;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
+import io.weft.core.view.Tree;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Reply;

@@ -1,12 +1,12 @@
 package io.weft.core.index;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.ShardInfo;
-import io.weft.core.cluster.Tree;
 import io.weft.core.index.EpochMessages.AskDirectory;
 import io.weft.core.index.EpochMessages.FollowEpochs;
 import io.weft.core.index.EpochMessages.NewEpochs;
+import io.weft.core.view.Member;
+import io.weft.core.view.ShardInfo;
+import io.weft.core.view.Tree;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Patience;
 import io.weft.protocol.net.Routes;

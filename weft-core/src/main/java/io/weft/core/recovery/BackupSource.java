@@ -2,14 +2,14 @@ package io.weft.core.recovery;
 
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.Losses;
-import io.weft.core.cluster.DeferredTrim;
-import io.weft.core.cluster.Lineage;
-import io.weft.core.cluster.Rollback;
-import io.weft.core.cluster.Upgrade;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Root;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
+import io.weft.core.timeline.Lineage;
+import io.weft.core.timeline.Rollback;
+import io.weft.core.view.DeferredTrim;
+import io.weft.core.view.Upgrade;
 import io.weft.protocol.admin.RecoveryMessages.ReadSnapshot;
 import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
 import io.weft.protocol.admin.RecoveryMessages.Snapshot;

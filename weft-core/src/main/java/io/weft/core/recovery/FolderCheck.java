@@ -1,18 +1,18 @@
 package io.weft.core.recovery;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Lineage;
-import io.weft.core.cluster.MemberMessages.AcceptRollback;
-import io.weft.core.cluster.Origin;
-import io.weft.core.cluster.Rollback;
-import io.weft.core.cluster.SkippedSegments;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.membership.MemberMessages.AcceptRollback;
 import io.weft.core.replica.DiskLoops;
 import io.weft.core.replica.LocalCopies;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.timeline.Lineage;
+import io.weft.core.timeline.Origin;
+import io.weft.core.timeline.Rollback;
+import io.weft.core.timeline.SkippedSegments;
+import io.weft.core.view.ClusterView;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;

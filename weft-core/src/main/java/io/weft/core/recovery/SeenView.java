@@ -1,13 +1,13 @@
 package io.weft.core.recovery;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.LeaderTerms;
-import io.weft.core.cluster.Lineage;
-import io.weft.core.cluster.NotedEpoch;
-import io.weft.core.cluster.Rollback;
 import io.weft.core.host.Disk;
 import io.weft.core.replica.DiskLoops;
+import io.weft.core.timeline.LeaderTerms;
+import io.weft.core.timeline.Lineage;
+import io.weft.core.timeline.NotedEpoch;
+import io.weft.core.timeline.Rollback;
+import io.weft.core.view.ClusterView;
 import io.weft.protocol.net.History;
 import java.io.IOException;
 import java.util.HexFormat;

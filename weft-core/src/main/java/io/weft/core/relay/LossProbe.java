@@ -1,7 +1,7 @@
 package io.weft.core.relay;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.Member;
+import io.weft.core.view.Member;
 import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Reply;

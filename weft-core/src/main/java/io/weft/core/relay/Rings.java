@@ -1,8 +1,8 @@
 package io.weft.core.relay;
 
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Member;
 import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Stripes;
 import java.util.List;

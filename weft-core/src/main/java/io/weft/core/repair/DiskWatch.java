@@ -1,7 +1,7 @@
 package io.weft.core.repair;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.MemberMessages.DeclareDead;
+import io.weft.core.membership.MemberMessages.DeclareDead;
 import io.weft.core.replica.DiskLoops;
 import io.weft.core.replica.DiskProbe;
 import org.slf4j.Logger;

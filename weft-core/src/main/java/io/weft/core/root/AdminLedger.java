@@ -1,10 +1,10 @@
 package io.weft.core.root;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.AdminChanges;
-import io.weft.core.cluster.AdminChanges.AskRevision;
-import io.weft.core.cluster.AdminChanges.Revision;
-import io.weft.core.cluster.Upgrade;
+import io.weft.core.front.AdminChanges;
+import io.weft.core.front.AdminChanges.AskRevision;
+import io.weft.core.front.AdminChanges.Revision;
+import io.weft.core.view.Upgrade;
 import io.weft.protocol.admin.ChangeMessages.ChangeCluster;
 import io.weft.protocol.admin.ChangeMessages.Fate;
 import io.weft.protocol.admin.ChangeMessages.Ticket;

@@ -1,7 +1,7 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.GatheredShards;
-import io.weft.core.cluster.Member;
+import io.weft.core.view.GatheredShards;
+import io.weft.core.view.Member;
 import io.weft.protocol.net.Sessions;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;

@@ -1,7 +1,7 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.RoundTrips.Measured;
-import io.weft.core.cluster.RoundTrips.Window;
+import io.weft.core.membership.RoundTrips.Measured;
+import io.weft.core.membership.RoundTrips.Window;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,8 +1,8 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.Dials.Dial;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.RoundTrips;
+import io.weft.core.membership.Dials.Dial;
+import io.weft.core.membership.RoundTrips;
+import io.weft.core.view.Member;
 import io.weft.protocol.net.Loop;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,15 +1,15 @@
 package io.weft.core.root;
 
 import io.micrometer.core.instrument.Counter;
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.MemberMessages.Accuse;
-import io.weft.core.cluster.MemberMessages.DeclareDead;
-import io.weft.core.cluster.MemberMessages.Heard;
-import io.weft.core.cluster.Pinger;
-import io.weft.core.cluster.SlowNodes;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.Consensus.Voter;
+import io.weft.core.membership.MemberMessages.Accuse;
+import io.weft.core.membership.MemberMessages.DeclareDead;
+import io.weft.core.membership.MemberMessages.Heard;
+import io.weft.core.membership.Pinger;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
+import io.weft.core.view.SlowNodes;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.SlowNodes;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
+import io.weft.core.view.SlowNodes;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;

@@ -1,14 +1,14 @@
 package io.weft.core.root;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.Lineage;
-import io.weft.core.cluster.MemberMessages.AcceptRollback;
-import io.weft.core.cluster.Origin;
-import io.weft.core.cluster.Rollback;
-import io.weft.core.cluster.SkippedSegments;
-import io.weft.core.cluster.Upgrade;
-import io.weft.core.cluster.ViewChange;
 import io.weft.core.consensus.Consensus;
+import io.weft.core.membership.MemberMessages.AcceptRollback;
+import io.weft.core.timeline.Lineage;
+import io.weft.core.timeline.Origin;
+import io.weft.core.timeline.Rollback;
+import io.weft.core.timeline.SkippedSegments;
+import io.weft.core.view.Upgrade;
+import io.weft.core.view.ViewChange;
 import io.weft.protocol.net.History;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;

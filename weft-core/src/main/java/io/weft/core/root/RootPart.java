@@ -1,11 +1,11 @@
 package io.weft.core.root;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.ShardInfo;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
+import io.weft.core.view.Member;
+import io.weft.core.view.ShardInfo;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.List;

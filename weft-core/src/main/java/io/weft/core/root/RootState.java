@@ -1,7 +1,7 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.ViewChange;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.ViewChange;
 
 /** The replicated state that all of the root's parts share. Give it to a part's constructor. */
 public interface RootState {

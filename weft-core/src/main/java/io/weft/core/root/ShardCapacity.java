@@ -1,9 +1,9 @@
 package io.weft.core.root;
 
 import io.weft.core.cluster.ClusterSettings;
-import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.FewestDescriptors;
 import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.view.ClusterView;
 
 /** How many shards a cluster has the file descriptors for. Each shard has connections of its own. */
 final class ShardCapacity {

@@ -1,12 +1,12 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.Pinger;
-import io.weft.core.cluster.ShardInfo;
-import io.weft.core.cluster.SlowNodes;
+import io.weft.core.membership.Pinger;
 import io.weft.core.root.Shards.Rearrange;
 import io.weft.core.root.Shards.Slot;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
+import io.weft.core.view.ShardInfo;
+import io.weft.core.view.SlowNodes;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

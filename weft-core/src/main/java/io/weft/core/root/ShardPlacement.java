@@ -1,7 +1,7 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.ShardInfo;
+import io.weft.core.view.Member;
+import io.weft.core.view.ShardInfo;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,13 +1,13 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.GatheredShards;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.ShardInfo;
-import io.weft.core.cluster.SlowNodes;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.Shards.Rearrange;
 import io.weft.core.root.Shards.Slot;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.GatheredShards;
+import io.weft.core.view.Member;
+import io.weft.core.view.ShardInfo;
+import io.weft.core.view.SlowNodes;
 import io.weft.protocol.front.Buckets;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,11 +1,11 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.ShardInfo;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.root.Shards.Rearrange;
 import io.weft.core.root.Shards.Slot;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
+import io.weft.core.view.ShardInfo;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;

@@ -1,12 +1,12 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.GatheredShards;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.OneCall;
-import io.weft.core.cluster.ShardInfo;
 import io.weft.core.cluster.ShardRequests;
+import io.weft.core.view.GatheredShards;
+import io.weft.core.view.Member;
+import io.weft.core.view.ShardInfo;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.OneCall;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.ShardInfo;
 import io.weft.core.segment.SegmentInfo;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.ShardInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

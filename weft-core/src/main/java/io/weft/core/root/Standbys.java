@@ -1,8 +1,8 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.ShardInfo;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
+import io.weft.core.view.ShardInfo;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Sessions;
 import java.util.HashSet;

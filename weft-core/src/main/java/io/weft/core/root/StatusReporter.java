@@ -1,10 +1,10 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.DeferredTrim;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.StatusViews;
 import io.weft.core.consensus.Consensus;
+import io.weft.core.membership.StatusViews;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.DeferredTrim;
+import io.weft.core.view.Member;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;

@@ -1,10 +1,10 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.Origin;
-import io.weft.core.cluster.PeerMessages.Ping;
-import io.weft.core.cluster.PeerMessages.Pong;
-import io.weft.core.cluster.Upgrade;
+import io.weft.core.membership.PeerMessages.Ping;
+import io.weft.core.membership.PeerMessages.Pong;
+import io.weft.core.timeline.Origin;
+import io.weft.core.view.Member;
+import io.weft.core.view.Upgrade;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;

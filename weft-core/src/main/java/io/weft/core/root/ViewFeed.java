@@ -1,7 +1,7 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.NodeAgent;
-import io.weft.core.cluster.ViewChange;
+import io.weft.core.membership.NodeAgent;
+import io.weft.core.view.ViewChange;
 import io.weft.protocol.net.Loop;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.weft.core.root;
 
 import io.weft.core.cluster.Absences;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.Rollback;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.Consensus.Voter;
 import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.timeline.Rollback;
+import io.weft.core.view.Member;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

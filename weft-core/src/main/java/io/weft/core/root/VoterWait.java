@@ -1,10 +1,10 @@
 package io.weft.core.root;
 
-import io.weft.core.cluster.ColdStarts;
-import io.weft.core.cluster.ColdStarts.AskWait;
-import io.weft.core.cluster.ColdStarts.EndWaits;
-import io.weft.core.cluster.ColdStarts.Wait;
 import io.weft.core.consensus.Consensus;
+import io.weft.core.front.ColdStarts;
+import io.weft.core.front.ColdStarts.AskWait;
+import io.weft.core.front.ColdStarts.EndWaits;
+import io.weft.core.front.ColdStarts.Wait;
 import io.weft.protocol.admin.AdminMessages.Recover;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;

@@ -1,16 +1,16 @@
 package io.weft.core.settings;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.OneCall;
-import io.weft.core.cluster.PendingChange;
+import io.weft.core.front.PendingChange;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
 import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.protocol.admin.SettingsMessages.ListSettings;
 import io.weft.protocol.admin.SettingsMessages.SettingsList;
 import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;

@@ -1,10 +1,7 @@
 package io.weft.core.settings;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.Member;
 import io.weft.core.cluster.SettingsInForce;
-import io.weft.core.cluster.Upgrade;
-import io.weft.core.cluster.ViewChange;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Setting;
 import io.weft.core.root.Refusal;
@@ -12,6 +9,9 @@ import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.view.Member;
+import io.weft.core.view.Upgrade;
+import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.protocol.admin.SettingsMessages.ListSettings;
 import io.weft.protocol.admin.SettingsMessages.SettingText;

@@ -2,12 +2,12 @@ package io.weft.core.settings;
 
 import io.weft.core.broker.BrokerSettings;
 import io.weft.core.cluster.ClusterSettings;
-import io.weft.core.cluster.Member;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Setting;
 import io.weft.core.relay.RelaySettings;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.shard.ShardSettings;
+import io.weft.core.view.Member;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;

@@ -1,9 +1,9 @@
 package io.weft.core.shard;
 
-import io.weft.core.cluster.Lineage;
-import io.weft.core.cluster.ShardInfo;
 import io.weft.core.epoch.Propose;
 import io.weft.core.segment.SegmentInfo;
+import io.weft.core.timeline.Lineage;
+import io.weft.core.view.ShardInfo;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.segment.RecordRef;

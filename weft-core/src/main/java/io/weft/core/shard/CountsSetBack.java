@@ -1,6 +1,6 @@
 package io.weft.core.shard;
 
-import io.weft.core.cluster.ClusterView;
+import io.weft.core.view.ClusterView;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.wire.Tag;
 import java.util.Arrays;

@@ -2,11 +2,11 @@ package io.weft.core.shard;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.DeferredTrim;
 import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Slice;
 import io.weft.core.index.EpochSalvage;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.DeferredTrim;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.index.Entries;
 import java.util.BitSet;

@@ -1,7 +1,7 @@
 package io.weft.core.shard;
 
-import io.weft.core.cluster.ClusterView;
 import io.weft.core.segment.SegmentInfo;
+import io.weft.core.view.ClusterView;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 

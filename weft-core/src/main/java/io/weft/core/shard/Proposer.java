@@ -1,10 +1,10 @@
 package io.weft.core.shard;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ShardInfo;
 import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.SliceBody;
 import io.weft.core.segment.SegmentInfo;
+import io.weft.core.view.ShardInfo;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Endpoint;

@@ -2,15 +2,15 @@ package io.weft.core.shard;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.ShardInfo;
 import io.weft.core.cluster.ShardRequests.BucketCopy;
 import io.weft.core.cluster.ShardRequests.CopyBucket;
 import io.weft.core.cluster.ShardRequests.CopyOwnedBucket;
 import io.weft.core.cluster.ShardRequests.OwnedCopy;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Steps;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
+import io.weft.core.view.ShardInfo;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;

@@ -4,11 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.cluster.ShardRequests;
-import io.weft.core.cluster.Shortage;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.epoch.LocalRoot;
 import io.weft.core.host.Host;
 import io.weft.core.root.AskWarm;
+import io.weft.core.view.Shortage;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sequencer role. An instance is one loop of the {@code SHARD} service, and hands each descriptor and request to the
  * shard that owns its bucket. Shard n runs on loop n modulo the number of loops, which is where its connections arrive.
- * {@link io.weft.core.cluster.GatheredShards} run on one more instance, which shares the root's loop.
+ * {@link io.weft.core.view.GatheredShards} run on one more instance, which shares the root's loop.
  *
  * @param <S> the tenant's state
  */

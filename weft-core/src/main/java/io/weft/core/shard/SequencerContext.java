@@ -1,11 +1,11 @@
 package io.weft.core.shard;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Lineage;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.epoch.LocalRoot;
 import io.weft.core.host.Host;
+import io.weft.core.timeline.Lineage;
+import io.weft.core.view.ClusterView;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
 import java.util.function.Supplier;

@@ -1,7 +1,7 @@
 package io.weft.core.shard;
 
-import io.weft.core.cluster.ClusterView;
 import io.weft.core.host.NodeSettings;
+import io.weft.core.view.ClusterView;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;

@@ -2,11 +2,11 @@ package io.weft.core.shard;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.weft.core.cluster.GatheredShards;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.ShardInfo;
 import io.weft.core.cluster.ShardRequests;
 import io.weft.core.root.AskWarm;
+import io.weft.core.view.GatheredShards;
+import io.weft.core.view.Member;
+import io.weft.core.view.ShardInfo;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
 import java.util.ArrayList;

@@ -1,14 +1,14 @@
 package io.weft.core.summary;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.DeferredTrim;
-import io.weft.core.cluster.FrontRoutes;
-import io.weft.core.cluster.PendingChange;
+import io.weft.core.front.FrontRoutes;
+import io.weft.core.front.PendingChange;
 import io.weft.core.summary.TallyMessages.AskNextTrim;
 import io.weft.core.summary.TallyMessages.CheckSummarized;
 import io.weft.core.summary.TallyMessages.NextTrim;
 import io.weft.core.summary.TallyMessages.TrimAtEdges;
 import io.weft.core.summary.TallyMessages.TrimIfKnown;
+import io.weft.core.view.DeferredTrim;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
 import java.util.concurrent.CompletableFuture;

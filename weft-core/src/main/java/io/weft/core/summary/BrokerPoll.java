@@ -1,10 +1,10 @@
 package io.weft.core.summary;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.Member;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.summary.TallyMessages.AskTally;
 import io.weft.core.summary.TallyMessages.Tallied;
+import io.weft.core.view.Member;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Sessions;

@@ -1,9 +1,9 @@
 package io.weft.core.summary;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.Shortage;
 import io.weft.core.summary.TallyMessages.Doubts;
 import io.weft.core.summary.TallyMessages.NamedEdge;
+import io.weft.core.view.Shortage;
 import io.weft.protocol.summary.SummaryMessages.Edge;
 import java.util.Arrays;
 import java.util.List;

@@ -3,14 +3,14 @@ package io.weft.core.summary;
 import static io.weft.client.KafkaGroups.PARTITION_COUNTS;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.PendingChange;
 import io.weft.core.cluster.ShardRouter;
-import io.weft.core.cluster.Upgrade;
+import io.weft.core.front.PendingChange;
 import io.weft.core.summary.TallyMessages.AskRoomForPartitions;
 import io.weft.core.summary.TallyMessages.AskUnnoted;
 import io.weft.core.summary.TallyMessages.NotePartitions;
 import io.weft.core.summary.TallyMessages.PartitionTopics;
 import io.weft.core.summary.TallyMessages.RoomForPartitions;
+import io.weft.core.view.Upgrade;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.Offset;

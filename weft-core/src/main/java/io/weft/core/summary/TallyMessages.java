@@ -1,6 +1,6 @@
 package io.weft.core.summary;
 
-import io.weft.core.cluster.Upgrade;
+import io.weft.core.view.Upgrade;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.summary.SummaryMessages.Edge;
 import io.weft.protocol.summary.SummaryMessages.NamedCount;

@@ -2,12 +2,12 @@ package io.weft.core.summary;
 
 import io.weft.core.catalog.DelayedPosition;
 import io.weft.core.catalog.Retention;
-import io.weft.core.cluster.Shortage;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
 import io.weft.core.summary.TallyMessages.NextTrim;
 import io.weft.core.summary.TallyMessages.TrimAtEdges;
 import io.weft.core.summary.TallyMessages.TrimIfKnown;
+import io.weft.core.view.Shortage;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.wire.Request;
 import java.util.List;

@@ -2,12 +2,12 @@ package io.weft.core.writer;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.Member;
 import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.segment.StoreMessages;
+import io.weft.core.view.Member;
 import io.weft.core.writer.ReplicaHealth.State;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Routes;

@@ -3,6 +3,7 @@ package io.weft.core.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.view.Member;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;

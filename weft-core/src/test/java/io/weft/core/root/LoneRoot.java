@@ -2,11 +2,11 @@ package io.weft.core.root;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.MemberMessages.Join;
-import io.weft.core.cluster.ShardInfo;
 import io.weft.core.epoch.Propose;
 import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.membership.MemberMessages.Join;
+import io.weft.core.view.Member;
+import io.weft.core.view.ShardInfo;
 import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Routes;

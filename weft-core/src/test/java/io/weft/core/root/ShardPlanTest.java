@@ -3,8 +3,8 @@ package io.weft.core.root;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.core.cluster.ClusterSettings;
-import io.weft.core.cluster.MemberMessages.DeclareDead;
-import io.weft.core.cluster.ShardInfo;
+import io.weft.core.membership.MemberMessages.DeclareDead;
+import io.weft.core.view.ShardInfo;
 import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
 import io.weft.protocol.admin.AdminMessages.Reshard;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.weft.core.cluster.MemberMessages.DeclareDead;
-import io.weft.core.cluster.MemberMessages.Joined;
-import io.weft.core.cluster.Upgrade;
+import io.weft.core.membership.MemberMessages.DeclareDead;
+import io.weft.core.membership.MemberMessages.Joined;
+import io.weft.core.view.Upgrade;
 import io.weft.protocol.wire.Failure;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

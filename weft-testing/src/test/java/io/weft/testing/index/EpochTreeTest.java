@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
-import io.weft.core.cluster.Tree;
+import io.weft.core.view.Tree;
 import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.ReaderBuilder;
-import io.weft.core.cluster.Tree;
+import io.weft.core.view.Tree;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Routing;
 import io.weft.protocol.feed.Chunks;

@@ -2,7 +2,7 @@ package io.weft.testing.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.core.cluster.Tree;
+import io.weft.core.view.Tree;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Service;
 import io.weft.testing.sim.SimMachine;

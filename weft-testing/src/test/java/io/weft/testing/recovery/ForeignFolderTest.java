@@ -4,8 +4,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
-import io.weft.core.cluster.VoterSearch;
 import io.weft.core.host.Disk;
+import io.weft.core.membership.VoterSearch;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Loop;
 import io.weft.testing.cluster.SimCluster;

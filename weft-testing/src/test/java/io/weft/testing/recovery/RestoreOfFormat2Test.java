@@ -3,7 +3,7 @@ package io.weft.testing.recovery;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.core.cluster.Upgrade;
+import io.weft.core.view.Upgrade;
 import io.weft.protocol.admin.RecoveryMessages.Snapshot;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.formats.StoredCluster;

@@ -1,20 +1,20 @@
 package io.weft.testing.root;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ClusterView;
-import io.weft.core.cluster.Front;
-import io.weft.core.cluster.Member;
-import io.weft.core.cluster.NodeAgent;
-import io.weft.core.cluster.OneCall;
 import io.weft.core.consensus.RaftConsensus;
+import io.weft.core.front.Front;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
+import io.weft.core.membership.NodeAgent;
 import io.weft.core.root.Root;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
 import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Request;
 import io.weft.testing.sim.SimHost;

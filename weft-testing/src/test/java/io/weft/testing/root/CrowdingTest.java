@@ -4,7 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.core.cluster.PeerMessages.News;
+import io.weft.core.membership.PeerMessages.News;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Wire;

@@ -4,7 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.core.cluster.ShardInfo;
+import io.weft.core.view.ShardInfo;
 import io.weft.testing.sim.SimMachine;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package io.weft.testing.root;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.core.cluster.ShardInfo;
 import io.weft.core.epoch.Propose;
+import io.weft.core.view.ShardInfo;
 import io.weft.protocol.front.Buckets;
 import java.time.Duration;
 import java.util.Arrays;

@@ -2,13 +2,13 @@ package io.weft.testing.root;
 
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ShardInfo;
 import io.weft.core.cluster.ShardRequests;
 import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.SliceBody;
 import io.weft.core.host.Host;
 import io.weft.core.root.AskWarm;
 import io.weft.core.segment.StoreMessages;
+import io.weft.core.view.ShardInfo;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Done;

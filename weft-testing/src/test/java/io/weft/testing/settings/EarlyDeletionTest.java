@@ -8,13 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Admin;
 import io.weft.client.Publisher;
-import io.weft.core.cluster.ClusterView;
 import io.weft.core.cluster.SettingsInForce;
-import io.weft.core.cluster.ViewChange;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Settings;
 import io.weft.core.replica.SegmentFiles;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.GatheredShards;
-import io.weft.core.cluster.ShardInfo;
 import io.weft.core.host.Host;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.shard.Descriptors;
 import io.weft.core.shard.ShardOutcomes;
+import io.weft.core.view.GatheredShards;
+import io.weft.core.view.ShardInfo;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.FrameType;

@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
-import io.weft.core.cluster.OneCall;
 import io.weft.protocol.front.AskRetention;
 import io.weft.protocol.front.AskRetention.RetentionState;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.segment.FetchMessages;
 import io.weft.testing.cluster.SimCluster;

@@ -1,0 +1,182 @@
+package io.weft.core.front;
+
+import io.weft.core.cluster.Cluster;
+import io.weft.protocol.admin.AdminChange;
+import io.weft.protocol.admin.ChangeMessages.ChangeCluster;
+import io.weft.protocol.admin.ChangeMessages.Fate;
+import io.weft.protocol.admin.ChangeMessages.Ticket;
+import io.weft.protocol.admin.ChangeMessages.Verdict;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Guarded;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
+import io.weft.protocol.wire.Wire;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Takes every {@link AdminChange} on a node's front, and sees that its command reaches the root only under a ticket. One change
+ * of each kind is under way at a time, for new clients and for old ones, and one more whose turn the root is keeping.
+ *
+ * <p>For an old client, which sends no ticket, the node learns the revision itself. It uses each only if the client is still
+ * connected after that, since a client hangs up before it asks another node.
+ */
+public final class AdminChanges {
+    /** Stands for the revision until the cluster has format 3. The root's own begin above it. */
+    public static final long UNGUARDED = 0;
+
+    /** What an old client is told in place of a new revision. It asks again if it is still waiting. */
+    public static final Failure OVERTAKEN =
+            new Failure(Failure.Code.UNAVAILABLE, "another change came first: try again");
+
+    private final FrontRoutes front;
+    private final Map<Integer, FrontRoutes.Handler<ChangeCluster, Verdict>> kinds = new HashMap<>();
+
+    /** The id of the ticket that the root last turned away. Its sender must not wait here behind a change that waits for it there. */
+    private long expected;
+
+    /** Asks the root's leader which revision the next change must name. */
+    @Tag(0x6C1A7E02)
+    public record AskRevision() implements Request<Revision> {}
+
+    public record Revision(long revision) {}
+
+    private record Ticketed<Q>(Ticket ticket, Q request) {}
+
+    AdminChanges(FrontRoutes front) {
+        this.front = front;
+    }
+
+    void addRoute() {
+        front.onRequest(ChangeCluster.class, this::take);
+    }
+
+    <R, Q extends AdminChange<R>> void add(Class<Q> type, PendingChange.Handler<Q, R> handler) {
+        FrontRoutes.Handler<Ticketed<Q>, Verdict> start = (cluster, change, reply) -> {
+            Consumer<Verdict> answer = verdict -> {
+                expected = verdict.isDecided() ? expected : change.ticket.id();
+                reply.send(verdict);
+            };
+            handler.handle(
+                    cluster,
+                    change.request,
+                    new Pending<>(cluster, change.ticket, Wire.replyType(type), answer, reply::fail));
+        };
+        RequestLimiter<Ticketed<Q>, Verdict> fresh = new RequestLimiter<>(1, start);
+        RequestLimiter<Ticketed<Q>, Verdict> returning = new RequestLimiter<>(1, start);
+        kinds.put(
+                Wire.tag(type),
+                (cluster, change, reply) -> (change.ticket().id() == expected ? returning : fresh)
+                        .handle(cluster, new Ticketed<>(change.ticket(), Wire.fromBytes(change.body(), type)), reply));
+
+        RequestLimiter<Q, R> bare =
+                new RequestLimiter<>(1, (cluster, request, reply) -> takeBare(cluster, request, reply, handler));
+        front.onRequest(type, (Cluster cluster, Q request, Reply<R> reply) -> {
+            if (FrontRoutes.isAdmin(reply)) {
+                bare.handle(cluster, request, reply);
+            }
+        });
+    }
+
+    private void take(Cluster cluster, ChangeCluster change, Reply<Verdict> reply) {
+        if (!FrontRoutes.isAdmin(reply)) {
+            return;
+        }
+        FrontRoutes.Handler<ChangeCluster, Verdict> kind = kinds.get(change.tag());
+        if (kind == null) {
+            reply.fail(Request.TOO_NEW);
+        } else if (change.revision() == Guarded.NO_REVISION) {
+            readRevision(cluster, revision -> reply.send(Verdict.without(Fate.OVERTAKEN, revision)), reply::fail);
+        } else {
+            kind.handle(cluster, change, reply);
+        }
+    }
+
+    /** Takes an old client's change, on any loop. The sender has the admin right. */
+    public static <R, Q> void takeBare(
+            Cluster cluster, Q request, Reply<R> reply, PendingChange.Handler<Q, R> handler) {
+        long id = cluster.loop().random().nextLong();
+        readRevision(
+                cluster,
+                revision -> submitBare(cluster, new Ticket(id, revision), request, reply, handler),
+                reply::fail);
+    }
+
+    private static <R, Q> void submitBare(
+            Cluster cluster, Ticket ticket, Q request, Reply<R> reply, PendingChange.Handler<Q, R> handler) {
+        Consumer<Verdict> unwrap = verdict -> {
+            Failure refusal = verdict.refusal();
+            if (verdict.made()) {
+                reply.send(Wire.fromBytes(verdict.reply(), reply.type()));
+            } else if (verdict.fate() == Fate.OVERTAKEN) {
+                submitBare(cluster, new Ticket(ticket.id(), verdict.revision()), request, reply, handler);
+            } else {
+                reply.fail(refusal == null ? OVERTAKEN : refusal);
+            }
+        };
+        if (reply.session().isOpen()) {
+            handler.handle(cluster, request, new Pending<>(cluster, ticket, reply.type(), unwrap, reply::fail));
+        } else {
+            reply.fail(OVERTAKEN);
+        }
+    }
+
+    private static void readRevision(Cluster cluster, Consumer<Long> onRead, Consumer<Failure> onFailure) {
+        if (cluster.view().hasFormat(3)) {
+            cluster.askRoot(new AskRevision(), read -> onRead.accept(read.revision), onFailure);
+        } else {
+            onRead.accept(UNGUARDED);
+        }
+    }
+
+    private record Pending<R>(
+            Cluster cluster,
+            Ticket ticket,
+            Class<R> replyType,
+            Consumer<Verdict> onVerdict,
+            Consumer<Failure> onFailure)
+            implements PendingChange<R> {
+        @Override
+        public <T> void begin(Request<T> command, Consumer<T> onMade) {
+            decide(command, verdict -> {
+                if (!verdict.made()) {
+                    onVerdict.accept(verdict);
+                } else if (verdict.fate() == Fate.DECIDED) {
+                    onMade.accept(Wire.fromBytes(verdict.reply(), Wire.replyType(command)));
+                } else {
+                    // The root does not know how far the copy that began it has got.
+                    onVerdict.accept(Verdict.without(Fate.FORGOTTEN, verdict.revision()));
+                }
+            });
+        }
+
+        @Override
+        public void submit(Request<R> command) {
+            decide(command, onVerdict);
+        }
+
+        @Override
+        public void finish(R reply) {
+            onVerdict.accept(made(replyType, reply));
+        }
+
+        @Override
+        public void fail(Failure failure) {
+            onFailure.accept(failure);
+        }
+
+        private <T> void decide(Request<T> command, Consumer<Verdict> onDecided) {
+            if (ticket.revision() == UNGUARDED && !cluster.view().hasFormat(3)) {
+                cluster.askRoot(command, reply -> onDecided.accept(made(Wire.replyType(command), reply)), onFailure);
+            } else {
+                cluster.askRoot(ChangeCluster.of(ticket, command), onDecided, onFailure);
+            }
+        }
+
+        private static <T> Verdict made(Class<T> type, T reply) {
+            return new Verdict(Fate.DECIDED, Guarded.NO_REVISION, Wire.toBytes(type, reply), null);
+        }
+    }
+}

@@ -1,0 +1,260 @@
+package io.weft.core.front;
+
+import io.weft.core.cluster.Cluster;
+import io.weft.core.host.Host;
+import io.weft.core.host.NodeSettings;
+import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.membership.BrokerRoom;
+import io.weft.core.membership.ClusterHandle;
+import io.weft.core.membership.MemberMessages.AskWaiting;
+import io.weft.core.membership.MemberMessages.DrainBeside;
+import io.weft.core.membership.NodeAgent;
+import io.weft.core.membership.StatusService;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
+import io.weft.core.view.RetentionLag;
+import io.weft.protocol.admin.AdminChange;
+import io.weft.protocol.admin.AdminMessages.Consented;
+import io.weft.protocol.admin.AdminMessages.Drain;
+import io.weft.protocol.admin.AdminMessages.MoveShard;
+import io.weft.protocol.admin.AdminMessages.Recover;
+import io.weft.protocol.admin.AdminMessages.RecoverAt;
+import io.weft.protocol.admin.AdminMessages.Reshard;
+import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
+import io.weft.protocol.admin.RecoveryMessages.RootRemains;
+import io.weft.protocol.front.AskPin;
+import io.weft.protocol.front.AskRetention;
+import io.weft.protocol.front.AskRetention.RetentionState;
+import io.weft.protocol.front.Describe;
+import io.weft.protocol.front.ListUnfitBrokers;
+import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
+import io.weft.protocol.front.Status;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.OneCall;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** The {@code FRONT} service, which every node runs from its start: a client's first stop, and the operator's. */
+public final class Front implements FrontRoutes {
+    private static final long RECOVER_NS = 1_000_000_000L;
+    private static final int FIRST_RECOVERING_RELEASE = 3;
+    private static final long PREVIEW_NS = 5_000_000_000L;
+    /** Far below a frame, since a request grows when it is passed on: threefold if its text is not valid UTF-8. */
+    private static final int MAX_REQUEST_BYTES = 2 << 20;
+
+    private final Host host;
+    private final ClusterHandle cluster;
+    private final StatusService status;
+    private final Routes routes = new Routes();
+    private final AdminChanges changes = new AdminChanges(this);
+    private SortedMap<Integer, Member> described = ClusterView.EMPTY.members();
+    private List<Describe.Server> servers = List.of();
+
+    public Front(Host host, NodeAgent agent) {
+        this.host = host;
+        routes.limitRequests(MAX_REQUEST_BYTES, host.memory().share(MemoryUse.REQUESTS));
+        this.cluster = agent.control();
+        this.status = new StatusService(host.settings(), cluster);
+        routes.onRequest(Status.class, (request, reply) -> status.answer(reply));
+        routes.onRequest(
+                RecoverAt.class,
+                (RecoverAt request, Reply<Consented> reply) ->
+                        whenRestarted(reply, voters -> new ColdStarts(loop(), voters).take(request, reply)));
+        routes.onRequest(
+                Recover.class,
+                (Recover bare, Reply<Done> reply) ->
+                        whenRestarted(reply, voters -> new ColdStarts(loop(), voters).takeBare(reply)));
+        routes.onRequest(
+                AskRootRemains.class,
+                (AskRootRemains ask, Reply<RootRemains> reply) ->
+                        whenRestarted(reply, voters -> askVoters(voters, ask, reply)));
+        onRequest(
+                Describe.class,
+                (Cluster joined, Describe request, Reply<Describe.Topology> reply) -> reply.send(describe()));
+
+        changes.addRoute();
+        onRequest(ListUnfitBrokers.class, new RequestLimiter<>(4, this::listUnfit));
+        onRequest(
+                AskRetention.class,
+                (Cluster joined, AskRetention request, Reply<RetentionState> reply) -> reply.send(
+                        new RetentionState(RetentionLag.in(joined.view()).isBehind())));
+        onRequest(AskPin.class, new RequestLimiter<>(4, Front::askPin));
+        onChange(Drain.class, this::drain);
+        forwardAdmin(Reshard.class, request -> request);
+        forwardAdmin(MoveShard.class, request -> request);
+    }
+
+    public void start() {
+        host.serve(Service.FRONT, List.of(new Host.Lane(loop(), routes)));
+    }
+
+    @Override
+    public void askStatus(Consumer<Status.Report> onReport) {
+        status.ask(onReport);
+    }
+
+    @Override
+    public Loop loop() {
+        return cluster.loop();
+    }
+
+    @Override
+    public Routes routes() {
+        return routes;
+    }
+
+    @Override
+    public <R, Q extends Request<R>> void onRequest(Class<Q> type, Handler<Q, R> handler) {
+        routes.onRequest(type, (Q request, Reply<R> reply) -> {
+            if (cluster.self().incarnation() == 0) {
+                String message = "node " + cluster.self().id() + " has not joined its cluster yet: see `weft status`";
+                reply.fail(Failure.Code.UNAVAILABLE, message);
+            } else {
+                handler.handle(cluster, request, reply);
+            }
+        });
+    }
+
+    @Override
+    public <R, Q extends AdminChange<R>> void onChange(Class<Q> type, PendingChange.Handler<Q, R> handler) {
+        changes.add(type, handler);
+    }
+
+    private static void askPin(Cluster cluster, AskPin request, Reply<AskPin.Pin> reply) {
+        if (cluster.view().hasFormat(3)) {
+            cluster.askRoot(request, reply::send, reply::fail);
+        } else {
+            reply.fail(Request.TOO_NEW);
+        }
+    }
+
+    private void listUnfit(Cluster joined, ListUnfitBrokers request, Reply<UnfitBrokers> reply) {
+        if (joined.view().hasFormat(3)) {
+            joined.askRoot(request, unfit -> addBarred(joined, unfit, reply), reply::fail);
+        } else {
+            addBarred(joined, new UnfitBrokers(List.of(), List.of(), false), reply);
+        }
+    }
+
+    /** It takes 2f+1 brokers with room to go on after f failures. */
+    private void addBarred(Cluster joined, UnfitBrokers unfit, Reply<UnfitBrokers> reply) {
+        List<Member> fit = joined.view().members().values().stream()
+                .filter(member -> !unfit.includes(member.id()))
+                .toList();
+        BrokerRoom.findShortage(
+                loop(),
+                fit,
+                2 * host.settings().get(NodeSettings.FAULTS) + 1,
+                barred ->
+                        reply.send(new UnfitBrokers(unfit.nodes(), List.copyOf(barred.keySet()), unfit.nodesKnown())));
+    }
+
+    /** The root decides, so that a refusal uses the ticket up. Before format 3 there are no tickets. */
+    private void drain(Cluster joined, Drain drain, PendingChange<Done> change) {
+        Member member = joined.view().members().get(drain.node());
+        if (!drain.draining() || member == null || !member.has(Role.BROKER)) {
+            change.submit(drain);
+            return;
+        }
+        List<Member> left = joined.view().members().values().stream()
+                .filter(other -> other.id() != member.id())
+                .toList();
+        BrokerRoom.findShortage(loop(), left, host.settings().get(NodeSettings.FAULTS) + 1, barred -> {
+            if (barred.isEmpty()) {
+                change.submit(drain);
+            } else if (joined.view().hasFormat(3)) {
+                change.submit(new DrainBeside(member.id(), List.copyOf(barred.keySet())));
+            } else if (member.draining() && !member.departing()) {
+                change.submit(drain);
+            } else {
+                change.fail(new Failure(
+                        Failure.Code.INVALID,
+                        "without node " + member.id() + " there are too few brokers, since " + barred.keySet()
+                                + " are full or have a failed disk: add a broker first"));
+            }
+        });
+    }
+
+    /** Clients are steered away from draining nodes for as long as there is another broker, and Kafka's while there is another listener. */
+    private Describe.Topology describe() {
+        ClusterView view = cluster.view();
+        if (view.members() != described) {
+            described = view.members();
+            boolean hasOthers = described.values().stream().anyMatch(member -> member.takes(Role.BROKER));
+            Predicate<Member> isOffered = member -> member.up() && !(member.draining() && hasOthers);
+            Predicate<Member> listens =
+                    member -> member.up() && !member.kafkaAddress().isEmpty();
+            boolean hasListener = described.values().stream().anyMatch(isOffered.and(listens));
+            servers = described.values().stream()
+                    .filter(hasListener ? isOffered : isOffered.or(listens))
+                    .map(member -> new Describe.Server(
+                            member.id(),
+                            member.address(),
+                            member.has(Role.BROKER) && isOffered.test(member),
+                            member.has(Role.RELAY) && isOffered.test(member),
+                            member.kafkaAddress()))
+                    .toList();
+        }
+        return new Describe.Topology(view.version(), servers);
+    }
+
+    /** A node that joined the earlier history stops at the new one. If a voter did, the root would be left waiting again. */
+    private void whenRestarted(Reply<?> reply, Consumer<List<String>> task) {
+        if (FrontRoutes.isAdmin(reply)) {
+            status.findVoters(voters -> whenRestarted(voters, reply, task));
+        }
+    }
+
+    private void whenRestarted(List<String> voters, Reply<?> reply, Consumer<List<String>> task) {
+        OneCall.sendToAll(loop(), voters, Service.FRONT, new Describe(), RECOVER_NS, joined -> {
+            if (joined.isEmpty()) {
+                whenUpgraded(voters, reply, task);
+            } else {
+                reply.fail(
+                        Failure.Code.INVALID,
+                        "the voters at " + joined.keySet() + " have run since the root last had a leader."
+                                + " If `weft status` shows that it waits, restart them, so that they forget what a recovery gives up");
+            }
+        });
+    }
+
+    /** A leader of an earlier release might keep the history, and tell no client that positions are given out again. */
+    private void whenUpgraded(List<String> voters, Reply<?> reply, Consumer<List<String>> task) {
+        OneCall.findReleases(loop(), voters, Service.ROOT, new AskWaiting(), RECOVER_NS, releases -> {
+            releases.values().removeIf(release -> release >= FIRST_RECOVERING_RELEASE);
+            if (releases.isEmpty()) {
+                task.accept(voters);
+            } else {
+                reply.fail(
+                        Failure.Code.INVALID,
+                        "the voters at " + releases.keySet() + " run an older release of Weft: upgrade them first");
+            }
+        });
+    }
+
+    private void askVoters(List<String> voters, AskRootRemains ask, Reply<RootRemains> reply) {
+        OneCall.sendToAll(
+                loop(),
+                voters,
+                Service.ROOT,
+                ask,
+                PREVIEW_NS,
+                logs -> logs.values().stream()
+                        .max(Comparator.comparingInt(RootRemains::term).thenComparingLong(RootRemains::index))
+                        .ifPresentOrElse(
+                                reply::send,
+                                () -> reply.fail(
+                                        Failure.Code.INVALID,
+                                        "no voter that this node can reach is waiting with a log: see `weft status`")));
+    }
+}

@@ -1,0 +1,2 @@
+/** The part of the root's state that every node caches, and its small facts. */
+package io.weft.core.view;
