@@ -14,6 +14,8 @@ import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -36,6 +38,7 @@ final class Apis {
             Map.entry(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 4),
             Map.entry(ApiKeys.OFFSET_COMMIT, 8),
             Map.entry(ApiKeys.OFFSET_FETCH, 7),
+            Map.entry(ApiKeys.OFFSET_DELETE, 0),
             Map.entry(ApiKeys.FIND_COORDINATOR, 3),
             Map.entry(ApiKeys.JOIN_GROUP, 8),
             Map.entry(ApiKeys.HEARTBEAT, 4),
@@ -86,6 +89,8 @@ final class Apis {
             return ends.topics().stream().map(OffsetForLeaderTopic::topic);
         } else if (request instanceof OffsetCommitRequestData commit) {
             return commit.topics().stream().map(OffsetCommitRequestTopic::name);
+        } else if (request instanceof OffsetDeleteRequestData delete) {
+            return delete.topics().stream().map(OffsetDeleteRequestTopic::name);
         }
         return Stream.of();
     }

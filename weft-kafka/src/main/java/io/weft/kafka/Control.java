@@ -28,6 +28,7 @@ import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -93,6 +94,7 @@ final class Control {
             case LEAVE_GROUP -> coordinator.leave(caller, (LeaveGroupRequestData) data);
             case OFFSET_COMMIT -> offsets.commit(caller, (OffsetCommitRequestData) data);
             case OFFSET_FETCH -> offsets.fetch(caller, (OffsetFetchRequestData) data);
+            case OFFSET_DELETE -> offsets.delete(caller, (OffsetDeleteRequestData) data);
             case LIST_GROUPS -> groupAdmin.list(caller, (ListGroupsRequestData) data);
             case DESCRIBE_GROUPS -> groupAdmin.describe(caller, (DescribeGroupsRequestData) data);
             case DELETE_GROUPS -> groupAdmin.delete(caller, (DeleteGroupsRequestData) data);

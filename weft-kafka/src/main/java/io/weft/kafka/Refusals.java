@@ -65,7 +65,7 @@ final class Refusals {
     private static Errors retried(AbstractRequest request) {
         return switch (request.apiKey()) {
             case FETCH, OFFSET_FOR_LEADER_EPOCH -> Errors.NOT_LEADER_OR_FOLLOWER;
-            case OFFSET_COMMIT, LIST_GROUPS -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
+            case OFFSET_COMMIT, OFFSET_DELETE, LIST_GROUPS -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
             default -> Errors.REQUEST_TIMED_OUT;
         };
     }

@@ -64,6 +64,7 @@ public final class OffsetFinder {
                         new ListOffsetsPartitionResponse().setPartitionIndex(wanted.partitionIndex());
                 ofTopic.partitions().add(answer);
                 Errors error = context.topics().check(principal, Right.READ, topic.name(), wanted.partitionIndex());
+                error = error == Errors.NONE ? context.epochs().get().check(wanted.currentLeaderEpoch()) : error;
                 TopicPartition name = new TopicPartition(topic.name(), wanted.partitionIndex());
                 if (error != Errors.NONE) {
                     answer.setErrorCode(error.code());

@@ -66,7 +66,7 @@ final class CommitOrder {
             }
         }
         OptionalLong connection = OptionalLong.of(connectedNs);
-        offsets.forEach((name, offset) -> set(name, offset.offset()).setNs = connection);
+        offsets.forEach((name, offset) -> set(name, Math.max(0, offset.offset())).setNs = connection);
         newestNs = newestNs.orElse(connectedNs) - connectedNs > 0 ? newestNs : connection;
         committedNs = System.nanoTime();
         committerNs = connection;

@@ -18,9 +18,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroupMember;
@@ -176,10 +179,25 @@ final class Group {
         }
         if (state == State.SYNCING) {
             throw Errors.REBALANCE_IN_PROGRESS.exception();
-        } else if (!order.admit(offsets, caller.connectedNs())) {
+        }
+        idleness.keepFor(request.retentionTimeMs());
+        return store(caller, offsets);
+    }
+
+    /** Sets or removes offsets, unless the request may have been sent before a later one for them. */
+    CompletableFuture<Void> store(Caller caller, Map<String, Offset> offsets) {
+        if (!order.admit(offsets, caller.connectedNs())) {
             throw caller.refuseAsLate();
         }
         return write(KafkaGroups.withReadScope(offsets, caller.principal().readScope()));
+    }
+
+    /** Refuses to say if there are members whose subscriptions cannot be read, as Kafka does. */
+    Set<String> subscribedTopics() {
+        if (!isEmpty() && !protocolType.equals(ConsumerProtocol.PROTOCOL_TYPE)) {
+            throw Errors.NON_EMPTY_GROUP.exception();
+        }
+        return members.values().stream().flatMap(Member::subscribedTopics).collect(Collectors.toSet());
     }
 
     /** Refuses a deletion of a group with members, or one that may have been sent before the last commit. */

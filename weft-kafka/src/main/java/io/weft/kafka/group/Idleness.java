@@ -19,9 +19,13 @@ import java.util.stream.LongStream;
 final class Idleness {
     private static final String NAME = KafkaGroups.IDLE;
 
+    /** Its offset is the longest time, in milliseconds, for which a commit has asked to be kept. */
+    private static final String RETENTION = "#retention";
+
     private static final String UNIT = " s";
 
     private long seconds;
+    private long retentionMs;
     /** Whether a sweep has found it since its last use. */
     private boolean swept;
 
@@ -32,6 +36,7 @@ final class Idleness {
     Idleness(Map<String, Offset> stored) {
         Offset idle = stored.getOrDefault(NAME, new Offset(0, ""));
         seconds = idle.offset();
+        retentionMs = stored.getOrDefault(RETENTION, new Offset(0, "")).offset();
         swept = seconds > 0 || !idle.note().isEmpty();
         sum = sum(stored) + UNIT;
         note(stored);
@@ -46,6 +51,11 @@ final class Idleness {
                         : idle.note().isEmpty() || idle.note().replace(UNIT, "").equals(sum(group.offsets())));
     }
 
+    /** From the next write on, the group outlasts the cluster's expiry time if this is longer. */
+    void keepFor(long askedMs) {
+        retentionMs = Math.max(retentionMs, askedMs);
+    }
+
     /** Adds to a write that the group is in use. */
     Map<String, Offset> onUse(Map<String, Offset> write) {
         seconds = 0;
@@ -54,13 +64,17 @@ final class Idleness {
         note(write);
         Map<String, Offset> all = new HashMap<>(write);
         all.put(NAME, new Offset(0, ""));
+        if (retentionMs > 0) {
+            all.put(RETENTION, new Offset(retentionMs, ""));
+        }
         return all;
     }
 
     /** The write that counts a sweep, or ends the group. One with no offsets has nothing to keep, and lasts for one. */
     Map<String, Offset> onSweep(long passedNs, long expiryNs) {
         seconds += swept ? TimeUnit.NANOSECONDS.toSeconds(passedNs) : 0;
-        boolean ends = swept && (!hasOffsets || TimeUnit.SECONDS.toNanos(seconds) >= expiryNs);
+        long keptNs = Math.max(expiryNs, TimeUnit.MILLISECONDS.toNanos(retentionMs));
+        boolean ends = swept && (!hasOffsets || TimeUnit.SECONDS.toNanos(seconds) >= keptNs);
         swept = true;
         return Map.of(ends ? GroupMessages.FORGET : NAME, new Offset(seconds, sum));
     }

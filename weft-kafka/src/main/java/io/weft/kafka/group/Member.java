@@ -1,8 +1,11 @@
 package io.weft.kafka.group;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -66,6 +69,16 @@ final class Member {
                 .map(Protocol::metadata)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** For a consumer. */
+    Stream<String> subscribedTopics() {
+        try {
+            byte[] subscription = terms.protocols().get(0).metadata();
+            return ConsumerProtocol.deserializeSubscription(ByteBuffer.wrap(subscription)).topics().stream();
+        } catch (RuntimeException e) {
+            throw Errors.NON_EMPTY_GROUP.exception();
+        }
     }
 
     /** Whether it is surely a later run of its instance than the one with that id. {@code generation} is the resumed one. */

@@ -28,6 +28,12 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
@@ -35,7 +41,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Commits and fetches a group's offsets, which are the named offsets {@code TOPIC/PARTITION} of a Weft group. */
+/** Commits, fetches and deletes a group's offsets, which are the named offsets {@code TOPIC/PARTITION} of a Weft group. */
 public final class Offsets {
     private static final int MAX_NOTE_CHARS = 4096;
 
@@ -107,10 +113,47 @@ public final class Offsets {
      * and leaves the partitions unread. It does after a group that is loading, and after partitions that are unstable.
      */
     public CompletableFuture<OffsetFetchResponseData> fetch(Caller caller, OffsetFetchRequestData request) {
+        // Taken before the read, since a newer epoch would vouch for an offset of the history before it.
+        int epoch = epochs.get().current();
         return Coordinator.read(store, caller, request.groupId())
                 .handle((group, thrown) -> thrown == null
-                        ? answer(caller, request, group.map(GroupInfo::offsets).orElse(Map.of()), Errors.NONE)
-                        : answer(caller, request, Map.of(), fetchError(thrown)));
+                        ? answer(caller, request, group.map(GroupInfo::offsets).orElse(Map.of()), epoch, Errors.NONE)
+                        : answer(caller, request, Map.of(), epoch, fetchError(thrown)));
+    }
+
+    /** The offsets of a topic to which a member subscribes stay. */
+    public CompletableFuture<OffsetDeleteResponseData> delete(Caller caller, OffsetDeleteRequestData request) {
+        return coordinator
+                .with(caller, request.groupId(), false, group -> delete(caller, request, group))
+                .exceptionally(thrown -> {
+                    Errors error = Coordinator.error(thrown);
+                    throw (error == Errors.UNKNOWN_MEMBER_ID ? Errors.GROUP_ID_NOT_FOUND : error).exception();
+                });
+    }
+
+    private CompletableFuture<OffsetDeleteResponseData> delete(
+            Caller caller, OffsetDeleteRequestData request, Group group) {
+        Set<String> subscribed = group.subscribedTopics();
+        OffsetDeleteResponseData response = new OffsetDeleteResponseData();
+        Map<String, Offset> removals = new HashMap<>();
+        for (OffsetDeleteRequestTopic topic : request.topics()) {
+            OffsetDeleteResponseTopic ofTopic = new OffsetDeleteResponseTopic().setName(topic.name());
+            response.topics().add(ofTopic);
+            for (OffsetDeleteRequestPartition partition : topic.partitions()) {
+                int index = partition.partitionIndex();
+                Errors error = topics.check(caller.principal(), Right.READ, topic.name(), index);
+                if (error == Errors.NONE && subscribed.contains(topic.name())) {
+                    error = Errors.GROUP_SUBSCRIBED_TO_TOPIC;
+                } else if (error == Errors.NONE) {
+                    removals.put(topic.name() + "/" + index, Committed.NOTHING.toStored());
+                }
+                ofTopic.partitions()
+                        .add(new OffsetDeleteResponsePartition()
+                                .setPartitionIndex(index)
+                                .setErrorCode(error.code()));
+            }
+        }
+        return group.store(caller, removals).thenApply(stored -> response);
     }
 
     /** librdkafka retries a commit under the id that it had then, and a fence for that would end it. A heartbeat tells of a real one. */
@@ -127,8 +170,9 @@ public final class Offsets {
                 : Coordinator.error(thrown);
     }
 
+    /** Each offset has the epoch, so that a consumer which resumes from it is told of a new history even before its first record. */
     private static OffsetFetchResponseData answer(
-            Caller caller, OffsetFetchRequestData request, Map<String, Offset> offsets, Errors error) {
+            Caller caller, OffsetFetchRequestData request, Map<String, Offset> offsets, int epoch, Errors error) {
         OffsetFetchResponseData response = new OffsetFetchResponseData().setErrorCode(error.code());
         Errors ofPartition = error == Errors.COORDINATOR_LOAD_IN_PROGRESS && request.requireStable()
                 ? Errors.UNSTABLE_OFFSET_COMMIT
@@ -152,6 +196,7 @@ public final class Offsets {
                         .add(new OffsetFetchResponsePartition()
                                 .setPartitionIndex(partition)
                                 .setCommittedOffset(committed.offset())
+                                .setCommittedLeaderEpoch(committed.offset() < 0 ? -1 : epoch)
                                 .setMetadata(committed.metadata())
                                 .setErrorCode((visible ? ofPartition : Errors.TOPIC_AUTHORIZATION_FAILED).code()));
             }

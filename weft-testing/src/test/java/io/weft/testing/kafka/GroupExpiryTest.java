@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Weft;
+import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.group.Coordinator;
+import io.weft.kafka.group.Offsets;
 import io.weft.kafka.group.Sweeper;
+import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.testing.cluster.SimCluster;
@@ -17,6 +22,10 @@ import io.weft.testing.sim.SimHost;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.junit.jupiter.api.Test;
 
 /** How long an unused Kafka group keeps its offsets, with a listener's sweeper in the simulator. */
@@ -26,7 +35,7 @@ class GroupExpiryTest {
     private final Weft client = cluster.client("operator");
     private long expirySeconds = 32;
 
-    private void startListener() {
+    private Function<OffsetCommitRequestData, CompletableFuture<?>> startListener() {
         SimHost host = Objects.requireNonNull(cluster.machine(1).host());
         Loop loop = host.newLoop("kafka");
         Weft weft = Weft.on(List.of(loop), List.of(cluster.machine(1).address()));
@@ -37,6 +46,9 @@ class GroupExpiryTest {
                 host.historyGate(),
                 host.memory().share(MemoryUse.KAFKA_GROUPS));
         loop.execute(new Sweeper(loop, weft.groups(), coordinator, this::settings)::sweepLater);
+        TopicTable topics = new TopicTable(loop, weft, 1, this::settings);
+        Offsets offsets = new Offsets(weft.groups(), coordinator, topics, () -> LeaderEpochs.NONE);
+        return commit -> Futures.on(loop, () -> offsets.commit(Caller.SELF, commit));
     }
 
     private SharedSettings settings() {
@@ -83,5 +95,17 @@ class GroupExpiryTest {
 
         assertThat(isKeptAfter(19)).isTrue();
         assertThat(isKeptAfter(10)).isFalse();
+    }
+
+    @Test
+    void aCommitThatAsksForLongerIsKeptThatLong() {
+        Function<OffsetCommitRequestData, CompletableFuture<?>> listener = startListener();
+        cluster.world().run(ofSeconds(1));
+        OffsetCommitRequestData commit =
+                OnThreeListeners.commitOf(TopicTable.WHOLE_LOG, new JoinGroupResponseData(), 7);
+        cluster.await(listener.apply(commit.setGroupId("idle").setRetentionTimeMs(100_000)));
+
+        assertThat(isKeptAfter(99)).isTrue();
+        assertThat(isKeptAfter(15)).isFalse();
     }
 }

@@ -28,8 +28,14 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -114,6 +120,56 @@ class KafkaHistoryTest {
             assertThat(read(lenient, 1)).extracting(ConsumerRecord::value).containsExactly("1", "2", "3", "4", "5");
             assertDivergesAt(strict, 0);
         }
+    }
+
+    @Test
+    void row21SoIsOneThatResumedFromACommitAndHasReadNothing() throws Exception {
+        try (KafkaCluster cluster = new KafkaCluster(folder, 1, new Layout());
+                KafkaConsumer<String, String> idle = cluster.consumer("group.id=g", "enable.auto.commit=false")) {
+            Cli weft = Cli.at(cluster.nodes.servers());
+            LocalNode node = cluster.nodes.node(1);
+            produce(cluster, "kept");
+            weft.run("admin backup", folder.resolve("backup")).expect(0);
+            produce(cluster, "lost 1", "lost 2");
+            idle.commitSync(Map.of(PARTITION, new OffsetAndMetadata(3)));
+            idle.assign(List.of(PARTITION));
+            assertThat(idle.position(PARTITION)).isEqualTo(3);
+
+            node.kill();
+            node.wipe();
+            weft.run("restore --config", node.settingsFile(), folder.resolve("backup"))
+                    .expect(0);
+            cluster.nodes.up();
+            produce(cluster, "a", "b", "c");
+
+            assertThat(read(idle, 1)).extracting(ConsumerRecord::value).containsExactly("a", "b", "c");
+        }
+    }
+
+    @Test
+    void anOffsetIsListedOnlyInTheCurrentEpoch() throws Exception {
+        try (KafkaCluster cluster = new KafkaCluster(folder, 1, new Layout());
+                Line line = new Line(cluster.port(1))) {
+            produce(cluster, "one");
+            int epoch = latestIn(line, -1).leaderEpoch();
+
+            assertThat(List.of(latestIn(line, epoch - 1), latestIn(line, epoch), latestIn(line, epoch + 1)))
+                    .extracting(answer -> Errors.forCode(answer.errorCode()))
+                    .containsExactly(Errors.FENCED_LEADER_EPOCH, Errors.NONE, Errors.UNKNOWN_LEADER_EPOCH);
+        }
+    }
+
+    private static ListOffsetsPartitionResponse latestIn(Line line, int epoch) throws IOException {
+        ListOffsetsPartition partition = new ListOffsetsPartition()
+                .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP)
+                .setCurrentLeaderEpoch(epoch);
+        ListOffsetsRequestData request = new ListOffsetsRequestData()
+                .setTopics(List.of(new ListOffsetsTopic().setName("t").setPartitions(List.of(partition))));
+        return line.call(request, 6, ListOffsetsResponseData.class)
+                .topics()
+                .get(0)
+                .partitions()
+                .get(0);
     }
 
     @Test
