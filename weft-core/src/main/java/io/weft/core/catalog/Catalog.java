@@ -228,9 +228,7 @@ public final class Catalog implements RootPart {
 
     @Override
     public long underReplicatedSegments() {
-        // Nothing can be spread before format 3, and an upgrade waits after each node for this count to reach 0.
-        Predicate<List<Member>> isEnough =
-                root.view().hasFormat(3) ? copies.placement()::isEnough : holders -> holders.size() > root.faults();
+        Predicate<List<Member>> isEnough = copies.placement()::isEnough;
         long open = root.view().unclosedSegments().values().stream()
                 .filter(segment -> segment.closing() || unclosed.soFar(segment).length() > 0)
                 .filter(segment -> !isEnough.test(segment.replicas().stream()

@@ -72,7 +72,7 @@ public final class CatalogMessages {
     @Tag(0xE5AECA4A)
     public record CopyMade(Turn turn, long segment) implements Request<Done> {}
 
-    /** Asks which of a node's unlisted copies the catalog would list now. It needs format 3. */
+    /** Asks which of a node's unlisted copies the catalog would list now. */
     @Tag(0x7CCBC9BA)
     public record AskWanted(int node, long[] segments) implements Request<CopyPage> {}
 
@@ -84,7 +84,7 @@ public final class CatalogMessages {
     @Tag(0xBD2768E4)
     public record CountCopies(int node) implements Request<Done>, Upgrade.Format3 {}
 
-    /** A root that has been rolled back answers with a leader term that a node's view never gets. It needs format 3. */
+    /** A root that has been rolled back answers with a leader term that a node's view never gets. */
     @Tag(0x4E17A6D9)
     public record AskLeaderTerm() implements Request<PresentTerm> {}
 

@@ -82,7 +82,7 @@ final class Copies {
         requests.command(ShedCopies.class, this::shed);
     }
 
-    /** Hears of each holder that another has taken the place of, from format 3 on. */
+    /** Hears of each holder that another has taken the place of. */
     void observe(ObjLongConsumer<Member> observer) {
         onReplaced = observer;
     }
@@ -161,7 +161,7 @@ final class Copies {
         int node = take(command.turn(), false);
         for (long segment : command.segments()) {
             strike(segment, node);
-            // A root of format 1 passes over an open segment. The node reports it again once it has closed.
+            // An entry of format 1 passes over an open segment.
             if (root.view().upgraded()) {
                 unclosed.strike(segment, node);
             }
@@ -245,7 +245,7 @@ final class Copies {
         return serves(member.id()) ? 1 : 0;
     }
 
-    /** What voters of earlier releases do, which the others must match until the upgrade has ended. */
+    /** An entry that was written before format 3 keeps its result. */
     private void admitInFormat2(long segment, int node) {
         List<Holder> after = closed.holdersInFull(segment);
         after.add(new Holder(node, false, false));
@@ -257,7 +257,6 @@ final class Copies {
         retention.fit(node);
     }
 
-    /** The answer changes no state of the root, so voters of different releases need not agree on it. */
     private Surplus shed(ShedCopies command) {
         int node = take(command.turn(), false);
         return new Surplus(Arrays.stream(command.segments())

@@ -109,7 +109,7 @@ public final class Losses {
         return nodes.intStream().anyMatch(root.view().hasFormat(3) ? copies::serves : this::isUp);
     }
 
-    /** A recovery is a command, and voters of earlier releases take any node that is up for a holder. */
+    /** A recovery that was committed before format 3 took any node that was up for a holder. */
     private boolean isUp(int node) {
         Member member = root.view().members().get(node);
         return member != null && member.up();

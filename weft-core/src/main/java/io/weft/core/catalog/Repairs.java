@@ -58,9 +58,6 @@ final class Repairs {
     /** A short repair disturbs publishers least with one order at a time. A long one must end. */
     private static final long PATIENCE_NS = 10_000_000_000L;
 
-    /** A broker that is away for this much longer than the delay is taken for lost, and not for restarting. */
-    private static final long RESTART_NS = 30_000_000_000L;
-
     private final Leadership leadership;
     private final RootState root;
     private final ClosedSegments closed;
@@ -162,8 +159,6 @@ final class Repairs {
             return;
         }
         members = root.view().members();
-        // Before format 3 the catalog would not take a copy in place of one that counts.
-        boolean spreads = root.view().hasFormat(3);
         List<Need> needs = new ArrayList<>();
         for (Holders group : closed.groups()) {
             List<Member> staying = group.nodes
@@ -171,14 +166,13 @@ final class Repairs {
                     .mapToObj(members::get)
                     .filter(this::isStaying)
                     .toList();
-            if (spreads ? isWanting(staying) : staying.size() <= root.faults()) {
+            if (isWanting(staying)) {
                 needs.add(new Need(group, staying));
             }
         }
         needs.sort(Comparator.<Need>comparingInt(need -> need.staying.size())
                 .thenComparingLong(need -> copies.placement().spread(need.staying)));
-        // Before format 3 a broker may refuse a second order.
-        boolean several = spreads && leadership.loop().nowNs() - idleNs > PATIENCE_NS;
+        boolean several = leadership.loop().nowNs() - idleNs > PATIENCE_NS;
         give(needs, several);
         idleNs = orders.isEmpty() ? leadership.loop().nowNs() : idleNs;
     }
@@ -217,22 +211,11 @@ final class Repairs {
         }
     }
 
-    /**
-     * A broker is taken beyond its {@code retention.bytes} only if no other will do, and beyond twice that as a last resort.
-     * Before format 3 every new copy counts against the limit and brings a trim nearer, so one is made only for a copy that will not come back.
-     */
+    /** A broker is taken beyond its {@code retention.bytes} only if no other will do, and beyond twice that as a last resort. */
     private @Nullable Member target(Need need, Closed segment) {
         int from = ReplicaPlacement.anywhere(need.group.nodes.hashCode() * TARGETS_FOR_A_GROUP
                 + leadership.loop().random().nextInt(TARGETS_FOR_A_GROUP));
         Predicate<Member> usable = member -> copies.counts(member.id()) && !resting.contains(member);
-        if (!root.view().hasFormat(3)) {
-            if (!hasLostACopy(need.group)) {
-                return copies.placement().next(need.staying, from, usable.and(member -> isUnlimited(member, segment)));
-            }
-            Member within =
-                    copies.placement().next(need.staying, from, usable.and(member -> isWithin(1, member, segment)));
-            return within == null ? copies.placement().next(need.staying, from, usable) : within;
-        }
         Member any = copies.placement().next(need.staying, from, usable);
         if (any == null || isWithin(1, any, segment)) {
             return any;
@@ -246,25 +229,10 @@ final class Repairs {
         return within == null ? any : within;
     }
 
-    /** Whether a copy has been struck off, or is on a broker that an operator drains or that has long been away. */
-    private boolean hasLostACopy(Holders group) {
-        return group.nodes.size() <= root.faults()
-                || group.nodes.intStream().mapToObj(members::get).anyMatch(this::isGone);
-    }
-
-    private boolean isGone(Member member) {
-        return (member.draining() && !member.departing())
-                || (!isPresent(member) && absences.reach(member.id(), delayNs, RESTART_NS));
-    }
-
     /** Whether a broker adds a machine or a rack to a group, if its rival does. */
     private static boolean adds(Need need, Member member, Member rival, Function<Member, String> place) {
         List<String> taken = need.staying.stream().map(place).toList();
         return !taken.contains(place.apply(member)) || taken.contains(place.apply(rival));
-    }
-
-    private boolean isUnlimited(Member member, Closed segment) {
-        return segment.kind() != Kind.BATCHES || retention.limitOf(member.id()) == Setting.UNLIMITED;
     }
 
     private boolean isWithin(int limits, Member member, Closed segment) {
@@ -284,7 +252,7 @@ final class Repairs {
     }
 
     private boolean isStaying(Member member) {
-        return isPresent(member) || !absences.reach(member.id(), delayNs, 0);
+        return isPresent(member) || !absences.reach(member.id(), delayNs);
     }
 
     private Session storeOf(Member broker) {

@@ -33,9 +33,9 @@ public final class Absences {
         }
     }
 
-    /** Whether a node's absences come to the delay and a further time. It may be present again. */
-    public boolean reach(int node, long delayNs, long furtherNs) {
+    /** Whether a node's absences come to the delay. It may be present again. */
+    public boolean reach(int node, long delayNs) {
         Absence absence = absences.get(node);
-        return absence != null && absence.totalNs - furtherNs >= delayNs;
+        return absence != null && absence.totalNs >= delayNs;
     }
 }

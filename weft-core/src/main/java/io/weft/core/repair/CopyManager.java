@@ -282,10 +282,6 @@ public final class CopyManager {
         unlisted.removeIf((long segment) -> !localCopies.has(segment) || wanted.containsKey(segment));
         unfit.removeIf((long segment) -> !localCopies.has(segment));
         long[] asked = first(unlisted, segment -> !claimed.contains(segment));
-        if (!cluster.view().hasFormat(3)) {
-            shed(asked);
-            return;
-        }
         long[] fit =
                 Arrays.stream(asked).filter(segment -> !unfit.contains(segment)).toArray();
         ask(new AskWanted(self.node(), fit), page -> {
@@ -331,7 +327,7 @@ public final class CopyManager {
      * found that out, so the root must still be in the leader term of the view in which it was asked.
      */
     private void confirm(ClusterView asked, boolean isNeeded, Runnable next, Runnable otherwise) {
-        if (!isNeeded || !asked.hasFormat(3)) {
+        if (!isNeeded) {
             next.run();
             return;
         }

@@ -46,7 +46,7 @@ public final class PublishersRoom {
 
     private void check() {
         long heldBytes = manager.listed().batchBytes();
-        if (heldBytes <= limitBytes || !cluster.view().hasFormat(3)) {
+        if (heldBytes <= limitBytes) {
             checkAfter(TICK_NS);
             return;
         }

@@ -94,7 +94,7 @@ final class VoterReplacer {
     }
 
     private boolean isDue(Move move) {
-        boolean isDead = !isUp(move.node) && absences.reach(move.node, replaceAfterNs, 0);
+        boolean isDead = !isUp(move.node) && absences.reach(move.node, replaceAfterNs);
         return members.isDrained(move.node) || (isDead && move.after.machine <= move.before.machine);
     }
 

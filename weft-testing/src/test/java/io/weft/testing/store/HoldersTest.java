@@ -47,16 +47,13 @@ class HoldersTest {
     }
 
     @Test
-    void segmentsThatShareAMachineDoNotHoldAnUpgradeUp() {
+    void copiesThatShareAMachineAreNotEnough() {
         moveToTheFirstMachine(2);
+
         assertThat(root.catalog().underReplicatedSegments()).isOne();
-
-        root.change(ViewChange.FactSet.of(new Upgrade.Finished(2)));
-
-        assertThat(root.catalog().underReplicatedSegments()).isZero();
         assertThat(root.ask(new ShedCopies(new Turn(three, 2), new long[] {segment}))
                         .segments())
-                .as("a copy on another machine is kept for when the upgrade has ended")
+                .as("a copy on another machine is kept")
                 .isEmpty();
     }
 

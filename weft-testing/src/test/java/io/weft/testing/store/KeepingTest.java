@@ -115,21 +115,6 @@ class KeepingTest {
     }
 
     @Test
-    void duringAnUpgradeABrokerThatWasReplacedDeletesItsCopiesWhenItComesBack() {
-        StoreRig rig = written(new StoreRig(3, 2, 5));
-        rig.root.change(ViewChange.FactSet.of(new Upgrade.Finished(2)));
-        rig.machine(2).kill();
-        rig.root.declareDead(2);
-        rig.awaitWhole();
-        assertThat(sealedFiles(rig, 2)).isNotEmpty();
-
-        rig.start(2);
-        rig.awaitWhole();
-        assertThat(sealedFiles(rig, 2)).isEmpty();
-        assertEverySegmentHasFiles(rig, 3);
-    }
-
-    @Test
     void drainingMovesEveryCopyAway() {
         StoreRig rig = new StoreRig(4, 1, 3);
         StoreRig.Load load = rig.new Load(1);
