@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClosedSegments {
     private static final int PAGE_BITS = 8;
-    private static final long PAGE_BYTES = 19 << PAGE_BITS;
+    private static final long CELL_BYTES = 19;
+    private static final long PAGE_BYTES = CELL_BYTES << PAGE_BITS;
     private static final long HOLDER_BITS_BYTES = Short.BYTES << PAGE_BITS;
 
     /** Its places in a heap and in its holders, with room to grow, and its encoding. */
@@ -79,10 +80,14 @@ final class ClosedSegments {
         }
     }
 
-    /** About what it takes on the heap, with the last snapshot. */
+    /**
+     * About what it takes on the heap, with the last snapshot. The empty rows of each kind's first and last page are left out,
+     * since no trim frees them.
+     */
     long memoryBytes() {
         long rows = Arrays.stream(byMark).mapToLong(LongHeapPriorityQueue::size).sum();
-        return pages.size() * PAGE_BYTES + pagesWithBits * HOLDER_BITS_BYTES + rows * ROW_BYTES;
+        long pageBytes = Math.max(rows * CELL_BYTES, (pages.size() - 2L * KINDS.length) * PAGE_BYTES);
+        return pageBytes + pagesWithBits * HOLDER_BITS_BYTES + rows * ROW_BYTES;
     }
 
     void add(Closed segment, IntList nodes) {

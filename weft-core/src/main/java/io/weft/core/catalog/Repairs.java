@@ -5,7 +5,6 @@ import io.weft.core.catalog.CatalogMessages.RetireSegments;
 import io.weft.core.cluster.Absences;
 import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.cluster.SettingsInForce;
-import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;

@@ -24,6 +24,8 @@ import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.view.ShardInfo;
 import io.weft.protocol.admin.AdminMessages.Trim;
+import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.segment.Locate;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Failure;
@@ -37,7 +39,8 @@ import org.junit.jupiter.api.Test;
 class CatalogTest {
     private static final ShardInfo SHARD = new ShardInfo(0, 0, 1024, 1, 0, 1, 1, 0);
 
-    private final LoneCatalog root = new LoneCatalog(1, new Settings(Map.of()));
+    private final LoneCatalog root =
+            new LoneCatalog(1, new Settings(Map.of()), MemoryBudget.unlimited().with(MemoryUse.CATALOG, 16 << 10));
     private final Replica one = inventoried(1);
     private final Replica two = inventoried(2);
     private final Replica three = inventoried(3);
@@ -191,6 +194,23 @@ class CatalogTest {
         root.reload();
         assertThat(copiesAfter(0).get(0).id()).isEqualTo(segments.get(1));
         assertThat(copiesAfter(segments.get(1_999))).extracting(Closed::id).containsExactly(segments.get(2_000));
+    }
+
+    /** Each round leaves a segment that no trim takes, in a page of its own. */
+    @Test
+    void aTrimGivesAFullCatalogRoomThoughItsPagesAreNearlyEmpty() {
+        for (int round = 0; round < 5; round++) {
+            long kept = open(Kind.EPOCHS);
+            root.catalog().reference(new RecordRef(kept, 0, 50), 1);
+            root.ask(new RetireSegments(new long[] {kept}));
+            for (int i = 0; i < 256; i++) {
+                closed(50);
+            }
+            assertThat(root.catalog().waitingFor()).contains("memory for more segments");
+
+            root.ask(new Trim(root.end()));
+            assertThat(root.catalog().waitingFor()).isEmpty();
+        }
     }
 
     private List<Closed> copiesAfter(long segment) {

@@ -14,7 +14,6 @@ import io.weft.core.host.Settings;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.view.Member;
-import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.segment.Locate;
 import io.weft.protocol.segment.RecordRef;

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
-import io.weft.core.view.Upgrade;
-import io.weft.core.view.ViewChange;
 import io.weft.testing.sim.SimDisk;
 import java.io.IOException;
 import java.time.Duration;

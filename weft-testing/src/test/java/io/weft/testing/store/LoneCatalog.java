@@ -36,8 +36,12 @@ final class LoneCatalog implements RootState, Requests {
     private long end;
 
     LoneCatalog(int faults, Settings settings) {
+        this(faults, settings, MemoryBudget.unlimited());
+    }
+
+    LoneCatalog(int faults, Settings settings, MemoryBudget memory) {
         this.faults = faults;
-        this.catalog = new Catalog(this, settings, MemoryBudget.unlimited().share(MemoryUse.CATALOG));
+        this.catalog = new Catalog(this, settings, memory.share(MemoryUse.CATALOG));
         catalog.register(this);
         change(ViewChange.FactSet.of(new Upgrade.Finished(Upgrade.NEWEST_FORMAT)));
         putInForce(settings.values());
