@@ -1,0 +1,47 @@
+package io.weft.protocol.topicindex;
+
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
+import java.util.List;
+
+/**
+ * The one request of the {@code TOPIC_INDEX} service. It waits until the indexer has counted far enough, and fails as
+ * unavailable if a topic is another indexer's. {@link TopicIndexClient} sends it.
+ *
+ * @param atLeast the position below which everything must be counted, or {@link #FRESH}
+ */
+@Tag(0x5B1D7E43)
+public record AskPlaces(long atLeast, List<Question> questions) implements Request<AskPlaces.Answers> {
+    /** Asks for all that was committed before the call: messages, trims and changes of topics. It costs a barrier at the root. */
+    public static final long FRESH = -1;
+
+    /** The most lookups in one request. */
+    public static final int MAX_LOOKUPS = 16_384;
+
+    /** The most questions in one request. */
+    public static final int MAX_QUESTIONS = 1024;
+
+    /** Lookups in one topic, which are answered as of one moment. */
+    public record Question(String topic, List<Lookup> lookups) {}
+
+    /**
+     * What one topic holds.
+     *
+     * @param topicVersion that of the root's record of the topic, or -1 if it has none, and then every count is 0
+     * @param start the log's
+     * @param through all below this position is counted
+     * @param countedFrom messages below this position may have been trimmed without being counted
+     * @param numbering it holds below {@code through}
+     * @param places one for each lookup
+     */
+    public record Answer(
+            long topicVersion, long start, long through, long countedFrom, Numbering numbering, List<Place> places) {}
+
+    /** One for each question. */
+    public record Answers(List<Answer> answers) {}
+
+    @Override
+    public int release() {
+        return 4;
+    }
+}

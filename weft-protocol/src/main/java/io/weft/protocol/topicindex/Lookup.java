@@ -1,0 +1,62 @@
+package io.weft.protocol.topicindex;
+
+import io.weft.protocol.feed.Slots;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks for a {@link Place} among some of a topic's messages. What is not found gives the end.
+ *
+ * @param partition whose messages count, or {@link #WHOLE_TOPIC}, for which offsets mean nothing
+ * @param slots if given, only the messages of these slots count
+ * @param from nothing below this position is found
+ */
+public record Lookup(Kind kind, int partition, @Nullable Slots slots, long value, long from) {
+    public static final int WHOLE_TOPIC = -1;
+
+    /** What {@code value} is. The ordinal is on the wire, so new kinds go last. */
+    public enum Kind {
+        START,
+        POSITION,
+        OFFSET,
+        TIME,
+        KEPT_BYTES
+    }
+
+    /** Where the kept messages begin: at the log's start, or at the partition's floor. */
+    public static Lookup start(int partition) {
+        return new Lookup(Kind.START, partition, null, 0, 0);
+    }
+
+    /** As far as the index has counted. */
+    public static Lookup end(int partition) {
+        return atPosition(partition, Long.MAX_VALUE);
+    }
+
+    /** A position below the log's start gives that. Floors do not apply. */
+    public static Lookup atPosition(int partition, long position) {
+        return new Lookup(Kind.POSITION, partition, null, position, 0);
+    }
+
+    /** As {@link #atPosition}, for some slots of the whole topic. It counts no bytes and no times. */
+    public static Lookup inSlots(Slots slots, long position) {
+        return new Lookup(Kind.POSITION, WHOLE_TOPIC, slots.equals(Slots.ALL) ? null : slots, position, 0);
+    }
+
+    /** The first kept record whose offset is this or higher. */
+    public static Lookup atOffset(int partition, long offset) {
+        return new Lookup(Kind.OFFSET, partition, null, offset, 0);
+    }
+
+    /**
+     * The first kept record from a position on whose timestamp is this or later. If a record below that position is as late,
+     * the place may be an earlier one, from which the caller reads on.
+     */
+    public static Lookup atTime(int partition, long timestampMs, long from) {
+        return new Lookup(Kind.TIME, partition, null, timestampMs, from);
+    }
+
+    /** The last record from which on there are at least so many bytes, or else the first that is kept. */
+    public static Lookup keeping(int partition, long bytes) {
+        return new Lookup(Kind.KEPT_BYTES, partition, null, bytes, 0);
+    }
+}

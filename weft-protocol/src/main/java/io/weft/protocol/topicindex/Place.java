@@ -1,0 +1,12 @@
+package io.weft.protocol.topicindex;
+
+/**
+ * A position, and what lies below it of the messages that a {@link Lookup} is about, trimmed ones included.
+ *
+ * @param offset that of a record at this position
+ * @param lastEnd one past the position of the last message, or 0
+ * @param offsetAfterLast one past its offset. It differs from {@code offset} only if the {@link Numbering} jumps between them
+ * @param latestMs the highest timestamp, or {@link Long#MIN_VALUE}
+ */
+public record Place(
+        long position, long offset, long messages, long bytes, long lastEnd, long offsetAfterLast, long latestMs) {}

@@ -1,0 +1,2 @@
+/** Questions to the topic index, which counts each topic's messages by partition and by slot. */
+package io.weft.protocol.topicindex;
