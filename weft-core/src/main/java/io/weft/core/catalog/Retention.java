@@ -240,6 +240,7 @@ public final class Retention {
             floors[kind.ordinal()] = mark;
             closed.removeBelow(kind, mark);
             if (kind == Kind.BATCHES) {
+                raiseFloor(Kind.TOPIC_INDEX, mark);
                 root.change(new ViewChange.StartSet(mark));
             }
         }
@@ -318,8 +319,8 @@ public final class Retention {
     }
 
     void save(ByteBuf out) {
-        for (long floor : floors) {
-            out.writeLong(floor);
+        for (int i = 0; i < Kind.TOPIC_INDEX.ordinal(); i++) {
+            out.writeLong(floors[i]);
         }
         out.writeLong(clockMs).writeInt(marks.size());
         marks.forEach(mark -> out.writeLong(mark.clockMs).writeLong(mark.end));
@@ -328,9 +329,10 @@ public final class Retention {
     }
 
     void load(ByteBuf in) {
-        for (int i = 0; i < floors.length; i++) {
+        for (int i = 0; i < Kind.TOPIC_INDEX.ordinal(); i++) {
             floors[i] = in.readLong();
         }
+        floors[Kind.TOPIC_INDEX.ordinal()] = floor(Kind.BATCHES);
         clockMs = in.readLong();
         marks.clear();
         for (int left = in.readInt(); left > 0; left--) {

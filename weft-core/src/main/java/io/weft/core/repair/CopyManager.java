@@ -251,7 +251,7 @@ public final class CopyManager {
     private void onFates(Fates fates) {
         floors = fates.floors();
         LongArrayList gone = new LongArrayList(fates.gone());
-        for (Kind kind : Kind.values()) {
+        for (Kind kind : Arrays.copyOf(Kind.values(), Math.min(floors.length, Kind.values().length))) {
             gone.addAll(LongArrayList.wrap(listed.takeBelow(kind, fates.floors()[kind.ordinal()])));
         }
         for (long segment : fates.unlisted()) {

@@ -9,7 +9,9 @@ public record SegmentInfo(long id, Kind kind, Replica writer, List<Replica> repl
         BATCHES,
         SLICES,
         CHECKPOINTS,
-        EPOCHS
+        EPOCHS,
+        /** Samples of the topic index, from format 4 on. Their marks are positions, and their floor is that of batches. */
+        TOPIC_INDEX
     }
 
     /** A node under one incarnation. */

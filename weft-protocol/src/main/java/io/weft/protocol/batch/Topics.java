@@ -1,10 +1,36 @@
 package io.weft.protocol.batch;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
 /** What a topic may be called. The rule is Kafka's, so that every topic can be reached from both kinds of client. */
 public final class Topics {
     public static final int MAX_NAME_LENGTH = 249;
 
+    /** How many hash ranges topics fall into. */
+    public static final int BUCKETS = 1 << 10;
+
     private Topics() {}
+
+    /**
+     * What stands for a name in digests and in the topic index: the first 64 bits of its SHA-256. So it needs no lookup, and
+     * nobody can choose a name that is counted as another's. Ids are stored, so this cannot change.
+     */
+    public static long id(String name) {
+        try {
+            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(name.getBytes(US_ASCII)))
+                    .getLong();
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+
+    public static int bucket(long id) {
+        return (int) (id >>> Long.SIZE - Integer.numberOfTrailingZeros(BUCKETS));
+    }
 
     public static boolean isValid(String name) {
         boolean valid = !name.isEmpty() && name.length() <= MAX_NAME_LENGTH;

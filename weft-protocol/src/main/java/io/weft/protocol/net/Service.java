@@ -27,7 +27,9 @@ public enum Service {
     /** Tells what the log holds of topics and partitions. */
     SUMMARY(true),
     /** As {@link #SHARD}, for the shards that run on the root's loop. */
-    GATHERED_SHARDS(false);
+    GATHERED_SHARDS(false),
+    /** Counts topics' messages, and turns offsets into positions and back. */
+    TOPIC_INDEX(true);
 
     private final boolean openToClients;
 

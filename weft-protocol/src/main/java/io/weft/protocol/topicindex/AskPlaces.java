@@ -1,6 +1,7 @@
 package io.weft.protocol.topicindex;
 
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
 
@@ -22,6 +23,7 @@ public record AskPlaces(long atLeast, List<Question> questions) implements Reque
     public static final int MAX_QUESTIONS = 1024;
 
     /** Lookups in one topic, which are answered as of one moment. */
+    @Sized
     public record Question(String topic, List<Lookup> lookups) {}
 
     /**
@@ -34,6 +36,7 @@ public record AskPlaces(long atLeast, List<Question> questions) implements Reque
      * @param numbering it holds below {@code through}
      * @param places one for each lookup
      */
+    @Sized
     public record Answer(
             long topicVersion, long start, long through, long countedFrom, Numbering numbering, List<Place> places) {}
 

@@ -1,6 +1,7 @@
 package io.weft.protocol.topicindex;
 
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.wire.Sized;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param slots if given, only the messages of these slots count
  * @param from nothing below this position is found
  */
+@Sized
 public record Lookup(Kind kind, int partition, @Nullable Slots slots, long value, long from) {
     public static final int WHOLE_TOPIC = -1;
 

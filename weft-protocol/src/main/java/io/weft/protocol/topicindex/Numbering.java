@@ -1,6 +1,6 @@
 package io.weft.protocol.topicindex;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.weft.protocol.wire.Sized;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ranges the first position and the end of each, in rising order and apart
  */
+@Sized
 public record Numbering(long[] ranges) {
     public static final Numbering DENSE = new Numbering(new long[0]);
 
@@ -45,21 +46,20 @@ public record Numbering(long[] ranges) {
         if (from >= to) {
             return this;
         }
-        LongArrayList all = new LongArrayList();
-        int i = 0;
-        for (; i < ranges.length && ranges[i + 1] < from; i += 2) {
-            all.addElements(all.size(), ranges, i, 2);
+        int below = 0;
+        while (below < ranges.length && ranges[below + 1] < from) {
+            below += 2;
         }
-        long first = from;
-        long end = to;
-        for (; i < ranges.length && ranges[i] <= to; i += 2) {
-            first = Math.min(first, ranges[i]);
-            end = Math.max(end, ranges[i + 1]);
+        int above = below;
+        while (above < ranges.length && ranges[above] <= to) {
+            above += 2;
         }
-        all.add(first);
-        all.add(end);
-        all.addElements(all.size(), ranges, i, ranges.length - i);
-        return new Numbering(all.toLongArray());
+        long[] all = new long[ranges.length - (above - below) + 2];
+        System.arraycopy(ranges, 0, all, 0, below);
+        all[below] = above > below ? Math.min(from, ranges[below]) : from;
+        all[below + 1] = above > below ? Math.max(to, ranges[above - 1]) : to;
+        System.arraycopy(ranges, above, all, below + 2, ranges.length - above);
+        return new Numbering(all);
     }
 
     /** Without the ranges that had ended by a position. */

@@ -1,5 +1,7 @@
 package io.weft.protocol.topicindex;
 
+import io.weft.protocol.wire.Sized;
+
 /**
  * A position, and what lies below it of the messages that a {@link Lookup} is about, trimmed ones included.
  *
@@ -8,5 +10,6 @@ package io.weft.protocol.topicindex;
  * @param offsetAfterLast one past its offset. It differs from {@code offset} only if the {@link Numbering} jumps between them
  * @param latestMs the highest timestamp, or {@link Long#MIN_VALUE}
  */
+@Sized
 public record Place(
         long position, long offset, long messages, long bytes, long lastEnd, long offsetAfterLast, long latestMs) {}

@@ -153,8 +153,8 @@ public final class TopicIndexClient {
         private void divide(List<Integer> numbers) {
             Map<String, ArrayDeque<Integer>> byAddress = new LinkedHashMap<>();
             for (int number : numbers) {
-                String address =
-                        owners.addressOf(Topics.bucket(Topics.key(questions.get(number).topic())));
+                String address = owners.addressOf(
+                        Topics.bucket(Topics.id(questions.get(number).topic())));
                 byAddress.computeIfAbsent(address, key -> new ArrayDeque<>()).add(number);
             }
             byAddress.forEach(this::send);
