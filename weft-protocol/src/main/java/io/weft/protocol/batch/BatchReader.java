@@ -28,7 +28,7 @@ public final class BatchReader {
     private final @Nullable Name[] names = new Name[1 << NAME_BITS];
 
     private final long[] words = new long[256 / Long.BYTES];
-    private String[] topics = new String[4];
+    private Name[] topics = new Name[4];
     private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
     private int index;
     private int flags;
@@ -103,7 +103,12 @@ public final class BatchReader {
     }
 
     public String topicName(int topicNumber) {
-        return topics[topicNumber];
+        return topics[topicNumber].text;
+    }
+
+    /** See {@link Topics#id}. */
+    public long topicId(int topicNumber) {
+        return topics[topicNumber].id();
     }
 
     public int topicNumber(int message) {
@@ -111,7 +116,7 @@ public final class BatchReader {
     }
 
     public String topic(int message) {
-        return topics[topicNumber(message)];
+        return topicName(topicNumber(message));
     }
 
     public int routing(int message) {
@@ -120,11 +125,34 @@ public final class BatchReader {
 
     /** The number whose remainder is the message's Kafka partition: its routing number, unless it is {@link Batches pinned}. */
     public int partitioning(int message) {
+        return Batches.partitioning(routing(message), isPinned(message));
+    }
+
+    public boolean isPinned(int message) {
         int keyAt = bodyStart(message) + Long.BYTES;
-        boolean pinned = compression() == Compression.NONE
+        return compression() == Compression.NONE
                 && keyAt + Integer.BYTES <= bodyEnd(message)
                 && (bytes.getInt(bodiesIndex() + keyAt) & Batches.PADDING_MASK) == Batches.PADDING;
-        return pinned ? routing(message) >>> Byte.SIZE : routing(message);
+    }
+
+    /** The size of a message's body, uncompressed. */
+    public int bodyBytes(int message) {
+        return bodyEnd(message) - bodyStart(message);
+    }
+
+    /** A message's timestamp, without parsing the rest of its body. It expands the batch if need be. */
+    public long timestampMs(int message) {
+        return bodyBytes(message) > Long.BYTES ? bodies().getLong(bodiesIndex() + bodyStart(message)) : 0;
+    }
+
+    /** Expands the batch if need be, and returns false if this process cannot load the library for that. */
+    public boolean canExpand() {
+        try {
+            bodies();
+            return true;
+        } catch (LinkageError e) {
+            return false;
+        }
     }
 
     /** What to add to the original batch's first position, or first sequence, to get this message's. */
@@ -213,7 +241,7 @@ public final class BatchReader {
     public int selectionBytes(IntPredicate wanted) {
         int total = Batches.HEADER_BYTES;
         for (int topic = 0; topic < topicCount; topic++) {
-            total += 1 + topics[topic].length();
+            total += 1 + topicName(topic).length();
         }
         for (int message = 0; message < messages; message++) {
             if (wanted.test(message)) {
@@ -238,7 +266,7 @@ public final class BatchReader {
             int message = chosen[i];
             int topic = topicNumber(message);
             if (newNumbers[topic] == 0) {
-                used[usedCount++] = topics[topic];
+                used[usedCount++] = topicName(topic);
                 newNumbers[topic] = usedCount;
             }
             end += bodyEnd(message) - bodyStart(message);
@@ -296,7 +324,7 @@ public final class BatchReader {
 
     private void readTopics(int from, int end) {
         if (topics.length < topicCount) {
-            topics = new String[topicCount];
+            topics = new Name[topicCount];
         }
         int at = from;
         for (int topic = 0; topic < topicCount; topic++) {
@@ -309,7 +337,7 @@ public final class BatchReader {
     }
 
     /** Looks a name up with its length byte, eight bytes at a time. The header before it makes a short word safe to read. */
-    private String name(int at, int size) {
+    private Name name(int at, int size) {
         int count = 0;
         long hash = 0;
         for (int left = size; left > 0; left -= Long.BYTES) {
@@ -325,16 +353,25 @@ public final class BatchReader {
             name = new Name(text, Arrays.copyOf(words, count));
             names[slot] = name;
         }
-        return name.text;
+        return name;
     }
 
     private static final class Name {
         final String text;
         private final long[] words;
+        private long id;
 
         Name(String text, long[] words) {
             this.text = text;
             this.words = words;
+        }
+
+        /** Readers never ask, so it is worked out on first use. */
+        long id() {
+            if (id == 0) {
+                id = Topics.id(text);
+            }
+            return id;
         }
 
         boolean has(long[] others, int count) {

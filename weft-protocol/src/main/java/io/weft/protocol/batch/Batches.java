@@ -49,6 +49,11 @@ public final class Batches {
         return (bytes.getByte(index + 1) & SELECTION) != 0;
     }
 
+    /** The number whose remainder is the Kafka partition of a message with this routing number. */
+    public static int partitioning(int routing, boolean pinned) {
+        return pinned ? routing >>> Byte.SIZE : routing;
+    }
+
     public static long publisher(ByteBuf bytes, int index) {
         return bytes.getLong(index + 8);
     }

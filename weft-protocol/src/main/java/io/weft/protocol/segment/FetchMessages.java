@@ -15,7 +15,7 @@ import java.util.Arrays;
  *
  * <p>A {@code FETCH} frame that ends with a filter's number (4) asks for {@link Selections} instead. Further ranges of the
  * segment may follow that number, each an offset (4) and a length (4), by rising offset. The answer begins
- * with the first record, and may end early.
+ * with the first record, and may end early. From format 4 on the number may be -1, for the raw bytes of all the ranges.
  */
 public final class FetchMessages {
     public static final int FETCH_BYTES = 20;
@@ -33,7 +33,7 @@ public final class FetchMessages {
     static void fetch(Connection connection, int id, long segment, int offset, int length, int filter, int[] further) {
         ByteBuf frame = connection.frame(FrameType.FETCH, FETCH_BYTES + Integer.BYTES * (1 + further.length));
         frame.writeInt(id).writeLong(segment).writeInt(offset).writeInt(length);
-        if (filter >= 0) {
+        if (filter >= 0 || further.length > 0) {
             frame.writeInt(filter);
             Arrays.stream(further).forEach(frame::writeInt);
         }

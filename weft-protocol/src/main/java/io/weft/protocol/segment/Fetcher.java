@@ -90,6 +90,12 @@ public final class Fetcher {
         return start(new Fetch(segment, ranges[0], ranges[1], 0, filter, further, onBytes, onFailure));
     }
 
+    /** Fetches several runs of whole records, given as for {@link #select}, in one buffer. It needs format 4. */
+    public Fetch gather(long segment, int[] ranges, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
+        int[] further = Arrays.copyOfRange(ranges, 2, ranges.length);
+        return start(new Fetch(segment, ranges[0], ranges[1], 0, null, further, onBytes, onFailure));
+    }
+
     public Fetch fetch(RecordRef ref, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
         return fetch(ref.segment(), ref.offset(), ref.length(), onBytes, onFailure);
     }
@@ -204,6 +210,19 @@ public final class Fetcher {
                     .mapToInt(attempt -> attempt.length)
                     .max()
                     .orElse(0);
+        }
+
+        /** How much of a whole answer is intact, from its start. */
+        private int intactPrefix(ByteBuf body) {
+            if (further.length == 0) {
+                return records.intactPrefix(body, segment, offset);
+            }
+            int at = body.readerIndex();
+            int intact = records.intactPrefix(body.slice(at, length), segment, offset);
+            for (int i = 0, passed = length; i < further.length && intact == passed; passed += further[i + 1], i += 2) {
+                intact += records.intactPrefix(body.slice(at + passed, further[i + 1]), segment, further[i]);
+            }
+            return intact;
         }
 
         private boolean isOver() {
@@ -399,7 +418,7 @@ public final class Fetcher {
 
         private void check(Session from, Attempt attempt, ByteBuf body) {
             Fetch fetch = attempt.fetch;
-            int intact = records.intactPrefix(body, fetch.segment, fetch.offset);
+            int intact = fetch.intactPrefix(body);
             if (intact == attempt.length || (intact > 0 && fetch.end > 0)) {
                 fetch.done = true;
                 fetch.onBytes.accept(body.slice(body.readerIndex(), intact));
