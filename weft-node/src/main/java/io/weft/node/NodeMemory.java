@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 
 /** Makes a node's {@link MemoryBudget} from its roles, and shrinks the default sizes of its caches and rings to fit. */
 final class NodeMemory {
-    private static final int SLOT_BYTES = 160;
+    private static final int SLOT_BYTES = 208;
 
     private final Settings settings;
     private final MemoryBudget budget;

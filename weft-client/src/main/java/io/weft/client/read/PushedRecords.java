@@ -1,5 +1,6 @@
 package io.weft.client.read;
 
+import io.weft.protocol.index.DigestRows;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,6 +28,7 @@ final class PushedRecords {
     private static final int RUN_OVERHEAD_BYTES = 256;
     private static final int LONGEST_WAIT_TICKS = 2;
 
+    private final boolean filtered;
     private final long limitBytes;
     private final long toleratedBytes;
     private final TreeMap<Place, Run> runs =
@@ -66,11 +68,13 @@ final class PushedRecords {
     PushedRecords(long limitBytes, boolean filtered) {
         this.toleratedBytes = filtered ? Math.min(limitBytes, FILTERED_TOLERANCE_BYTES) : limitBytes;
         this.limitBytes = limitBytes;
+        this.filtered = filtered;
     }
 
     /** Takes over a buffer that holds the records which begin within so many bytes from a place, or selections from some. */
     synchronized void put(long segment, int offset, int span, ByteBuf records) {
         Run run = new Run(new Place(segment, offset), span, records, ticks);
+        run.unusedBytes -= filtered ? 0 : DigestRows.bytesAmong(records);
         if (closed || runs.putIfAbsent(run.place, run) != null) {
             records.release();
             return;

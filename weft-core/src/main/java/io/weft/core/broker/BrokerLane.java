@@ -1,5 +1,6 @@
 package io.weft.core.broker;
 
+import io.weft.protocol.index.DigestWriter;
 import static io.weft.protocol.wire.MalformedException.require;
 
 import io.netty.buffer.ByteBuf;
@@ -65,10 +66,11 @@ final class BrokerLane {
     private final BodyCheck bodies;
     private final LaneMetrics metrics;
     private final BatchReader batch = new BatchReader();
+    private final DigestWriter digests = new DigestWriter();
     private final Records checksums = new Records();
     private final Function<Session, Client> newClient;
     private final Runnable tick = this::onTick;
-    private boolean tagging;
+    private boolean digesting;
     private boolean ticking;
     private long nextSampleNs = Long.MIN_VALUE;
     private Map<Integer, Member> members = Map.of();
@@ -163,7 +165,7 @@ final class BrokerLane {
         }
         int crc = Submissions.batchCrc(frame, at);
         require(checksums.crc(view, index, batchBytes) == crc, "a batch was damaged on its way to the broker");
-        if (!bodies.passes(batch)) {
+        if (!bodies.passes(batch, digests)) {
             metrics.refused++;
             refuse(client, BrokerOutcomes.MALFORMED, 0);
             return;
@@ -171,7 +173,7 @@ final class BrokerLane {
 
         Slot slot = ring.take(client, shard, principal, publisher, batchBytes);
         slot.describe(Descriptors.ORDER, sequence, batch.messages(), confirmed);
-        slot.tag = tagging ? Tags.of(batch) : Tags.ANY;
+        slot.tag = Tags.of(batch);
         slot.note = recent.note(batch);
         slot.admittedNs = nowNs;
         growth.onAdmitted(slot.messages);
@@ -185,6 +187,10 @@ final class BrokerLane {
         metrics.batches++;
         metrics.messages += slot.messages;
         metrics.bytes += batchBytes;
+        if (digesting) {
+            slot.digest.copyFrom(digests.header());
+            writer.prepend(digests.rows(), batchBytes);
+        }
         writer.append(frame, index, batchBytes, crc, slot.token);
     }
 
@@ -285,7 +291,7 @@ final class BrokerLane {
 
     @SuppressWarnings("ReferenceEquality")
     private void onView() {
-        tagging = cluster.view().upgraded();
+        digesting = cluster.view().hasFormat(4);
         shards.onView(cluster.view());
         growth.onView(cluster.view());
         // Most changes of the view are about segments, and leave the same map of members.

@@ -1,5 +1,6 @@
 package io.weft.core.broker;
 
+import io.weft.protocol.index.DigestHeader;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.shard.Descriptors;
 import io.weft.core.shard.ShardOutcomes;
@@ -87,7 +88,7 @@ final class ShardLink implements Receiver {
             connection = loop.connect(endpoint, this);
         }
         if (frame == null) {
-            frame = connection.frame(FrameType.DESCRIPTORS, Math.max(lastFrameBytes, Descriptors.BYTES));
+            frame = connection.frame(FrameType.DESCRIPTORS, Math.max(lastFrameBytes, Descriptors.BYTES + DigestHeader.BYTES));
             flush.request();
         }
         Descriptors.write(
@@ -102,6 +103,9 @@ final class ShardLink implements Receiver {
                 slot.segment,
                 slot.offset,
                 Tags.lengthWord(slot.length, slot.tag));
+        if (slot.digest.isKnown()) {
+            Descriptors.addDigest(frame, slot.digest);
+        }
         if (frame.readableBytes() >= Connection.MAX_FRAME_BYTES / 32) {
             flush();
         }

@@ -1,5 +1,6 @@
 package io.weft.core.broker;
 
+import io.weft.protocol.index.DigestHeader;
 import io.weft.core.summary.RecentBatches;
 import io.weft.protocol.index.Tags;
 import java.util.Objects;
@@ -37,6 +38,7 @@ final class Slot {
     int offset;
     int length;
     int tag;
+    final DigestHeader digest = new DigestHeader();
 
     /** Its place in the lane's {@link RecentBatches}. */
     long note;
@@ -68,6 +70,7 @@ final class Slot {
         offset = 0;
         length = 0;
         tag = Tags.ANY;
+        digest.clear();
         timed = false;
         note = RecentBatches.NONE;
     }

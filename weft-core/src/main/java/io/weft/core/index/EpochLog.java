@@ -52,7 +52,7 @@ public final class EpochLog implements RootPart {
     private static final long MOST_UNARCHIVED_BYTES = 128L << 20;
 
     private static final long MOST_BYTES_WHILE_EMPTY = 16 << 20;
-    private static final long HEARTBEAT_NS = 50_000_000;
+    static final long HEARTBEAT_NS = 50_000_000;
 
     private static final Failure UNWRITTEN =
             new Failure(Failure.Code.UNAVAILABLE, "the epoch log cannot be written: check the brokers' disks");

@@ -65,6 +65,15 @@ final class Epochs {
         return window.endEpoch();
     }
 
+    /** Changes with each recovery. */
+    long recoveries() {
+        return lost.recoveries();
+    }
+
+    long startPosition() {
+        return cluster.view().start();
+    }
+
     long endPosition() {
         List<Epoch> recent = window.epochs();
         return recent.isEmpty() ? 0 : recent.get(recent.size() - 1).endPosition();

@@ -1,5 +1,6 @@
 package io.weft.core.index;
 
+import io.weft.protocol.segment.Fetcher;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's index server. It gets each epoch once, and fans it out to the nodes below it in the tree, to readers, and to
- * the shards on this node. All that it holds is a cache of committed epochs, so it can be late but never wrong.
+ * the shards and indexers on this node. All that it holds is a cache of committed epochs, so it can be late but never wrong.
  */
 public final class IndexServer {
     private static final long REST_FOR_EACH_MEMBER_NS = 40_000;
@@ -52,7 +53,9 @@ public final class IndexServer {
     private final Map<Session, EntryFollower> readers = new LinkedHashMap<>();
     private final Set<Session> includingUndeleted = new HashSet<>();
     private final DeferredTrim.Follower trims = new DeferredTrim.Follower();
-    private final List<ShardFollower> shards;
+    private final List<ShardFollower> shards = new ArrayList<>();
+    private final List<DigestScan> scans = new ArrayList<>();
+    private final SegmentLocator places;
     private final Epochs epochs;
     private final BoundsQueries questions;
     private final StrayReaders strays;
@@ -63,12 +66,11 @@ public final class IndexServer {
 
     private boolean resting;
 
-    private IndexServer(Host host, Cluster cluster, List<ShardFollower> shards) {
+    private IndexServer(Host host, Cluster cluster) {
         this.cluster = cluster;
-        this.shards = shards;
         this.window = new EpochWindow(cluster.loop().allocator());
         this.children = new EpochFeed(window, nodeRoutes);
-        SegmentLocator places = new SegmentLocator(cluster, readerRoutes);
+        this.places = new SegmentLocator(cluster, readerRoutes);
         this.epochs =
                 new Epochs(cluster, places, window, host.settings().get(IndexSettings.CACHE_BYTES), this::onFetched);
         this.filteredReaders = new TagScan(epochs);
@@ -79,24 +81,36 @@ public final class IndexServer {
         this.upstream = new Upstream(cluster, window, this::demand, this::needsHistory, this::onEpochs);
     }
 
-    /** Serves from the time the node has joined. Shards may follow the result from then on. */
-    public static EpochSource start(Host host, Agent agent) {
-        Loop loop = host.newLoop("index");
-        List<ShardFollower> shards = new ArrayList<>();
-        List<IndexServer> started = new ArrayList<>(1);
-        agent.onJoined(loop, cluster -> {
-            IndexServer server = new IndexServer(host, cluster, shards);
-            started.add(server);
+    /** Serves from the time the node has joined. */
+    public static LocalIndex start(Host host, Agent agent) {
+        LocalIndex index = new LocalIndex(host.newLoop("index"));
+        agent.onJoined(index.loop(), cluster -> {
+            IndexServer server = new IndexServer(host, cluster);
             server.serve(host);
+            index.onStarted(server);
         });
-        return (shardLoop, firstEpoch, firstBucket, endBucket, listener) -> {
-            ShardFollower follower = new ShardFollower(loop, shardLoop, firstEpoch, firstBucket, endBucket, listener);
-            loop.execute(() -> {
-                shards.add(follower);
-                started.forEach(IndexServer::pumpShards);
-            });
-            return follower;
-        };
+        return index;
+    }
+
+    Fetcher.Locator locator() {
+        return places;
+    }
+
+    void add(ShardFollower shard) {
+        shards.add(shard);
+        pumpShards();
+    }
+
+    void add(DigestScan scan) {
+        scans.add(scan);
+        pump(scan);
+    }
+
+    void pump(DigestScan scan) {
+        if (scan.isHurried()) {
+            upstream.hurry();
+        }
+        scan.pump(epochs);
     }
 
     private void serve(Host host) {
@@ -117,10 +131,14 @@ public final class IndexServer {
 
     /** The top of the tree always follows, so that a node which catches up never does so at the leader's cost. */
     private Upstream.Demand demand() {
-        if (!readers.isEmpty() || questions.awaitsEpochs() || children.hasEagerFollower()) {
+        scans.removeIf(DigestScan::isCancelled);
+        if (!readers.isEmpty()
+                || questions.awaitsEpochs()
+                || children.hasEagerFollower()
+                || scans.stream().anyMatch(DigestScan::isHurried)) {
             return Upstream.Demand.AT_ONCE;
         }
-        return children.hasFollower() || needsHistory() ? Upstream.Demand.SOON : Upstream.Demand.NONE;
+        return children.hasFollower() || !scans.isEmpty() || needsHistory() ? Upstream.Demand.SOON : Upstream.Demand.NONE;
     }
 
     /** Shards replay the epochs since their checkpoints, and the top of the tree keeps those for them. */
@@ -219,6 +237,7 @@ public final class IndexServer {
     private void pump() {
         feedChildren();
         feedReaders();
+        scans.forEach(scan -> scan.pump(epochs));
         questions.pump();
         epochs.shrinkWindow();
     }

@@ -1,5 +1,6 @@
 package io.weft.core.replica;
 
+import io.weft.protocol.index.DigestRows;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.BackgroundBudget;
@@ -214,7 +215,7 @@ public final class FetchLane {
                 if (memory.takeOrWait(bytes, loop, read)) {
                     read.run();
                 }
-            } else if (filter != null || fetch.length < LEAST_ZERO_COPY_BYTES) {
+            } else if (filter != null || fetch.offsets.length > 1 || fetch.length < LEAST_ZERO_COPY_BYTES) {
                 DiskLoops.runHere(new Read(fetch, filter, copy, 0));
             } else {
                 servedBytes.increment(fetch.length);
@@ -257,7 +258,10 @@ public final class FetchLane {
             @Override
             public void run() throws IOException {
                 if (filter == null) {
-                    intact = readInto(frame, 0);
+                    intact = true;
+                    for (int part = 0; intact && part < fetch.offsets.length; part++) {
+                        intact = readInto(frame, part);
+                    }
                     return;
                 }
                 ByteBuf records = loop.allocator().directBuffer(fetch.length);
@@ -290,6 +294,9 @@ public final class FetchLane {
                     int length;
                     for (int at = 0; at < fetch.lengths[part]; at += length) {
                         length = Records.claimedLength(records, at);
+                        if (DigestRows.isRecord(records, at)) {
+                            continue;
+                        }
                         try {
                             messages.batch().wrap(records, at + Records.HEADER_BYTES, length - Records.HEADER_BYTES);
                         } catch (MalformedException e) {

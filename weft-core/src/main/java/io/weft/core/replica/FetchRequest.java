@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.FetchMessages;
 
-/** A {@code FETCH} frame: one range of raw bytes, or one or more under a filter. */
+/** A {@code FETCH} frame: one or more ranges, raw or under a filter. */
 final class FetchRequest {
     private static final int RANGE_BYTES = 2 * Integer.BYTES;
 
@@ -40,7 +40,7 @@ final class FetchRequest {
         offsets[0] = body.readInt();
         lengths[0] = body.readInt();
         filter = raw ? -1 : body.readInt();
-        require(raw || isFilterNumber(filter), "FETCH with no such filter");
+        require(filter == -1 || isFilterNumber(filter), "FETCH with no such filter");
         for (int i = 1; i < ranges; i++) {
             offsets[i] = body.readInt();
             lengths[i] = body.readInt();

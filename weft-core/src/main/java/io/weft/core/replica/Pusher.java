@@ -1,5 +1,6 @@
 package io.weft.core.replica;
 
+import io.weft.protocol.index.DigestRows;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Host;
@@ -213,6 +214,9 @@ public final class Pusher {
             int length;
             for (int index = 0; index < records.writerIndex(); index += length) {
                 length = Records.claimedLength(records, index);
+                if (DigestRows.isRecord(records, index)) {
+                    continue;
+                }
                 selector.batch().wrapChecked(records, index + Records.HEADER_BYTES, length - Records.HEADER_BYTES);
                 table.forEach(Tags.of(selector.batch()), match);
                 for (Audience audience : matched) {

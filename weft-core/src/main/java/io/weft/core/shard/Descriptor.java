@@ -1,11 +1,12 @@
 package io.weft.core.shard;
 
+import io.weft.protocol.index.DigestHeader;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.batch.Batches;
 
 /**
- * The descriptor at hand, read from a frame or taken from the holds. One instance is used again and again. It has no
- * references, because G1 puts a memory fence behind the store of one into an old object.
+ * The descriptor at hand, read from a frame or taken from the holds. One instance is used again and again. No reference
+ * in it changes, because G1 puts a memory fence behind the store of one into an old object.
  */
 final class Descriptor {
     private static final long MAX_SEQUENCE = 1L << 62;
@@ -24,6 +25,7 @@ final class Descriptor {
     int offset;
     int length;
     int tag;
+    final DigestHeader digest = new DigestHeader();
 
     void read(int from, ByteBuf frame, int index) {
         broker = from;
@@ -38,6 +40,7 @@ final class Descriptor {
         offset = Descriptors.offset(frame, index);
         length = Descriptors.length(frame, index);
         tag = Descriptors.tag(frame, index);
+        Descriptors.readDigest(frame, index, digest);
     }
 
     boolean isWellFormed() {

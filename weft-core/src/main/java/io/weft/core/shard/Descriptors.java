@@ -1,5 +1,7 @@
 package io.weft.core.shard;
 
+import io.weft.protocol.wire.MalformedException;
+import io.weft.protocol.index.DigestHeader;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.index.Tags;
 
@@ -26,7 +28,37 @@ public final class Descriptors {
     /** Skip this batch, unless it was ordered already. It has no record, and is held like an order if it is early. */
     public static final byte GIVE_UP = 2;
 
+    /** From format 4 on: an order that the batch's {@link DigestHeader} follows. */
+    private static final byte ORDER_WITH_DIGEST = 0x10;
+
     private Descriptors() {}
+
+    /** Throws unless a frame's readable bytes are whole descriptors. */
+    static void check(ByteBuf frame) {
+        int at = frame.readerIndex();
+        while (at + BYTES <= frame.writerIndex()) {
+            at = next(frame, at);
+        }
+        MalformedException.require(at == frame.writerIndex(), "truncated descriptor");
+    }
+
+    /** Where the descriptor at an index ends. */
+    static int next(ByteBuf bytes, int index) {
+        return index + BYTES + (hasDigest(bytes, index) ? DigestHeader.BYTES : 0);
+    }
+
+    /** Adds to the order that has just been written. */
+    public static void addDigest(ByteBuf out, DigestHeader header) {
+        header.write(out.setByte(out.writerIndex() - 1, ORDER_WITH_DIGEST));
+    }
+
+    static void readDigest(ByteBuf bytes, int index, DigestHeader into) {
+        if (hasDigest(bytes, index)) {
+            into.read(bytes, index + BYTES);
+        } else {
+            into.clear();
+        }
+    }
 
     /**
      * Appends a descriptor. Its length and its messages may carry a {@link Tags tag}.
@@ -92,6 +124,10 @@ public final class Descriptors {
     }
 
     public static byte kind(ByteBuf bytes, int index) {
-        return bytes.getByte(index + 60);
+        return hasDigest(bytes, index) ? ORDER : bytes.getByte(index + 60);
+    }
+
+    private static boolean hasDigest(ByteBuf bytes, int index) {
+        return bytes.getByte(index + 60) == ORDER_WITH_DIGEST;
     }
 }

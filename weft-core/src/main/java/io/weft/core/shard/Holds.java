@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.index.Tags;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -29,7 +30,8 @@ final class Holds {
     private static final int OFFSET_AND_LENGTH = 3;
     private static final int BROKER_KIND_AND_MESSAGES = 4;
     private static final int SINCE_NS = 5;
-    private static final int WORDS = 6;
+    private static final int DIGEST = 6;
+    private static final int WORDS = DIGEST + DigestHeader.WORDS;
 
     /** Idle arrays of each size are kept until they have room for this many holds together. */
     private static final int MAX_IDLE_HOLDS = 16_384;
@@ -110,6 +112,7 @@ final class Holds {
                 | (long) descriptor.kind << 32
                 | Integer.toUnsignedLong(Tags.messagesWord(descriptor.messages, descriptor.tag));
         words[at + SINCE_NS] = nowNs;
+        descriptor.digest.write(words, at + DIGEST);
         size++;
         return queue;
     }
@@ -182,6 +185,7 @@ final class Holds {
         into.offset = (int) (words[at + OFFSET_AND_LENGTH] >>> 32);
         into.length = Tags.lengthIn((int) words[at + OFFSET_AND_LENGTH]);
         into.tag = Tags.tagIn((int) words[at + OFFSET_AND_LENGTH], (int) packed);
+        into.digest.read(words, at + DIGEST);
         into.confirmed = 0;
     }
 

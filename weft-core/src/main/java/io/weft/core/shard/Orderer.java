@@ -84,7 +84,7 @@ final class Orderer {
         ageNs = loop.nowNs() - startNs;
         int at = start;
         for (int end = prefetch(frame, at); at < end; end = prefetch(frame, at)) {
-            for (; at < end; at += Descriptors.BYTES) {
+            for (; at < end; at = Descriptors.next(frame, at)) {
                 descriptor.read(from, frame, at);
                 if (slices.isFull()) {
                     hints.add(descriptor, ShardOutcomes.NOT_NOW, 0);
@@ -125,7 +125,7 @@ final class Orderer {
         int end = start;
         prefetcher.clear();
         while (end < frame.writerIndex() && prefetcher.hasRoom() && prefetcher.add(Descriptors.publisher(frame, end))) {
-            end += Descriptors.BYTES;
+            end = Descriptors.next(frame, end);
         }
         prefetcher.readRowsAndOutcomes();
         prefetcher.readHolds(holds);

@@ -131,7 +131,7 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
     }
 
     private void onDescriptors(Session session, ByteBuf frame) {
-        MalformedException.require(frame.readableBytes() % Descriptors.BYTES == 0, "truncated descriptor");
+        Descriptors.check(frame);
         int from = brokers.retain(session);
         int at = frame.readerIndex();
         while (at < frame.writerIndex()) {
@@ -141,7 +141,7 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
             } else {
                 stray.read(from, frame, at);
                 strays.add(stray, ShardOutcomes.NOT_NOW, 0);
-                at += Descriptors.BYTES;
+                at = Descriptors.next(frame, at);
             }
         }
         strays.send();

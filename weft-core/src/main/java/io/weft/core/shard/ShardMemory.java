@@ -21,7 +21,7 @@ final class ShardMemory {
 
     private static final int NAME_BYTES = 512;
     private static final int OUTCOME_BYTES = 32;
-    private static final int HOLD_BYTES = 128;
+    private static final int HOLD_BYTES = 192;
 
     /** A node has its even part as owner and again as standby, and may have twice that until shards are balanced. */
     private static final int EVEN_PARTS = 4;

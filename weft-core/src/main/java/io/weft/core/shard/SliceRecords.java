@@ -54,7 +54,7 @@ final class SliceRecords {
     static void replay(
             Granted slice, BucketRange buckets, Prefetcher prefetcher, IntPredicate lacks, Consumer<Change> onSkipped) {
         ByteBuf in = slice.body().slice(slice.bodyIndex(), slice.bodyBytes());
-        in.readerIndex(Slice.entriesEnd(in, 0));
+        in.readerIndex(Slice.recordsIndex(in, 0));
         Publishers table = buckets.publishers;
         long position = slice.firstPosition();
         int entry = 0;
@@ -109,7 +109,7 @@ final class SliceRecords {
     static long[] publishersOfEntries(Granted slice) {
         ByteBuf in = slice.body().slice(slice.bodyIndex(), slice.bodyBytes());
         LongStream.Builder publishers = LongStream.builder();
-        for (in.readerIndex(Slice.entriesEnd(in, 0)); in.isReadable(); ) {
+        for (in.readerIndex(Slice.recordsIndex(in, 0)); in.isReadable(); ) {
             switch (in.readByte()) {
                 case ORDER -> {
                     publishers.add(in.readLong());

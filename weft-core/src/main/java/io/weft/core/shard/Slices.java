@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import io.weft.protocol.index.PackedDigestHeaders;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -52,12 +53,15 @@ final class Slices {
     private final Grants grants = new Grants();
 
     private final ByteBuf entries = Unpooled.buffer();
+    private final ByteBuf digestHeaders = Unpooled.buffer();
+    private final PackedDigestHeaders packer = new PackedDigestHeaders();
     private final ByteBuf records = Unpooled.buffer();
     private final Long2IntLinkedOpenHashMap segmentEnds = new Long2IntLinkedOpenHashMap();
     private final ArrayDeque<ShardOutcomeFrames> sentAnswers = new ArrayDeque<>();
     private ShardOutcomeFrames answers;
     private final List<SealedSlice.Waiter> waiters = new ArrayList<>();
     private int messages;
+    private boolean hasDigests;
     private boolean wanted;
 
     private long nextNumber;
@@ -108,6 +112,8 @@ final class Slices {
         nextOffset += batch.messages;
         messages += batch.messages;
         Entries.write(entries, batch.segment, batch.offset, batch.length, batch.messages, batch.tag);
+        packer.write(batch.digest, digestHeaders);
+        hasDigests |= batch.digest.isKnown();
         onChanged(Buckets.ofPublisher(batch.publisher));
         SliceRecords.writeOrder(records, batch.publisher, kept);
         int end = batch.offset + batch.length;
@@ -214,10 +220,7 @@ final class Slices {
 
     private void seal() {
         int count = entries.writerIndex() / Entries.BYTES;
-        ByteBuf bytes =
-                loop.allocator().directBuffer(Slice.HEADER_BYTES + entries.writerIndex() + records.writerIndex());
-        Slice.writeHeader(bytes, count);
-        bytes.writeBytes(entries).writeBytes(records);
+        ByteBuf bytes = Slice.of(loop.allocator(), entries, hasDigests ? digestHeaders : Unpooled.EMPTY_BUFFER, records);
         SealedSlice slice = new SealedSlice(
                 nextNumber++,
                 messages,
@@ -229,6 +232,9 @@ final class Slices {
                 waiters.isEmpty() ? List.of() : List.copyOf(waiters),
                 loop.nowNs());
         entries.clear();
+        digestHeaders.clear();
+        packer.reset();
+        hasDigests = false;
         records.clear();
         segmentEnds.clear();
         answers = answers.successor(sentAnswers.poll());

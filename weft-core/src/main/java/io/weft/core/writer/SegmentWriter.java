@@ -53,6 +53,7 @@ public final class SegmentWriter {
     private static final int MAX_CHUNK_BYTES = 512 << 10;
     private static final int MOST_GATHERED_BYTES = 128 << 10;
     private static final int MAX_IDLE_CHUNKS = 256;
+    private static final long UNREPORTED = Long.MIN_VALUE;
     /** A hedge that lost is paid for this many times more. Hedges lose where everything queues, and there they do harm. */
     private static final int LOST_HEDGE_FINE = 15;
 
@@ -162,16 +163,28 @@ public final class SegmentWriter {
         if (closed || length > Records.MAX_BYTES - Records.HEADER_BYTES) {
             throw new IllegalStateException(closed ? "the writer is closed" : "a record of " + length + " bytes");
         }
-        Chunk chunk = filling;
-        if (chunk == null || chunk.bytes.writableBytes() < recordBytes) {
-            chunk = startChunk(recordBytes);
-        }
+        Chunk chunk = chunkWithRoom(recordBytes);
         pacer.onWork(backlog.getFirst().segment != null);
         chunk.add(payload, index, length, payloadCrc, token);
         backlogBytes += recordBytes;
         gatheredBytes += recordBytes;
         started = true;
         flush.request();
+    }
+
+    /**
+     * Copies a payload, unless it is empty, into a record that is not reported. It lies just before the record that the
+     * caller appends next, whose payload has the given length, wherever that ends up.
+     */
+    public void prepend(ByteBuf payload, int nextLength) {
+        int length = payload.writerIndex();
+        if (length > 0) {
+            int recordBytes = Records.HEADER_BYTES + length;
+            chunkWithRoom(recordBytes + Records.HEADER_BYTES + nextLength)
+                    .add(payload, 0, length, records.crc(payload, 0, length), UNREPORTED);
+            backlogBytes += recordBytes;
+            gatheredBytes += recordBytes;
+        }
     }
 
     public void append(byte[] payload, long token) {
@@ -218,7 +231,10 @@ public final class SegmentWriter {
         }
     }
 
-    private Chunk startChunk(int recordBytes) {
+    private Chunk chunkWithRoom(int recordBytes) {
+        if (filling != null && filling.bytes.writableBytes() >= recordBytes) {
+            return filling;
+        }
         Chunk chunk = idleChunks.isEmpty() ? new Chunk() : idleChunks.removeLast();
         int expectedBytes = (int) Math.min(chunkBytes, 2 * Math.max(usualBytes, gatheredBytes));
         chunk.bytes = loop.allocator().directBuffer(Math.max(recordBytes, expectedBytes));
@@ -380,7 +396,9 @@ public final class SegmentWriter {
             int offset = chunk.offsetIn(segment);
             for (int i = 0, index = 0; i < chunk.count && !closed; i++) {
                 int length = Records.claimedLength(chunk.bytes, index);
-                listener.onStored(chunk.tokens[i], segment.id(), offset + index, length);
+                if (chunk.tokens[i] != UNREPORTED) {
+                    listener.onStored(chunk.tokens[i], segment.id(), offset + index, length);
+                }
                 index += length;
             }
             chunk.clear();

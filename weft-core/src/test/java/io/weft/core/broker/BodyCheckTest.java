@@ -1,5 +1,6 @@
 package io.weft.core.broker;
 
+import io.weft.protocol.index.DigestWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -36,7 +37,7 @@ class BodyCheckTest {
         ByteBuf batch = builder.finish(compression);
         Batches.stamp(batch, 0, 1, 0);
         FutureTask<Boolean> passes =
-                new FutureTask<>(() -> check.passes(new BatchReader().wrap(batch, 0, batch.readableBytes())));
+                new FutureTask<>(() -> check.passes(new BatchReader().wrap(batch, 0, batch.readableBytes()), new DigestWriter()));
         Thread lane = new Thread(passes);
         boolean waited;
         synchronized (check) {

@@ -38,6 +38,15 @@ public final class DigestRows {
                 && records.getUnsignedByte(index + Records.HEADER_BYTES) == VERSION;
     }
 
+    /** How much of a run of intact records is rows. */
+    public static int bytesAmong(ByteBuf records) {
+        int bytes = 0;
+        for (int at = records.readerIndex(); at < records.writerIndex(); at += Records.claimedLength(records, at)) {
+            bytes += isRecord(records, at) ? Records.claimedLength(records, at) : 0;
+        }
+        return bytes;
+    }
+
     /** Throws unless the intact record at an index holds the rows of so many messages. */
     public static void check(ByteBuf records, int index, int messages) {
         require(

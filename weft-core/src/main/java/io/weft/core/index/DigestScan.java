@@ -1,0 +1,167 @@
+package io.weft.core.index;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.epoch.Epoch;
+import io.weft.core.epoch.Granted;
+import io.weft.core.epoch.Slice;
+import io.weft.protocol.index.DigestHeader;
+import io.weft.protocol.index.Entries;
+import io.weft.protocol.index.PackedDigestHeaders;
+import io.weft.protocol.net.Loop;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The half of a {@link DigestFeed} that runs on the index server's loop. Each time that it is asked, it picks the feed's
+ * batches out of one bounded run of epochs. Unless it is hurried it looks at new epochs only once a heartbeat, so that the
+ * feed fetches rows in bulk.
+ */
+final class DigestScan {
+    private static final long HURRY_NS = 4 * EpochLog.HEARTBEAT_NS;
+    private static final long NO_EPOCH = -1;
+
+    private final Loop loop;
+    private final long from;
+    private final TopicBuckets buckets;
+    private final Listener listener;
+    private final Granted slice = new Granted();
+    private final PackedDigestHeaders headers = new PackedDigestHeaders();
+    private final DigestHeader header = new DigestHeader();
+
+    private volatile long hurriedUntilNs;
+    private volatile boolean cancelled;
+    private long position;
+    private long nextEpoch = NO_EPOCH;
+    private long dueEpoch;
+    private long recoveries;
+    private boolean asked = true;
+    private boolean resting;
+
+    /** Is called on the index server's loop. */
+    interface Listener {
+        /** With these, nothing below {@code endPosition} is left to come. The next step waits for {@link #askForMore}. */
+        void onStep(List<Digest> digests, long endPosition);
+
+        /** Ends the scan. */
+        void onTrimmed();
+
+        /** Ends the scan, since batches that it has named may now be holes. */
+        void onRecovery();
+    }
+
+    DigestScan(Loop indexLoop, long from, TopicBuckets buckets, Listener listener) {
+        this.loop = indexLoop;
+        this.from = from;
+        this.position = from;
+        this.buckets = buckets;
+        this.listener = listener;
+        this.hurriedUntilNs = indexLoop.nowNs();
+    }
+
+    /** For any thread. Returns whether it was at rest. */
+    boolean hurry() {
+        boolean wasAtRest = !isHurried();
+        hurriedUntilNs = loop.nowNs() + HURRY_NS;
+        return wasAtRest;
+    }
+
+    boolean isHurried() {
+        return hurriedUntilNs - loop.nowNs() > 0;
+    }
+
+    /** For any thread. */
+    void cancel() {
+        cancelled = true;
+    }
+
+    boolean isCancelled() {
+        return cancelled;
+    }
+
+    void askForMore() {
+        asked = true;
+    }
+
+    void pump(Epochs epochs) {
+        if (cancelled) {
+            return;
+        }
+        if (nextEpoch != NO_EPOCH && recoveries != epochs.recoveries()) {
+            cancel();
+            listener.onRecovery();
+        } else if (asked && position < epochs.startPosition()) {
+            cancel();
+            listener.onTrimmed();
+        } else if (asked && (nextEpoch < dueEpoch || isHurried())) {
+            if (read(epochs) instanceof Lookup.Found found) {
+                step(found.epochs(), epochs);
+            }
+        } else if (!resting && epochs.endEpoch() > dueEpoch) {
+            resting = true;
+            loop.schedule(EpochLog.HEARTBEAT_NS, () -> {
+                resting = false;
+                dueEpoch = epochs.endEpoch();
+                pump(epochs);
+            });
+        }
+    }
+
+    /** Epochs without positions may be trimmed while the log's start stays. Looking by position then makes a marker for them. */
+    private Lookup read(Epochs epochs) {
+        Lookup byNumber = nextEpoch == NO_EPOCH
+                ? Lookup.Missing.TRIMMED
+                : epochs.read(Key.NUMBER, nextEpoch, each -> each.messages() > 0);
+        return byNumber == Lookup.Missing.TRIMMED ? epochs.readMessages(position) : byNumber;
+    }
+
+    private void step(List<Epoch> run, Epochs epochs) {
+        List<Digest> digests = new ArrayList<>();
+        Epoch first = run.get(0);
+        if (first.number() != nextEpoch) {
+            digests.add(new Digest(first.number() - 1, first.wallMs(), position, 0));
+            dueEpoch = epochs.endEpoch();
+        }
+        for (Epoch epoch : run) {
+            if (epoch.slices() == 0) {
+                digests.add(new Digest(epoch.number(), epoch.wallMs(), epoch.endPosition(), 0));
+            }
+            slice.start(epoch);
+            while (slice.next()) {
+                if (slice.messages() > 0 && slice.endPosition() > from) {
+                    epochs.open(slice);
+                    pick(epoch, digests);
+                }
+            }
+            nextEpoch = epoch.number() + 1;
+            position = epoch.endPosition();
+        }
+        recoveries = epochs.recoveries();
+        asked = false;
+        listener.onStep(digests, position);
+    }
+
+    private void pick(Epoch epoch, List<Digest> digests) {
+        ByteBuf bytes = slice.body();
+        ByteBuf packed = Slice.digestHeaders(bytes, slice.bodyIndex());
+        headers.reset();
+        int end = Slice.entriesEnd(bytes, slice.bodyIndex());
+        long first = slice.firstPosition();
+        for (int at = slice.bodyIndex() + Slice.HEADER_BYTES; at < end; at += Entries.BYTES) {
+            int messages = Entries.messages(bytes, at);
+            boolean hole = Entries.segment(bytes, at) == Entries.HOLE;
+            headers.read(packed, header);
+            if (first + messages > from && (hole || buckets.mayWant(header))) {
+                int passed = hole ? (int) Math.max(0, from - first) : 0;
+                Digest digest = new Digest(epoch.number(), epoch.wallMs(), first + passed, messages - passed);
+                if (!hole) {
+                    digest.header().copyFrom(header);
+                    digest.segment = Entries.segment(bytes, at);
+                    digest.offset = Entries.offset(bytes, at) - header.rowsBytes();
+                    digest.length = header.isKnown() ? header.rowsBytes() : Entries.length(bytes, at);
+                }
+                digests.add(digest);
+            }
+            first += messages;
+        }
+    }
+}
