@@ -1,7 +1,7 @@
 package io.weft.client.read;
 
-import io.weft.protocol.index.DigestRows;
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.index.DigestRows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -1,8 +1,8 @@
 package io.weft.core.broker;
 
-import io.weft.protocol.index.DigestWriter;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Compression;
+import io.weft.protocol.index.DigestWriter;
 
 /**
  * Parses and digests the bodies of batches before they are stored, for all lanes of a broker. A compressed batch takes up to twice its plain size

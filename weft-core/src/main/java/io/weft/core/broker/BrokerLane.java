@@ -1,6 +1,5 @@
 package io.weft.core.broker;
 
-import io.weft.protocol.index.DigestWriter;
 import static io.weft.protocol.wire.MalformedException.require;
 
 import io.netty.buffer.ByteBuf;
@@ -17,6 +16,7 @@ import io.weft.core.view.Member;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Batches;
+import io.weft.protocol.index.DigestWriter;
 import io.weft.protocol.index.Tags;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;

@@ -1,9 +1,9 @@
 package io.weft.core.broker;
 
-import io.weft.protocol.index.DigestHeader;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.shard.Descriptors;
 import io.weft.core.shard.ShardOutcomes;
+import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.index.Tags;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Connection;
@@ -88,7 +88,8 @@ final class ShardLink implements Receiver {
             connection = loop.connect(endpoint, this);
         }
         if (frame == null) {
-            frame = connection.frame(FrameType.DESCRIPTORS, Math.max(lastFrameBytes, Descriptors.BYTES + DigestHeader.BYTES));
+            frame = connection.frame(
+                    FrameType.DESCRIPTORS, Math.max(lastFrameBytes, Descriptors.BYTES + DigestHeader.BYTES));
             flush.request();
         }
         Descriptors.write(

@@ -1,7 +1,7 @@
 package io.weft.core.broker;
 
-import io.weft.protocol.index.DigestHeader;
 import io.weft.core.summary.RecentBatches;
+import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.index.Tags;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package io.weft.core.epoch;
 
-import io.weft.protocol.index.PackedDigestHeaders;
-import io.netty.buffer.ByteBufAllocator;
 import static io.weft.protocol.wire.MalformedException.require;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.weft.protocol.index.Entries;
+import io.weft.protocol.index.PackedDigestHeaders;
 
 /**
  * The outer layout of a slice: a version byte, the number of entries, the {@link Entries}, and then the shard's own

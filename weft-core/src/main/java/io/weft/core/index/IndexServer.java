@@ -1,10 +1,8 @@
 package io.weft.core.index;
 
-import io.weft.protocol.segment.Fetcher;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
-import io.weft.core.epoch.EpochSource;
 import io.weft.core.host.Host;
 import io.weft.core.index.EpochMessages.NewEpochs;
 import io.weft.core.view.DeferredTrim;
@@ -18,13 +16,13 @@ import io.weft.protocol.index.IndexMessages.IncludeUndeleted;
 import io.weft.protocol.index.IndexMessages.MoreEntries;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
-import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
@@ -138,7 +136,9 @@ public final class IndexServer {
                 || scans.stream().anyMatch(DigestScan::isHurried)) {
             return Upstream.Demand.AT_ONCE;
         }
-        return children.hasFollower() || !scans.isEmpty() || needsHistory() ? Upstream.Demand.SOON : Upstream.Demand.NONE;
+        return children.hasFollower() || !scans.isEmpty() || needsHistory()
+                ? Upstream.Demand.SOON
+                : Upstream.Demand.NONE;
     }
 
     /** Shards replay the epochs since their checkpoints, and the top of the tree keeps those for them. */

@@ -1,6 +1,5 @@
 package io.weft.core.replica;
 
-import io.weft.protocol.index.DigestRows;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.BackgroundBudget;
@@ -8,6 +7,7 @@ import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.index.DigestRows;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Connection;

@@ -1,11 +1,11 @@
 package io.weft.core.replica;
 
-import io.weft.protocol.index.DigestRows;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Host;
 import io.weft.core.segment.StoreSettings;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.index.DigestRows;
 import io.weft.protocol.index.TagTable;
 import io.weft.protocol.index.Tags;
 import io.weft.protocol.memory.MemoryShare;

@@ -1,9 +1,9 @@
 package io.weft.core.shard;
 
-import io.weft.protocol.wire.MalformedException;
-import io.weft.protocol.index.DigestHeader;
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.index.Tags;
+import io.weft.protocol.wire.MalformedException;
 
 /**
  * The layout of a descriptor. A {@code DESCRIPTORS} frame is any number of them, from a broker to the {@code SHARD}

@@ -21,7 +21,6 @@ import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.wire.Done;
-import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package io.weft.core.shard;
 
-import io.weft.protocol.index.PackedDigestHeaders;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -14,6 +13,7 @@ import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Shortage;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.index.Entries;
+import io.weft.protocol.index.PackedDigestHeaders;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Reply;
@@ -220,7 +220,8 @@ final class Slices {
 
     private void seal() {
         int count = entries.writerIndex() / Entries.BYTES;
-        ByteBuf bytes = Slice.of(loop.allocator(), entries, hasDigests ? digestHeaders : Unpooled.EMPTY_BUFFER, records);
+        ByteBuf bytes =
+                Slice.of(loop.allocator(), entries, hasDigests ? digestHeaders : Unpooled.EMPTY_BUFFER, records);
         SealedSlice slice = new SealedSlice(
                 nextNumber++,
                 messages,

@@ -1,6 +1,5 @@
 package io.weft.core.broker;
 
-import io.weft.protocol.index.DigestWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -9,6 +8,7 @@ import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Compression;
+import io.weft.protocol.index.DigestWriter;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.util.List;
@@ -36,8 +36,8 @@ class BodyCheckTest {
         builder.add("t", 0, 0, null, List.of(), new byte[bytes], 0, bytes);
         ByteBuf batch = builder.finish(compression);
         Batches.stamp(batch, 0, 1, 0);
-        FutureTask<Boolean> passes =
-                new FutureTask<>(() -> check.passes(new BatchReader().wrap(batch, 0, batch.readableBytes()), new DigestWriter()));
+        FutureTask<Boolean> passes = new FutureTask<>(
+                () -> check.passes(new BatchReader().wrap(batch, 0, batch.readableBytes()), new DigestWriter()));
         Thread lane = new Thread(passes);
         boolean waited;
         synchronized (check) {

@@ -21,7 +21,8 @@ public final class PackedEntries {
     public static ByteBuf unpack(ByteBuf in) {
         ByteBuf entries = Unpooled.buffer(3 * in.readableBytes());
         while (in.isReadable()) {
-            Entries.write(entries, Varints.read(in), (int) Varints.read(in), (int) Varints.read(in), (int) Varints.read(in));
+            Entries.write(
+                    entries, Varints.read(in), (int) Varints.read(in), (int) Varints.read(in), (int) Varints.read(in));
         }
         return entries;
     }
