@@ -339,6 +339,11 @@ public final class NodeAgent implements Agent {
         if (joiner.self().incarnation() != 0
                 && (before.self().incarnation() == 0
                         || before.view().facts() != views.view().facts())) {
+            if (!views.view().hasFormat(Upgrade.OLDEST_SERVED_FORMAT)) {
+                halting = true;
+                host.halt(Upgrade.TOO_OLD);
+                return;
+            }
             Lineage lineage = Lineage.of(views.view(), host.settings().get(NodeSettings.CLUSTER_ID));
             History history = lineage.history();
             if (host.historyGate().history().anyBranch().excludes(history)) {

@@ -46,8 +46,7 @@ final class Histories implements RootPart {
     record BeginHistory(int era, long log) implements Request<Done> {}
 
     /**
-     * The same for the first era of a recovery in a cluster of release 0.1, which cannot store a history. It ends the upgrade
-     * from that release, whose nodes then stop, and are refused until they have been upgraded.
+     * The same if a log of release 0.1, which stored no history, has been recovered.
      */
     @Tag(0x0D93B6E7)
     record BeginRecoveredHistory(int era, long log) implements Request<Done> {}
@@ -63,9 +62,6 @@ final class Histories implements RootPart {
     private final Shards shards;
     private int era;
     private boolean pending;
-
-    /** On the leader: the loss was accepted in this leader term under format 2, which keeps no record of that. */
-    private boolean acceptedInFormat2;
 
     private Runnable beginEra = () -> {};
 
@@ -99,7 +95,6 @@ final class Histories implements RootPart {
         Rollback found = Rollback.in(machine.view());
         if (!machine.view().hasFormat(3)) {
             branch(command.random());
-            acceptedInFormat2 = true;
         } else if (!isAccepted()) {
             machine.change(
                     ViewChange.FactSet.of(new Rollback(command.ending(), found == null ? 0 : found.witness(), true)));
@@ -117,8 +112,7 @@ final class Histories implements RootPart {
         Lineage known = machine.view().fact(Lineage.class);
         era = consensus.era();
         beginEra = consensus::beginEra;
-        acceptedInFormat2 = false;
-        pending = known == null ? isNew() || era >= Consensus.FIRST_OWN_ERA : known.era() < era;
+        pending = known == null || known.era() < era || !machine.view().hasFormat(Upgrade.OLDEST_SERVED_FORMAT);
     }
 
     /** Whether the leader must answer nobody yet. */
@@ -129,14 +123,14 @@ final class Histories implements RootPart {
     @Override
     public void lead(Leadership leadership) {
         Runnable check = () -> {
-            boolean unnamed = machine.view().fact(Lineage.class) == null;
-            if (pending || (machine.view().upgraded() && unnamed)) {
+            if (pending) {
+                boolean unnamed = machine.view().fact(Lineage.class) == null;
                 long log = leadership.loop().random().nextLong(1, Long.MAX_VALUE);
                 leadership.submit(
-                        pending && unnamed && !isNew()
+                        unnamed && !isNew() && era >= Consensus.FIRST_OWN_ERA
                                 ? new BeginRecoveredHistory(era, log)
                                 : new BeginHistory(era, log));
-            } else if (acceptedInFormat2 || isAccepted()) {
+            } else if (isAccepted()) {
                 beginEra.run();
             }
         };
@@ -182,7 +176,7 @@ final class Histories implements RootPart {
         return begin(new BeginHistory(command.era, command.log));
     }
 
-    /** From a command: the present history. Release 0.1 cannot store one, so this ends the upgrade from it. */
+    /** From a command: the present history. In an old log this may end format 1, which cannot store one. */
     Lineage named() {
         if (!machine.view().upgraded()) {
             machine.change(ViewChange.FactSet.of(new Upgrade.Finished(2)));

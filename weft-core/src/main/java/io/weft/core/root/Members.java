@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,13 +54,20 @@ final class Members implements RootPart {
     @Tag(0x7DC4CE0D)
     record Forget(int node) implements Request<Done> {}
 
-    /** The {@link Upgrade} to format 2, if every member has joined with its mark. */
+    /** Only in old logs: the {@link Upgrade} to format 2, if every member has joined with its mark. */
     @Tag(0xAFBE19E9)
     record FinishUpgrade() implements Request<Done> {}
 
     /** The {@link Upgrade} from the format before, if the members still have the incarnations that were seen to know this one. */
     @Tag(0x6B1D53A7)
     record RaiseFormat(int format, List<Long> incarnations) implements Request<Done> {}
+
+    /**
+     * Takes a cluster whose format is too old to be served, or a new one, through every step up to this format. No member is
+     * asked: those that ran before have stopped, or are shut out from here on.
+     */
+    @Tag(0x51C7A90E)
+    record RaiseAtStart(int format) implements Request<Done> {}
 
     /** The first command after a backup's state. The nodes are to join afresh, wherever they are now. */
     @Tag(0xEFC9E3B6)
@@ -109,6 +117,7 @@ final class Members implements RootPart {
         requests.command(Restored.class, this::restored);
         requests.command(FinishUpgrade.class, this::finishUpgrade);
         requests.command(RaiseFormat.class, this::raiseFormat);
+        requests.command(RaiseAtStart.class, this::raiseAtStart);
     }
 
     @Override
@@ -141,10 +150,10 @@ final class Members implements RootPart {
         return awaitedNs.values().stream().anyMatch(sinceNs -> nowNs - sinceNs < INVENTORY_NS);
     }
 
-    /** Those that would be given segments, but cannot store them. Voters ask only from format 3 on. */
+    /** Those that would be given segments, but cannot store them. */
     private Stream<Member> unfitBrokers() {
         return machine.view().members().values().stream()
-                .filter(member -> machine.view().hasFormat(3) && member.takes(Role.BROKER) && !canStore(member));
+                .filter(member -> member.takes(Role.BROKER) && !canStore(member));
     }
 
     /** It passes, since a member that has lost its address to this node will be declared dead. */
@@ -163,12 +172,8 @@ final class Members implements RootPart {
                 || Upgrade.hasMark(join.process(), machine.view().format());
     }
 
-    boolean canFinishUpgrade() {
-        return !machine.view().upgraded() && notes.values().stream().allMatch(note -> Upgrade.hasMark(note.process, 2));
-    }
-
     private Done finishUpgrade(FinishUpgrade command) {
-        if (canFinishUpgrade()) {
+        if (!machine.view().upgraded() && notes.values().stream().allMatch(note -> Upgrade.hasMark(note.process, 2))) {
             machine.change(ViewChange.FactSet.of(new Upgrade.Finished(2)));
         }
         return new Done();
@@ -176,13 +181,25 @@ final class Members implements RootPart {
 
     private Done raiseFormat(RaiseFormat command) {
         if (machine.view().format() == command.format - 1 && incarnations().equals(command.incarnations)) {
-            if (command.format == 3 && machine.end() > 0) {
-                machine.change(ViewChange.FactSet.of(new Upgrade.Ended(machine.wallMs())));
-            }
-            machine.change(ViewChange.FactSet.of(new Upgrade.Finished(command.format)));
-            machine.parts().forEach(part -> part.onFormatRaised(command.format));
+            raiseTo(command.format);
         }
         return new Done();
+    }
+
+    private Done raiseAtStart(RaiseAtStart command) {
+        if (!machine.view().hasFormat(Upgrade.OLDEST_SERVED_FORMAT)) {
+            IntStream.rangeClosed(3, command.format).forEach(this::raiseTo);
+            endAll();
+        }
+        return new Done();
+    }
+
+    private void raiseTo(int format) {
+        if (format == 3 && machine.end() > 0) {
+            machine.change(ViewChange.FactSet.of(new Upgrade.Ended(machine.wallMs())));
+        }
+        machine.change(ViewChange.FactSet.of(new Upgrade.Finished(format)));
+        machine.parts().forEach(part -> part.onFormatRaised(format));
     }
 
     /** The latest of every member, up or down. */

@@ -23,6 +23,7 @@ import io.weft.core.membership.MemberMessages.Waiting;
 import io.weft.core.membership.NodeAgent;
 import io.weft.core.timeline.LeaderTerms;
 import io.weft.core.timeline.Origin;
+import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.ChangeMessages.ChangeCluster;
@@ -322,7 +323,6 @@ public final class Root implements Requests, LocalRoot {
     }
 
     private void lead(Consensus consensus) {
-        Settings settings = SettingsInForce.over(host.settings(), machine.view());
         LeaderTerm leading =
                 new LeaderTerm(loop, consensus, machine, host.metrics().timer("weft.root.commit"));
         leaderTerm = leading;
@@ -330,6 +330,29 @@ public final class Root implements Requests, LocalRoot {
         histories.onElected(consensus);
         announcer = new Announcer(leading, machine, consensus, agent, host.settings());
         announcer.start();
+        if (machine.view().hasFormat(Upgrade.OLDEST_SERVED_FORMAT)) {
+            beginWork(consensus, leading);
+        } else {
+            raiseFormat(consensus, leading);
+        }
+    }
+
+    /** Meanwhile the history is pending, so nobody is answered. */
+    private void raiseFormat(Consensus consensus, LeaderTerm leading) {
+        if (!machine.view().members().isEmpty()) {
+            LOG.info(
+                    "Raising the cluster's format from {} to {}", machine.view().format(), Upgrade.NEWEST_FORMAT);
+        }
+        leading.submit(
+                new Members.RaiseAtStart(Upgrade.NEWEST_FORMAT), done -> beginWork(consensus, leading), failure -> {
+                    if (leading.isActive()) {
+                        loop.execute(() -> raiseFormat(consensus, leading));
+                    }
+                });
+    }
+
+    private void beginWork(Consensus consensus, LeaderTerm leading) {
+        Settings settings = SettingsInForce.over(host.settings(), machine.view());
         long timeoutNs = settings.get(ClusterSettings.FAILURE_TIMEOUT);
         FailureDetector detector = new FailureDetector(
                 leading, machine, consensus, timeoutNs, host.metrics().counter("weft.root.deaths"));

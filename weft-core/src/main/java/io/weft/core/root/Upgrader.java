@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The leader's part in an {@link Upgrade}. Joins show which members know format 2. For later formats it pings each member, since only
+ * The leader's part in an {@link Upgrade}. It pings each member, since only
  * the process with that incarnation answers, and its connection tells its release.
  */
 final class Upgrader {
@@ -50,27 +50,22 @@ final class Upgrader {
     }
 
     private void advance() {
-        if (members.canFinishUpgrade()) {
-            leadership.submit(new Members.FinishUpgrade());
-        } else if (!state.view().upgraded()) {
+        if (state.view().hasFormat(Upgrade.NEWEST_FORMAT)) {
             return;
         }
-        for (int format = Math.max(3, state.view().format() + 1); format <= Upgrade.NEWEST_FORMAT; format++) {
-            if (!isKnownToAll(format)) {
-                state.view().members().values().forEach(this::ask);
-                return;
-            }
-            leadership.submit(new Members.RaiseFormat(format, members.incarnations()));
+        if (state.view().members().values().stream().allMatch(this::knowsNewestFormat)) {
+            leadership.submit(new Members.RaiseFormat(Upgrade.NEWEST_FORMAT, members.incarnations()));
+        } else {
+            state.view().members().values().forEach(this::ask);
         }
     }
 
-    private boolean isKnownToAll(int format) {
-        return state.view().members().values().stream()
-                .allMatch(member -> releaseByIncarnation.getOrDefault(member.incarnation(), 0) >= format
-                        || isAbsentSinceRestore(member));
+    private boolean knowsNewestFormat(Member member) {
+        return releaseByIncarnation.getOrDefault(member.incarnation(), 0) >= Upgrade.NEWEST_FORMAT
+                || isAbsentSinceRestore(member);
     }
 
-    /** One release restores all nodes, and only from format 3 on does a restore leave an origin. The history begins first. */
+    /** One release restores all nodes. The history begins first. */
     private boolean isAbsentSinceRestore(Member member) {
         Origin origin = member.address().isEmpty() ? state.view().fact(Origin.class) : null;
         return origin != null && origin.backup() != 0 && !origin.isPending();

@@ -15,8 +15,15 @@ import java.util.random.RandomGenerator;
 public final class Upgrade {
     public static final int NEWEST_FORMAT = 4;
 
+    /** A leader raises an older format before it answers anyone. So only the root's commands, which are replayed, meet one. */
+    public static final int OLDEST_SERVED_FORMAT = 3;
+
     public static final Failure UNFINISHED = new Failure(
             Failure.Code.UNAVAILABLE, "some nodes run an older release of Weft: upgrade or remove them first");
+
+    /** Why a node stops that finds itself in a cluster which a leader of release 0.3 serves in an older format. */
+    public static final String TOO_OLD =
+            "the cluster's upgrade to release 0.3 has not ended. Stop all its nodes, and then start them on this release";
 
     /** The answer to a join with the mark of another format. */
     public static final Failure OUTDATED = new Failure(
@@ -49,7 +56,7 @@ public final class Upgrade {
         return command instanceof Format4 ? 4 : command instanceof Format3 ? 3 : command instanceof Required ? 2 : 1;
     }
 
-    /** A process begins with the mark of format 2, which clusters of both older formats take. */
+    /** A process begins with the mark of format 2, and takes the next whenever its join is refused for that. */
     public static long newProcess(RandomGenerator random) {
         return marked(random.nextLong() >>> Integer.SIZE, 2);
     }

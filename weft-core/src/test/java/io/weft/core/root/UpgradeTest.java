@@ -6,8 +6,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.membership.MemberMessages.DeclareDead;
 import io.weft.core.membership.MemberMessages.Joined;
+import io.weft.core.view.Member;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.wire.Failure;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +60,41 @@ class UpgradeTest {
 
         assertThat(root.machine.view().format()).isEqualTo(2);
         assertThat(snapshot().readByte()).isEqualTo((byte) 2);
+    }
+
+    @Test
+    void aStoppedClusterTakesEveryStepOnceAndEndsItsMembersIncarnations() {
+        List<Integer> steps = new ArrayList<>();
+        root.machine.add(new Steps(steps));
+        root.apply(new Members.RaiseAtStart(4));
+        root.apply(LoneRoot.join(1, "machine1", Upgrade.marked(1, 4)));
+        root.apply(new Members.RaiseAtStart(4));
+
+        assertThat(steps).containsExactly(3, 4);
+        assertThat(root.machine.view().members().values())
+                .filteredOn(Member::up)
+                .extracting(Member::id)
+                .containsExactly(1);
+        assertThat(root.apply(LoneRoot.join(3, "machine3", Upgrade.marked(3, 3))))
+                .isEqualTo(Upgrade.OUTDATED);
+    }
+
+    private record Steps(List<Integer> heard) implements RootPart {
+        @Override
+        public String name() {
+            return "steps";
+        }
+
+        @Override
+        public void onFormatRaised(int format) {
+            heard.add(format);
+        }
+
+        @Override
+        public void save(ByteBuf out) {}
+
+        @Override
+        public void load(ByteBuf in) {}
     }
 
     @Test

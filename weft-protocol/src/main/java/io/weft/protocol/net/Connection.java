@@ -15,6 +15,9 @@ public interface Connection {
     /** Counts the releases that changed what is sent. Release 0.1 is 1. */
     int RELEASE = 4;
 
+    /** Peers of an earlier release are refused at the greeting. */
+    int OLDEST_RELEASE = 3;
+
     /** Allocates a frame with its header. Write the body to it, then send it. */
     ByteBuf frame(FrameType type, int expectedBodyBytes);
 

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Weft;
 import io.weft.protocol.net.History;
-import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
-import io.weft.testing.sim.SimNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,9 +86,8 @@ class FormatsTest {
         assertThat(cluster.metric("weft.root.damaged.logs")).isOne();
     }
 
-    /** Node 3 has not run this release yet, so the upgrade would otherwise end only when it is back. */
     @Test
-    void aRecoveryDuringAnUpgradeBeginsItsHistoryAtOnce() throws IOException {
+    void aRecoveryAtTheFirstStartBeginsAHistory() throws IOException {
         SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0.1.0.zip")));
         History inherited = History.inherited("simulated");
         List.of(1, 2).forEach(cluster::start);
@@ -111,15 +108,9 @@ class FormatsTest {
         StoredCluster.check(cluster);
     }
 
-    /** Node 3 votes but never joins, so the upgrade has not ended when the client meets the cluster. */
     @Test
-    void aClientOfTheInheritedHistoryIsRefusedAfterARecoveryDuringAnUpgrade() throws IOException {
+    void aClientOfTheInheritedHistoryIsRefusedAfterARecovery() throws IOException {
         SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0.1.0.zip")));
-        cluster.world()
-                .network()
-                .intercept(frame -> frame.from() == cluster.machine(3) && frame.service() != Service.RAFT
-                        ? SimNetwork.Verdict.DROP
-                        : SimNetwork.Verdict.DELIVER);
         cluster.ids().forEach(cluster::start);
         cluster.world().run(Duration.ofSeconds(2));
         cluster.machine(3).kill();
@@ -128,7 +119,6 @@ class FormatsTest {
         assertThat(cluster.await(early.historyAsync()))
                 .isEqualTo(History.inherited("simulated").toString());
         assertThat(cluster.await(early.log().boundsAsync()).end()).isPositive();
-        assertThat(cluster.node(1).format()).isOne();
 
         List.of(1, 2).forEach(node -> cluster.machine(node).kill());
         List.of(1, 2).forEach(cluster::start);
@@ -138,17 +128,6 @@ class FormatsTest {
 
         assertThatThrownBy(() -> cluster.await(early.log().boundsAsync()))
                 .hasMessageContaining("replaced or recovered");
-    }
-
-    @Test
-    void aRecoveryIsRefusedWhileAVoterOfAnOlderReleaseCouldLeadIt() throws IOException {
-        SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0.1.0.zip")));
-        cluster.machine(2).speakRelease(1);
-        List.of(1, 2).forEach(cluster::start);
-        cluster.world().run(Duration.ofSeconds(2));
-        Weft operator = Weft.on(List.of(cluster.clientMachine("operator").newLoop()), List.of("n1:7400"));
-
-        assertThatThrownBy(() -> cluster.await(operator.admin().recover())).hasMessageContaining("upgrade them first");
     }
 
     static List<Path> storedDataOpens() throws IOException {

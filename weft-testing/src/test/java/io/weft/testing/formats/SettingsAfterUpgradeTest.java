@@ -60,8 +60,6 @@ class SettingsAfterUpgradeTest {
         int added = cluster.set("retention.time", "5s")
                 .set(2, "retention.time", timeOfNode2)
                 .addNode(addedRole);
-        // The cluster stays at format 2, as it does when a member dies before the upgrade's first step has ended.
-        cluster.machine(3).speakRelease(2);
         var tag = Unpooled.copyInt(REPORT_FILE_TAG);
         cluster.world()
                 .network()
@@ -75,8 +73,6 @@ class SettingsAfterUpgradeTest {
         }
         cluster.world().network().intercept(frame -> Verdict.DELIVER);
         cluster.world().run(ofSeconds(60));
-
-        assertThat(cluster.node(1).format()).isEqualTo(2);
         return cluster;
     }
 

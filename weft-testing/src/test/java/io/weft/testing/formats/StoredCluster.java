@@ -143,10 +143,12 @@ public final class StoredCluster {
         SimCluster cluster = newCluster();
         for (Map.Entry<String, byte[]> stored : files.entrySet()) {
             String[] nodeAndPath = stored.getKey().split("/", 2);
-            try (Disk.File file =
-                    open(cluster.machine(Integer.parseInt(nodeAndPath[0])).disk(), nodeAndPath[1])) {
+            SimDisk disk = cluster.machine(Integer.parseInt(nodeAndPath[0])).disk();
+            try (Disk.File file = open(disk, nodeAndPath[1])) {
                 file.write(0, Unpooled.wrappedBuffer(stored.getValue()));
+                file.sync();
             }
+            folderOf(disk, nodeAndPath[1]).syncFolder();
         }
         return cluster;
     }
@@ -203,8 +205,11 @@ public final class StoredCluster {
     }
 
     private static Disk.File open(SimDisk disk, String path) throws IOException {
-        int slash = path.lastIndexOf('/');
-        return disk.folder(path.substring(0, slash)).open(path.substring(slash + 1));
+        return folderOf(disk, path).open(path.substring(path.lastIndexOf('/') + 1));
+    }
+
+    private static Disk folderOf(SimDisk disk, String path) throws IOException {
+        return disk.folder(path.substring(0, path.lastIndexOf('/')));
     }
 
     private static <R> R ask(SimCluster cluster, Request<R> request) {

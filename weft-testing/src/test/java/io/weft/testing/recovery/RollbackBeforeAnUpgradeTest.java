@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The voters go back to the disks that an earlier release left. Node 3 does not join, so the upgrade does not end again. */
+/** The voters go back to the disks that an earlier release left. */
 class RollbackBeforeAnUpgradeTest {
     private static final List<Integer> VOTERS = List.of(1, 2, 3);
     private static final int WITNESS = 4;
@@ -57,7 +57,6 @@ class RollbackBeforeAnUpgradeTest {
         cluster.machine(3).kill();
         cluster.world().network().intercept(frame -> SimNetwork.Verdict.DELIVER);
         cluster.awaitStatus("the other two go on", report -> report.ready());
-        assertThat(cluster.node(1).format()).isLessThan(3);
     }
 
     private void assertStopped() {

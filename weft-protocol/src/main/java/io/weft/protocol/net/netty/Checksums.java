@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * The trailer that ends each frame of a connection without TLS, if both ends know it: how many bytes at the body's end are left out
+ * The trailer that ends each frame of a connection without TLS: how many bytes at the body's end are left out
  * (4 bytes), and the CRC-32C of the type and the rest of the body (4). Only a file's records are left out, which have checksums of their own.
  *
  * <p>A damaged length puts the trailer elsewhere, so it is noticed too, but only once so many bytes have come. A long frame therefore
@@ -18,15 +18,14 @@ final class Checksums {
 
     private static final int UNANNOUNCED_BYTES = 1 << 10;
 
-    /** The first release that has them. */
-    static final int RELEASE = 3;
-
     private final CRC32C crc = new CRC32C();
     private final ByteBuf trailer = Unpooled.unreleasableBuffer(Unpooled.buffer(TRAILER_BYTES));
 
-    /** Nothing follows a GOODBYE, so no later frame can be taken for its rest. */
+    /** Nothing may come before a HELLO. Nothing follows a GOODBYE, so no later frame can be taken for its rest. */
     static boolean needsAnnouncing(int typeCode, int length) {
-        return length > UNANNOUNCED_BYTES && typeCode != FrameType.GOODBYE.ordinal();
+        return length > UNANNOUNCED_BYTES
+                && typeCode != FrameType.HELLO.ordinal()
+                && typeCode != FrameType.GOODBYE.ordinal();
     }
 
     /** For a frame with its header, a tail, and so many bytes of a file. It is good until the next call. */

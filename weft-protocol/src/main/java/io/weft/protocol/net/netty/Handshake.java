@@ -42,7 +42,6 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
 
     private @Nullable SocketConnection connection;
     private @Nullable Failure refusedOnTheWay;
-    private boolean checked;
     private boolean ended;
 
     Handshake(Listener listener, NettyLoop loop, Channel channel) {
@@ -167,10 +166,14 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
             return;
         }
         ByteBuf body = bytes.skipBytes(HEADER_BYTES).readSlice(length - 1);
-        checked = tls == null && new Checksums().strip(FrameType.HELLO, body);
+        boolean intact = tls != null || new Checksums().strip(FrameType.HELLO, body);
         Hello greeting = Hello.read(body);
-        peer = Greeting.read(body, History.NONE);
-        if (tls == null && !checked && peer.lacksItsChecksum(body)) {
+        peer = Greeting.read(body);
+        if (peer.isTooOld(body)) {
+            turnAway(Failure.Code.INVALID, peer.refusal("this process").message());
+            return;
+        }
+        if (!intact) {
             turnAway(Failure.Code.UNAVAILABLE, "the HELLO was damaged on its way");
             return;
         }
@@ -252,7 +255,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
             accepted.chargeTo(listener.options().memory());
         }
         channel.pipeline().replace(this, null, accepted);
-        accepted.setPeer(peer.release(), checked);
+        accepted.setPeerRelease(peer.release());
         History own = target.accept(accepted, peer.history(), accepted::setReceiver);
         accepted.send(Greeting.write(Hello.writePreamble(accepted.frame(FrameType.WELCOME, 32)), own));
         accepted.setReading(true);

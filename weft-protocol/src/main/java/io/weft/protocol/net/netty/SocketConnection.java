@@ -43,14 +43,13 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private final String peer;
     private final Principal principal;
     private final boolean tls;
+    private final @Nullable Checksums checksums;
     private final FrameReader reader;
     private final Runnable flush = this::flush;
     private @Nullable Receiver receiver;
     private @Nullable ByteBuf gathered;
     private @Nullable FrameBudget budget;
     private @Nullable Backlog backlog;
-    private @Nullable Checksums checksums;
-    private @Nullable HeldFrames held;
     private boolean delivering;
     private int peerRelease;
     private boolean awaitsWelcome;
@@ -70,6 +69,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         reader = new FrameReader(loop.slab(), this);
         TlsHandler handler = channel.pipeline().get(TlsHandler.class);
         tls = handler != null;
+        checksums = tls ? null : new Checksums();
         if (handler != null) {
             handler.decryptInto(reader::target);
         }
@@ -114,20 +114,17 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         this.receiver = receiver;
     }
 
-    /** {@code checked} says whether frames have {@link Checksums} from now on, in both directions. */
-    void setPeer(int release, boolean checked) {
+    /** Call it once the peer's greeting has been read. */
+    void setPeerRelease(int release) {
         peerRelease = release;
-        checksums = checked ? new Checksums() : null;
-        if (checked) {
+        if (checksums != null) {
             reader.expectChecksums();
         }
     }
 
     void sayHello(Hello hello, History expected) {
         awaitsWelcome = true;
-        checksums = tls ? null : new Checksums();
         send(Greeting.write(hello.write(frame(FrameType.HELLO, 128)), expected));
-        held = tls || !open ? null : new HeldFrames();
     }
 
     @Override
@@ -142,10 +139,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void send(ByteBuf frame, ByteBuf tail) {
-        if (held != null) {
-            held.add(Frames.seal(frame, tail.readableBytes()).getInt(frame.readerIndex()), () -> send(frame, tail));
-            return;
-        }
         ByteBuf trailer = seal(frame, tail, 0);
         write(frame);
         write(tail);
@@ -160,7 +153,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         }
         int length =
                 Frames.sealForTrailer(frame, tail.readableBytes() + fileBytes).getInt(frame.readerIndex());
-        if (!awaitsWelcome && Checksums.needsAnnouncing(frame.getByte(frame.readerIndex() + Integer.BYTES), length)) {
+        if (Checksums.needsAnnouncing(frame.getByte(frame.readerIndex() + Integer.BYTES), length)) {
             send(frame(FrameType.LENGTH, Integer.BYTES).writeInt(length));
         }
         return checksums.trailer(frame, tail, fileBytes);
@@ -168,10 +161,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void send(ByteBuf frame, FileRange tail, Runnable onDone) {
-        if (held != null) {
-            held.add(Frames.seal(frame, tail.length()).getInt(frame.readerIndex()), () -> send(frame, tail, onDone));
-            return;
-        }
         ByteBuf trailer = seal(frame, Unpooled.EMPTY_BUFFER, tail.length());
         write(frame);
         sendFile(tail, onDone);
@@ -203,7 +192,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public boolean isWritable() {
-        return open && channel.isWritable() && (held == null || !held.isFull());
+        return open && channel.isWritable();
     }
 
     @Override
@@ -285,9 +274,13 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         } else if (awaitsWelcome) {
             MalformedException.require(type == FrameType.WELCOME, "no WELCOME");
             Hello.readPreamble(body);
-            Greeting welcome = Greeting.read(body, History.UNNAMED);
-            MalformedException.require(tls || intact || !welcome.lacksItsChecksum(body), "a damaged WELCOME");
-            onWelcome(welcome, intact);
+            Greeting welcome = Greeting.read(body);
+            if (welcome.isTooOld(body)) {
+                fail(welcome.refusal(peer));
+            } else {
+                MalformedException.require(tls || intact, "a damaged WELCOME");
+                onWelcome(welcome);
+            }
         } else if (type == FrameType.LENGTH) {
             MalformedException.require(intact && body.readableBytes() == Integer.BYTES, "a bad LENGTH");
             reader.announce(body.readInt());
@@ -299,26 +292,12 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         return open;
     }
 
-    /** The receiver comes first, since it closes a connection that has met another history. */
-    private void onWelcome(Greeting welcome, boolean checked) {
+    private void onWelcome(Greeting welcome) {
         awaitsWelcome = false;
         loop.transport().welcomed();
-        setPeer(welcome.release(), checked);
-        boolean wasFull = held != null && held.isFull();
+        setPeerRelease(welcome.release());
         if (receiver != null) {
             receiver.onWelcome(welcome.history());
-        }
-        sendHeld();
-        if (wasFull) {
-            tellIfWritable();
-        }
-    }
-
-    private void sendHeld() {
-        HeldFrames frames = held;
-        held = null;
-        if (frames != null) {
-            frames.sendAll();
         }
     }
 
@@ -367,10 +346,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        tellIfWritable();
-    }
-
-    private void tellIfWritable() {
         if (channel.isWritable()) {
             loop.execute(() -> {
                 if (open && receiver != null) {
@@ -469,7 +444,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     private void end() {
         open = false;
-        sendHeld();
         reader.end();
         settle();
         if (gathered != null) {

@@ -3,13 +3,15 @@ package io.weft.protocol.net.netty;
 import static io.weft.protocol.memory.MemoryUse.CONNECTIONS;
 import static io.weft.protocol.memory.MemoryUse.UNFINISHED_FRAMES;
 import static io.weft.protocol.memory.MemoryUse.UNSENT_FRAMES;
+import static io.weft.protocol.net.netty.RawFrames.announcement;
+import static io.weft.protocol.net.netty.RawFrames.hello;
+import static io.weft.protocol.net.netty.RawFrames.sealed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
@@ -21,8 +23,6 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
-import io.weft.protocol.wire.Wire;
-import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -266,13 +266,13 @@ class TransportTest {
         byte[] future = hello.clone();
         future[12] = 99;
         assertThat(answerTo(future).message()).contains("version 99");
-        byte[] cutShort = Arrays.copyOf(hello, hello.length - 3);
-        cutShort[3] -= 3;
+        byte[] cutShort = Arrays.copyOf(hello, hello.length - 11);
+        cutShort[3] -= 11;
         assertThat(answerTo(cutShort).message()).contains("truncated");
         for (int i = 0; i < 100; i++) {
             assertThat(answerTo(i % 2 == 0 ? hello : new byte[0], bytes(5 + random.nextInt(5000)))
                             .code())
-                    .isEqualTo(Failure.Code.INVALID);
+                    .isEqualTo(i % 2 == 0 ? Failure.Code.UNREACHABLE : Failure.Code.INVALID);
             try (Socket socket = socket()) {
                 socket.getOutputStream().write(hello, 0, random.nextInt(hello.length));
             }
@@ -282,18 +282,7 @@ class TransportTest {
 
     private Failure answerTo(byte[]... pieces) throws IOException {
         try (Socket socket = socket()) {
-            for (byte[] piece : pieces) {
-                socket.getOutputStream().write(piece);
-            }
-            DataInputStream in = new DataInputStream(socket.getInputStream());
-            while (true) {
-                int length = in.readInt();
-                FrameType type = FrameType.of(in.readByte());
-                byte[] body = in.readNBytes(length - 1);
-                if (type == FrameType.GOODBYE) {
-                    return Wire.fromBytes(body, Failure.class);
-                }
-            }
+            return RawFrames.goodbyeAfter(socket, pieces);
         }
     }
 
@@ -307,6 +296,7 @@ class TransportTest {
         try (Socket hoarder = socket()) {
             DataOutputStream out = new DataOutputStream(hoarder.getOutputStream());
             out.write(hello(new Hello("", Service.BROKER, 0, "")));
+            out.write(announcement(frameBytes));
             out.writeInt(frameBytes);
             out.write(FrameType.BYTES.ordinal());
             assertThat(hoarder.getInputStream().read()).as("the welcome").isZero();
@@ -318,6 +308,7 @@ class TransportTest {
             try (Socket late = socket()) {
                 DataOutputStream lateOut = new DataOutputStream(late.getOutputStream());
                 lateOut.write(hello(new Hello("", Service.BROKER, 0, "")));
+                lateOut.write(announcement(frameBytes));
                 lateOut.writeInt(frameBytes);
                 lateOut.write(FrameType.BYTES.ordinal());
                 assertThat(late.getInputStream().read()).as("the welcome").isZero();
@@ -343,6 +334,7 @@ class TransportTest {
         try (Socket paused = socket()) {
             DataOutputStream out = new DataOutputStream(paused.getOutputStream());
             out.write(hello(new Hello("", Service.BROKER, 0, "")));
+            out.write(announcement(frameBytes));
             out.writeInt(frameBytes);
             out.write(FrameType.BYTES.ordinal());
             out.write(new byte[frameBytes - 2]);
@@ -363,9 +355,8 @@ class TransportTest {
             assertThat(deaf.getInputStream().read()).as("the welcome").isZero();
             assertThatThrownBy(() -> {
                         for (int i = 0; i < 256; i++) {
-                            out.writeInt(1 + body.length);
-                            out.write(FrameType.BYTES.ordinal());
-                            out.write(body);
+                            out.write(announcement(1 + body.length + Checksums.TRAILER_BYTES));
+                            out.write(sealed(Frames.start(FrameType.BYTES, 0).writeBytes(body)));
                         }
                     })
                     .isInstanceOf(IOException.class);
@@ -395,8 +386,7 @@ class TransportTest {
             deaf.add(socket());
             DataOutputStream out = new DataOutputStream(deaf.get(i).getOutputStream());
             out.write(hello(new Hello("", Service.BROKER, 0, "")));
-            out.writeInt(1);
-            out.write(FrameType.BATCHES.ordinal());
+            out.write(sealed(Frames.start(FrameType.BATCHES, 0)));
         }
         while (answered.get() < deaf.size()) {
             Thread.sleep(1);
@@ -419,13 +409,6 @@ class TransportTest {
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), listener.port());
         socket.setSoTimeout((int) Peer.PATIENCE_SECONDS * 1000);
         return socket;
-    }
-
-    private static byte[] hello(Hello hello) {
-        ByteBuf frame = Frames.seal(hello.write(Frames.start(FrameType.HELLO, 0)), 0);
-        byte[] bytes = ByteBufUtil.getBytes(frame);
-        frame.release();
-        return bytes;
     }
 
     private void assertEchoes(Peer peer) throws InterruptedException {
