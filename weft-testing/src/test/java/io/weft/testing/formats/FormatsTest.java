@@ -67,6 +67,21 @@ class FormatsTest {
                 .isZero();
     }
 
+    @Test
+    void soDoesThatOfAClusterWithKafkasClients() throws IOException {
+        StoredKafkaCluster stored = new StoredKafkaCluster();
+        SimCluster cluster = stored.load();
+        cluster.ids().forEach(cluster::start);
+
+        stored.check(cluster);
+        cluster.world()
+                .runUntil(
+                        "the upgrade ends",
+                        Duration.ofSeconds(10),
+                        () -> cluster.node(1).format() == 4);
+        stored.check(cluster);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aRootLogWhoseHeaderIsAnIntactRecordOfAnotherKindCountsAsDamaged(boolean zeroed) throws IOException {
@@ -132,7 +147,8 @@ class FormatsTest {
 
     static List<Path> storedDataOpens() throws IOException {
         try (Stream<Path> files = Files.list(StoredCluster.FOLDER)) {
-            return files.filter(file -> file.toString().endsWith(".zip")).toList();
+            return files.filter(file -> file.toString().endsWith(".zip") && !file.equals(StoredKafkaCluster.ZIP))
+                    .toList();
         }
     }
 
