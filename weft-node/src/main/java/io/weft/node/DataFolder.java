@@ -1,5 +1,7 @@
 package io.weft.node;
 
+import java.nio.file.Files;
+import java.nio.file.FileStore;
 import io.weft.core.host.Disk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -92,8 +94,18 @@ final class DataFolder implements AutoCloseable {
             }
         }
         if (VERSIONS.stream().map(this::markOf).noneMatch(disk.list()::contains)) {
+            requireSmallBlocks(path);
             disk.open(markOf(FIRST_VERSION)).close();
             disk.syncFolder();
+        }
+    }
+
+    /** These write in place, so a torn block would harm synced bytes beside the ones that Weft protects. */
+    private static void requireSmallBlocks(Path path) throws IOException {
+        FileStore store = Files.getFileStore(path);
+        if (List.of("ext4", "xfs").contains(store.type()) && store.getBlockSize() > Disk.Appender.BLOCK_BYTES) {
+            throw new IOException(path + " is on a file system with blocks of " + store.getBlockSize()
+                    + " bytes. Use one with blocks of at most " + Disk.Appender.BLOCK_BYTES);
         }
     }
 

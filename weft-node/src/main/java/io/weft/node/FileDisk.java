@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 public final class FileDisk implements Disk {
     private final Path path;
     private final FileStore store;
+    private final boolean writesDirectly;
     private final ThreadLocal<ByteBuffer> stages;
 
     /** Creates the folder, and any that are missing above it, durably. */
@@ -40,6 +41,7 @@ public final class FileDisk implements Disk {
         this.path = path.toAbsolutePath();
         create(this.path);
         store = Files.getFileStore(this.path);
+        writesDirectly = DirectFile.isNeededOn(store);
     }
 
     @Override
@@ -49,20 +51,21 @@ public final class FileDisk implements Disk {
 
     @Override
     public File open(String name) throws IOException {
-        return new OpenFile(translating(() -> FileChannel.open(path.resolve(name), CREATE, READ, WRITE)));
+        Path file = path.resolve(name);
+        return translating(() -> writesDirectly ? new DirectFile(file, stages) : new CachedFile(file));
     }
 
     @Override
     public Appender overwrite(String name) throws IOException {
         Path file = path.resolve(name);
         if (!suitsDirectIo()) {
-            return new CachedAppender(new OpenFile(FileChannel.open(file, WRITE)));
+            return new CachedAppender(new CachedFile(FileChannel.open(file, WRITE)));
         }
         try {
             return new DirectAppender(file, stages);
         } catch (FileSystemException | UnsupportedOperationException e) {
             // Only an open shows that a file system has no direct I/O.
-            return new CachedAppender(new OpenFile(FileChannel.open(file, WRITE)));
+            return new CachedAppender(new CachedFile(FileChannel.open(file, WRITE)));
         }
     }
 
@@ -73,12 +76,12 @@ public final class FileDisk implements Disk {
             long blockBytes = store.getBlockSize();
             return DirectReader.STAGE_BYTES % blockBytes == 0
                     ? new DirectReader(file, (int) blockBytes)
-                    : new OpenFile(FileChannel.open(file, READ));
+                    : new CachedFile(FileChannel.open(file, READ));
         } catch (NoSuchFileException e) {
             throw new FileNotFoundException(e.getMessage());
         } catch (FileSystemException | UnsupportedOperationException e) {
             // Without direct I/O, Java has no way past the cache.
-            return new OpenFile(FileChannel.open(file, READ));
+            return new CachedFile(FileChannel.open(file, READ));
         }
     }
 
@@ -143,7 +146,7 @@ public final class FileDisk implements Disk {
         }
     }
 
-    private static void sync(Path folder) throws IOException {
+    static void sync(Path folder) throws IOException {
         try (FileChannel channel = translating(() -> FileChannel.open(folder, READ))) {
             channel.force(true);
         }
@@ -151,74 +154,5 @@ public final class FileDisk implements Disk {
 
     private interface Call<T> {
         T run() throws IOException;
-    }
-
-    private record OpenFile(FileChannel channel) implements File, FileSource {
-        private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(Appender.BLOCK_BYTES);
-
-        /** It pads to a whole block, or the kernel would first read the rest of a reused file's old block from the disk. */
-        @Override
-        public void append(long offset, List<ByteBuf> pieces) throws IOException {
-            ByteBuffer[] gathered = new ByteBuffer[pieces.size() + 1];
-            long end = offset;
-            for (int i = 0; i < pieces.size(); i++) {
-                gathered[i] = pieces.get(i).nioBuffer();
-                end += gathered[i].remaining();
-            }
-            int padding = Disk.restOfBlock(end);
-            gathered[pieces.size()] = ZEROS.slice(0, padding);
-            channel.position(offset);
-            for (long left = end - offset + padding; left > 0; ) {
-                left -= channel.write(gathered);
-            }
-        }
-
-        @Override
-        public void write(long offset, ByteBuf bytes) throws IOException {
-            long position = offset;
-            for (ByteBuffer piece : bytes.nioBuffers()) {
-                while (piece.hasRemaining()) {
-                    position += channel.write(piece, position);
-                }
-            }
-        }
-
-        @Override
-        public int read(long offset, ByteBuf into, int length) throws IOException {
-            int done = 0;
-            while (done < length) {
-                int read = into.writeBytes(channel, offset + done, length - done);
-                if (read < 0) {
-                    break;
-                }
-                done += read;
-            }
-            return done;
-        }
-
-        @Override
-        public long transferTo(long offset, long length, WritableByteChannel target) throws IOException {
-            return channel.transferTo(offset, length, target);
-        }
-
-        @Override
-        public void sync() throws IOException {
-            channel.force(false);
-        }
-
-        @Override
-        public long size() throws IOException {
-            return channel.size();
-        }
-
-        @Override
-        public void truncate(long size) throws IOException {
-            channel.truncate(size);
-        }
-
-        @Override
-        public void close() throws IOException {
-            channel.close();
-        }
     }
 }

@@ -5,9 +5,9 @@ import java.util.List;
 
 /** The settings that only a real process has. A relative path starts at the folder of the settings file. */
 public final class ProcessSettings {
-    public static final Setting<String> DATA_DIR = Setting.text("data.dir", "data", "The node's data folder");
+    public static final Setting<String> DATA_DIR = folder("data.dir", "data", "The node's data folder");
     public static final Setting<String> ROOT_DIR =
-            Setting.text("root.dir", "", "A folder for the root's files, if they should have a disk of their own");
+            folder("root.dir", "", "A folder for the root's files, if they should have a disk of their own");
     public static final Setting<Integer> MAX_CONNECTIONS =
             Setting.number("connections.max", 100_000, 1, 10_000_000, "How many connections of clients a node takes");
     public static final Setting<String> TLS_CA =
@@ -22,4 +22,14 @@ public final class ProcessSettings {
             List.of(DATA_DIR, ROOT_DIR, MAX_CONNECTIONS, TLS_CA, TLS_CERT, TLS_KEY, INSECURE);
 
     private ProcessSettings() {}
+
+    /** A list would name a folder that is on none of its disks. */
+    private static Setting<String> folder(String key, String defaultText, String description) {
+        return new Setting<>(key, defaultText, description, text -> {
+            if (text.contains(",")) {
+                throw new IllegalArgumentException("expected one folder, with no comma. A node uses a single disk");
+            }
+            return text;
+        });
+    }
 }

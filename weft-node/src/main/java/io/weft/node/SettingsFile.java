@@ -41,7 +41,7 @@ public final class SettingsFile {
         return values;
     }
 
-    /** Replaces the file in one step. */
+    /** Replaces the file in one step, durably. */
     public static void write(Path file, Map<String, String> values) throws IOException {
         StringBuilder text = new StringBuilder();
         values.forEach(
@@ -50,6 +50,7 @@ public final class SettingsFile {
         Files.deleteIfExists(draft);
         Files.writeString(draft, text, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        FileDisk.sync(file.toAbsolutePath().getParent());
     }
 
     private static String text(Path file) throws IOException {

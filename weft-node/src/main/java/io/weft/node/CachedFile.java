@@ -1,0 +1,111 @@
+package io.weft.node;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.host.Disk;
+import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.netty.FileSource;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.WritableByteChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileStore;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A file that is read and written through the page cache. */
+class CachedFile implements Disk.File, FileSource {
+    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(Disk.Appender.BLOCK_BYTES);
+
+    private final FileChannel channel;
+
+    CachedFile(FileChannel channel) {
+        this.channel = channel;
+    }
+
+    /** Creates the file if it is missing. */
+    CachedFile(Path file) throws IOException {
+        this(FileChannel.open(file, CREATE, READ, WRITE));
+    }
+
+    @Override
+    public FileChannel channel() {
+        return channel;
+    }
+
+    /** It pads to a whole block, or the kernel would first read the rest of a reused file's old block from the disk. */
+    @Override
+    public void append(long offset, List<ByteBuf> pieces) throws IOException {
+        ByteBuffer[] gathered = new ByteBuffer[pieces.size() + 1];
+        long end = offset;
+        for (int i = 0; i < pieces.size(); i++) {
+            gathered[i] = pieces.get(i).nioBuffer();
+            end += gathered[i].remaining();
+        }
+        int padding = Disk.restOfBlock(end);
+        gathered[pieces.size()] = ZEROS.slice(0, padding);
+        channel.position(offset);
+        for (long left = end - offset + padding; left > 0; ) {
+            left -= channel.write(gathered);
+        }
+    }
+
+    @Override
+    public void write(long offset, ByteBuf bytes) throws IOException {
+        long position = offset;
+        for (ByteBuffer piece : bytes.nioBuffers()) {
+            while (piece.hasRemaining()) {
+                position += channel.write(piece, position);
+            }
+        }
+    }
+
+    @Override
+    public int read(long offset, ByteBuf into, int length) throws IOException {
+        int done = 0;
+        while (done < length) {
+            int read = into.writeBytes(channel, offset + done, length - done);
+            if (read < 0) {
+                break;
+            }
+            done += read;
+        }
+        return done;
+    }
+
+    @Override
+    public long transferTo(long offset, long length, WritableByteChannel target) throws IOException {
+        return channel.transferTo(offset, length, target);
+    }
+
+    @Override
+    public void sync() throws IOException {
+        channel.force(false);
+    }
+
+    @Override
+    public long size() throws IOException {
+        return channel.size();
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+        channel.truncate(size);
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}
