@@ -6,23 +6,13 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Disk;
-import io.weft.protocol.memory.MemoryBudget;
-import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.netty.FileSource;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.FileStore;
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A file that is read and written through the page cache. */
 class CachedFile implements Disk.File, FileSource {

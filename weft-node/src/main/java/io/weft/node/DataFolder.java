@@ -1,11 +1,11 @@
 package io.weft.node;
 
-import java.nio.file.Files;
-import java.nio.file.FileStore;
 import io.weft.core.host.Disk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;

@@ -61,7 +61,8 @@ class AppenderTest {
     @Test
     void aFileThatIsWrittenDirectlyHoldsWhatACachedOneDoes() throws IOException {
         assumeTrue(List.of("ext4", "xfs").contains(Files.getFileStore(folder).type()));
-        MemoryShare share = MemoryBudget.unlimited().with(MemoryUse.DISK_WRITES, 1 << 20).share(MemoryUse.DISK_WRITES);
+        MemoryShare share =
+                MemoryBudget.unlimited().with(MemoryUse.DISK_WRITES, 1 << 20).share(MemoryUse.DISK_WRITES);
         Random random = new Random(3);
         try (Disk.File direct = new DirectFile(folder.resolve("direct"), DirectAppender.stages(share));
                 Disk.File cached = new CachedFile(folder.resolve("cached"))) {
@@ -73,20 +74,29 @@ class AppenderTest {
                 for (Disk.File file : List.of(direct, cached)) {
                     switch (step % 4) {
                         case 0 -> file.truncate(offset);
-                        case 1 -> file.append(file.size(), List.of(all.slice(0, 1), all.duplicate().readerIndex(1)));
+                        case 1 ->
+                            file.append(
+                                    file.size(),
+                                    List.of(all.slice(0, 1), all.duplicate().readerIndex(1)));
                         default -> file.write(offset, all);
                     }
                 }
 
                 assertThat(all.readableBytes()).isEqualTo(bytes.length);
-                assertThat(Files.mismatch(folder.resolve("direct"), folder.resolve("cached"))).as("step %d", step).isEqualTo(-1);
+                assertThat(Files.mismatch(folder.resolve("direct"), folder.resolve("cached")))
+                        .as("step %d", step)
+                        .isEqualTo(-1);
             }
         }
     }
 
     @ParameterizedTest
     @CsvSource({
-        "xfs, 5.14.0-427.el9, true", "xfs, 6.5.13, true", "xfs, 6.6.0, false", "xfs, 6.12-rc1, false", "ext4, 6.1.0, false"
+        "xfs, 5.14.0-427.el9, true",
+        "xfs, 6.5.13, true",
+        "xfs, 6.6.0, false",
+        "xfs, 6.12-rc1, false",
+        "ext4, 6.1.0, false"
     })
     void onlyOlderKernelsWriteBackWholeFolios(String fileSystem, String kernel, boolean whole) {
         assertThat(DirectFile.writesWholeFolios(fileSystem, kernel)).isEqualTo(whole);

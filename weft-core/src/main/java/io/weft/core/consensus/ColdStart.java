@@ -124,7 +124,9 @@ final class ColdStart {
         List<Integer> missing = missing();
         if (!missing.isEmpty()) {
             return "root voters " + missing + ". Start them with the role root, if need be with empty folders"
-                    + (isRecoverable() ? ", or run `weft admin recover`, which may lose what only they had" : "");
+                    + (isRecoverable() && !latest.isUnused()
+                            ? ", or run `weft admin recover`, which may lose what only they had"
+                            : "");
         }
         if (!latest.equals(best)) {
             return lostLogs(latest.members().voters());

@@ -294,7 +294,9 @@ final class RaftInstance {
         call(() -> {
             node.toFollower(term());
             if (members().seats().size() == 1) {
-                node.toSingletonLeader();
+                // The library's toSingletonLeader would count the new term's entry as synced before it is.
+                state.toCandidate();
+                node.toLeader();
             } else {
                 node.runPreVote();
             }

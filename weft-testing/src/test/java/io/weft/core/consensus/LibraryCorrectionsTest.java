@@ -37,6 +37,23 @@ class LibraryCorrectionsTest {
     }
 
     @Test
+    void anOnlyVoterCommitsItsNewTermOnlyAfterTheSync() {
+        Members alone = new Members(List.of(SELF), List.of());
+        ScriptedPeers peers = new ScriptedPeers(new Image(2, new Change.Base(1, 1, 1, alone), List.of(), List.of()));
+        RaftInstance instance = peers.instance();
+        long[] uncommitted = {-1};
+
+        peers.onLoop(() -> {
+            instance.preVote();
+            uncommitted[0] = instance.lastIndex() - instance.commitIndex();
+        });
+        peers.run(2, Append.class);
+
+        assertThat(uncommitted[0]).isPositive();
+        assertThat(instance.commitIndex()).isEqualTo(instance.lastIndex());
+    }
+
+    @Test
     void aHigherTermInARefusedPreVoteIsAdopted() {
         ScriptedPeers peers = new ScriptedPeers(log(2, 5));
         peers.script = envelope -> {

@@ -34,6 +34,16 @@ class RestartRuleTest {
     }
 
     @Test
+    void aSlowFirstStartAdvisesNoRecovery() {
+        Group group = new Group(1, 3, 0);
+        group.nodes.forEach(Node::init);
+        group.nodes.subList(0, 2).forEach(Node::start);
+        group.world.run(A_WHILE);
+
+        assertThat(group.nodes.get(0).consensus().waitingFor()).contains("[3]").doesNotContain("recover");
+    }
+
+    @Test
     void initLeavesAnExistingLogAlone() {
         Group group = Group.running(1, 3, 0);
         group.nodes.forEach(node -> node.machine.kill());
