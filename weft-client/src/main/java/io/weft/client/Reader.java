@@ -48,7 +48,8 @@ public final class Reader implements AutoCloseable {
     private final ReadLoop home;
     private final ReadOptions options;
     private final long until;
-    private final Inbox inbox = new Inbox();
+    private volatile Runnable onNews = () -> {};
+    private final Inbox inbox = new Inbox(() -> onNews.run());
     private final Cursor cursor = new Cursor();
     private final Share share;
     private final Announcer announcer;
@@ -303,6 +304,14 @@ public final class Reader implements AutoCloseable {
     /** Makes the poll that is waiting, or else the next one that would wait, return. Any thread may call it. */
     public void wakeup() {
         inbox.wakeup();
+    }
+
+    /**
+     * For an event loop, which polls with a timeout of zero: has a task run whenever a poll may have become worth while.
+     * It runs on one of the client's threads, so it should only wake that loop.
+     */
+    public void onNews(Runnable wake) {
+        onNews = wake;
     }
 
     /** Frees its buffers and leaves its group. It commits nothing, but its listener hears that its keys are revoked. */

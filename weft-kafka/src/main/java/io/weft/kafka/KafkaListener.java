@@ -95,7 +95,11 @@ public final class KafkaListener {
         List<NettyLoop> readLoops = IntStream.range(0, options.threads())
                 .mapToObj(i -> newLoop.apply("kafka-read-" + i))
                 .toList();
-        BlockCache cache = new BlockCache(readLoops, options.nodeAddress(), options.memory(), options.cacheBytes());
+        List<NettyLoop> scanLoops = IntStream.range(0, 2 * options.threads())
+                .mapToObj(i -> newLoop.apply("kafka-scan-" + i))
+                .toList();
+        BlockCache cache =
+                new BlockCache(readLoops, scanLoops, options.nodeAddress(), options.memory(), options.cacheBytes());
         for (int i = 0; i < options.threads(); i++) {
             lanes.add(Lane.of(newLoop.apply("kafka-" + i), options, control, cache));
         }

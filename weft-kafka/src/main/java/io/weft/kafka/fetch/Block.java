@@ -5,7 +5,6 @@ import io.weft.client.KafkaPartitions;
 import io.weft.client.MessageView;
 import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.Header;
-import io.weft.protocol.net.netty.Transport;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +24,7 @@ final class Block {
     final long from;
     final ByteBuf bytes;
 
-    private final Interests.Selection selection;
+    final Interests.Selection selection;
     private final Map<String, Integer> topicNumbers = new HashMap<>();
     private final List<String> topics = new ArrayList<>();
     private int lastTopic;
@@ -38,11 +37,11 @@ final class Block {
     private int[] ends;
     private long[] timestamps;
 
-    Block(long from, Interests.Selection selection, int capacityBytes, int expectedMessages) {
+    Block(long from, Interests.Selection selection, ByteBuf bytes, int expectedMessages) {
         this.from = from;
         this.to = from;
         this.selection = selection;
-        this.bytes = Transport.ALLOCATOR.directBuffer(capacityBytes);
+        this.bytes = bytes;
         places = new int[expectedMessages];
         topicOf = new int[expectedMessages];
         partitionings = new int[expectedMessages];

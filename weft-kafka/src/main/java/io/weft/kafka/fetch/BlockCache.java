@@ -1,6 +1,5 @@
 package io.weft.kafka.fetch;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.weft.client.Weft;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.memory.MemoryBudget;
@@ -14,10 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,14 +41,8 @@ public final class BlockCache {
     /** Each may have a compressed batch expanded on the heap. */
     private final int maxScans;
 
-    /** Threads are kept, since each has a cache of the allocator that its blocks would keep alive after it. */
-    private final Executor threads = new ThreadPoolExecutor(
-            0,
-            Integer.MAX_VALUE,
-            Long.MAX_VALUE,
-            TimeUnit.NANOSECONDS,
-            new SynchronousQueue<>(),
-            new DefaultThreadFactory("kafka-scan", true));
+    private final List<? extends Loop> scanLoops;
+    private int startedScans;
 
     private final TreeMap<Long, Block> blocks = new TreeMap<>();
     private final Set<Block> byAge = new LinkedHashSet<>();
@@ -64,8 +53,15 @@ public final class BlockCache {
     private long bytes;
     private volatile long droppedBelow;
 
-    public BlockCache(List<? extends Loop> loops, String nodeAddress, MemoryBudget memory, long maxBytes) {
-        this.interests = new Interests(memory.share(MemoryUse.KAFKA_NOTES), 8);
+    /** Scans take turns on {@code scanLoops}, and their readers fetch on {@code loops}. */
+    public BlockCache(
+            List<? extends Loop> loops,
+            List<? extends Loop> scanLoops,
+            String nodeAddress,
+            MemoryBudget memory,
+            long maxBytes) {
+        this.scanLoops = scanLoops;
+        this.interests = new Interests(memory.share(MemoryUse.KAFKA_NOTES), 8, this::nowNs);
         this.searched = new Searched(memory.share(MemoryUse.KAFKA_NOTES), 8);
         this.reads = memory.share(MemoryUse.KAFKA_READS);
         this.weft = Weft.inNode(loops, nodeAddress, reads);
@@ -163,7 +159,7 @@ public final class BlockCache {
     /** Looks for work for a scan that has had none for a moment, and returns whether it should end instead. */
     synchronized boolean onIdle(Scan scan) {
         wants.forEach(want -> read(want.position));
-        boolean ends = !scan.busy && System.nanoTime() - scan.usedNs > IDLE_NS && scans.remove(scan);
+        boolean ends = !scan.busy && nowNs() - scan.usedNs > IDLE_NS && scans.remove(scan);
         if (scans.isEmpty()) {
             List.copyOf(byAge).forEach(this::drop);
         }
@@ -171,7 +167,7 @@ public final class BlockCache {
     }
 
     private void read(long position) {
-        long nowNs = System.nanoTime();
+        long nowNs = nowNs();
         Scan chosen = null;
         for (Scan scan : scans) {
             if (scan.position == position && scan.busy) {
@@ -182,8 +178,7 @@ public final class BlockCache {
             }
         }
         if (chosen == null && scans.size() < maxScans) {
-            chosen = new Scan(weft, this);
-            threads.execute(chosen::run);
+            chosen = new Scan(scanLoops.get(Math.floorMod(startedScans++, scanLoops.size())), weft, this);
         }
         if (chosen != null) {
             scans.remove(chosen);
@@ -194,6 +189,10 @@ public final class BlockCache {
             chosen.busy = true;
             chosen.read(position);
         }
+    }
+
+    private long nowNs() {
+        return scanLoops.get(0).nowNs();
     }
 
     private @Nullable Block find(long position, long since) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class Interests {
 
     private final Map<Key, Entry> entries = new HashMap<>();
     private final MemoryShare share;
+    private final LongSupplier clockNs;
     private final long maxEntries;
     private int keptEntries;
     private long version;
@@ -30,7 +32,7 @@ final class Interests {
     private long epochSince;
 
     private @Nullable Selection selection;
-    private long sweptNs = System.nanoTime();
+    private long sweptNs;
 
     /** A deleted topic can come back with another number of partitions. */
     private record Key(TopicPartition name, int partitions) {
@@ -57,7 +59,9 @@ final class Interests {
         }
     }
 
-    Interests(MemoryShare share, int parts) {
+    Interests(MemoryShare share, int parts, LongSupplier clockNs) {
+        this.clockNs = clockNs;
+        this.sweptNs = clockNs.getAsLong();
         this.share = share;
         this.maxEntries = share.limitBytes() / parts / ENTRY_BYTES;
     }
@@ -88,7 +92,7 @@ final class Interests {
     }
 
     synchronized Selection selection() {
-        if (System.nanoTime() - sweptNs > FORGET_NS) {
+        if (clockNs.getAsLong() - sweptNs > FORGET_NS) {
             sweep(false);
         }
         if (selection == null || selection.version() != version) {
@@ -108,7 +112,7 @@ final class Interests {
 
     private void sweep(boolean early) {
         int before = entries.size();
-        sweptNs = System.nanoTime();
+        sweptNs = clockNs.getAsLong();
         entries.values().removeIf(entry -> entry.holders == 0 && (early || !entry.usedSinceSweep));
         entries.values().forEach(entry -> entry.usedSinceSweep = false);
         keptEntries = (int)

@@ -3,21 +3,21 @@ package io.weft.kafka.fetch;
 import io.weft.client.Reader;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
+import io.weft.kafka.common.Futures;
+import io.weft.protocol.net.Loop;
 import java.time.Duration;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A thread and a {@link Reader} that make one block at a time for the cache. It ends when it has been idle for a while. */
+/** A {@link Reader} that makes one block at a time for the cache, on one loop. It ends when it has been idle for a while. */
 final class Scan {
     private static final Logger LOG = LoggerFactory.getLogger(Scan.class);
     private static final int LEAST_BLOCK_BYTES = 2 << 10;
     private static final int MOST_BLOCK_BYTES = 1 << 20;
-    private static final Duration TURN = Duration.ofMillis(100);
+    private static final long TURN_NS = 100_000_000;
     private static final BlockIsFull FULL = new BlockIsFull();
 
     // The cache's lock guards these four.
@@ -26,15 +26,22 @@ final class Scan {
     long usedNs;
     long movedNs;
 
+    private final Loop loop;
     private final Weft weft;
     private final BlockCache cache;
-    private final BlockingQueue<Long> work = new LinkedBlockingQueue<>();
     private final ScanFilter filter = new ScanFilter();
+    private final AtomicBoolean woken = new AtomicBoolean();
     private @Nullable Reader reader;
     private Set<String> readerTopics = Set.of();
     private int readerEpoch;
     private int blockBytes = LEAST_BLOCK_BYTES;
     private int blockMessages = 1;
+
+    /** The block that it is filling, once its reader is open. */
+    private @Nullable Block block;
+
+    /** The end of its turn, or between turns the next look for work. */
+    private Loop.Timer timer = () -> {};
 
     /** Ends a poll before the message at hand, which the next poll then begins with. */
     private static final class BlockIsFull extends RuntimeException {
@@ -45,102 +52,142 @@ final class Scan {
         }
     }
 
-    Scan(Weft weft, BlockCache cache) {
+    Scan(Loop loop, Weft weft, BlockCache cache) {
+        this.loop = loop;
         this.weft = weft;
         this.cache = cache;
     }
 
-    /** Exactly one call of {@link BlockCache#onRead} or {@link BlockCache#onFailed} follows. */
+    /** From any thread. Exactly one call of {@link BlockCache#onRead} or {@link BlockCache#onFailed} follows. */
     void read(long from) {
-        work.add(from);
+        loop.execute(() -> attempt(() -> beginTurn(from)));
     }
 
-    void run() {
-        try {
-            while (true) {
-                Long from = work.poll(TURN.toMillis(), TimeUnit.MILLISECONDS);
-                if (from != null) {
-                    takeTurn(from);
-                } else if (cache.onIdle(this)) {
-                    return;
-                } else if (cache.isShortOfMemory()) {
-                    closeReader();
-                }
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        } finally {
-            closeReader();
-        }
-    }
-
-    private void takeTurn(long from) throws InterruptedException {
-        Block block;
-        try {
-            block = readBlock(from);
-        } catch (RuntimeException | OutOfMemoryError e) {
-            if (!(e instanceof TrimmedException)) {
-                LOG.warn("Cannot read position {} for Kafka's consumers: {}", from, e.toString());
-                Thread.sleep(TURN.toMillis());
-            }
-            closeReader();
-            cache.onFailed(this);
+    private void beginTurn(long from) {
+        timer.cancel();
+        Interests.Selection selection = cache.interests.selection();
+        Set<String> topics = filter.topics(selection);
+        if (reader != null
+                && reader.position() == from
+                && topics.equals(readerTopics)
+                && selection.epoch() == readerEpoch) {
+            beginBlock(from, selection);
             return;
         }
-        if (block.to() == from) {
-            block.bytes.release();
-        }
-        cache.onRead(this, block.to() == from ? null : block);
+        closeReader();
+        readerTopics = topics;
+        readerEpoch = selection.epoch();
+        weft.reader()
+                .topics(topics)
+                .from(from)
+                .bufferBytes(cache.readAheadBytes())
+                .openAsync()
+                .whenCompleteAsync((opened, thrown) -> onOpened(from, selection, opened, thrown), loop);
     }
 
-    private Block readBlock(long from) {
-        Interests.Selection selection = cache.interests.selection();
-        Block block = new Block(from, selection, blockBytes, blockMessages);
-        try {
-            fill(block, readerAt(from, filter.topics(selection), selection.epoch()), selection);
-            filter.onRead(block.to() - from);
-            return block;
-        } catch (RuntimeException | OutOfMemoryError e) {
-            block.bytes.release();
-            throw e;
+    private void onOpened(long from, Interests.Selection selection, Reader opened, @Nullable Throwable thrown) {
+        if (thrown != null) {
+            fail(Futures.cause(thrown));
+            return;
+        }
+        reader = opened;
+        opened.onNews(this::wake);
+        attempt(() -> beginBlock(from, selection));
+    }
+
+    private void beginBlock(long from, Interests.Selection selection) {
+        block = new Block(from, selection, loop.allocator().directBuffer(blockBytes), blockMessages);
+        timer = loop.schedule(TURN_NS, () -> attempt(() -> fill(true)));
+        fill(false);
+    }
+
+    private void wake() {
+        if (!woken.getAndSet(true)) {
+            loop.execute(() -> {
+                woken.set(false);
+                attempt(() -> fill(false));
+            });
         }
     }
 
     /** A block never grows, which would copy it. Instead the next one is sized by how this one turned out. */
-    private void fill(Block block, Reader source, Interests.Selection selection) {
+    private void fill(boolean turnIsOver) {
+        Block filling = block;
+        if (filling == null || reader == null) {
+            return;
+        }
         try {
-            source.poll(TURN, message -> {
-                if (!block.add(message)) {
+            long before = reader.position();
+            int count = reader.poll(Duration.ZERO, message -> {
+                if (!filling.add(message)) {
                     throw FULL;
                 }
-                filter.onMessage(selection, message.topic(), 1 + message.valueLength());
+                filter.onMessage(filling.selection, message.topic(), 1 + message.valueLength());
             });
-            block.reach(source.position());
-            blockBytes = Math.max(blockBytes / 2, block.bytes.writerIndex() * 5 / 4);
+            if (count == 0 && !turnIsOver) {
+                if (reader.position() > before) {
+                    wake();
+                }
+                return;
+            }
+            filling.reach(reader.position());
+            blockBytes = Math.max(blockBytes / 2, filling.bytes.writerIndex() * 5 / 4);
         } catch (BlockIsFull e) {
             blockBytes *= 2;
         }
-        blockMessages = block.count() * 5 / 4 + 1;
+        blockMessages = filling.count() * 5 / 4 + 1;
         blockBytes = Math.max(LEAST_BLOCK_BYTES, Math.min(MOST_BLOCK_BYTES, blockBytes));
+        filter.onRead(filling.to() - filling.from);
+        block = null;
+        rest();
+        boolean isEmpty = filling.to() == filling.from;
+        if (isEmpty) {
+            filling.bytes.release();
+        }
+        cache.onRead(this, isEmpty ? null : filling);
     }
 
-    private Reader readerAt(long from, Set<String> topics, int epoch) {
-        if (reader == null || reader.position() != from || !topics.equals(readerTopics) || epoch != readerEpoch) {
-            closeReader();
-            reader = weft.reader()
-                    .topics(topics)
-                    .from(from)
-                    .bufferBytes(cache.readAheadBytes())
-                    .open();
-            readerTopics = topics;
-            readerEpoch = epoch;
+    private void attempt(Runnable step) {
+        try {
+            step.run();
+        } catch (RuntimeException | OutOfMemoryError e) {
+            fail(e);
         }
-        return reader;
+    }
+
+    private void fail(Throwable cause) {
+        boolean isTrimmed = cause instanceof TrimmedException;
+        if (!isTrimmed) {
+            LOG.warn("Cannot read the log for Kafka's consumers: {}", cause.toString());
+        }
+        if (block != null) {
+            block.bytes.release();
+            block = null;
+        }
+        closeReader();
+        timer.cancel();
+        timer = loop.schedule(isTrimmed ? 0 : TURN_NS, () -> {
+            rest();
+            cache.onFailed(this);
+        });
+    }
+
+    private void rest() {
+        timer.cancel();
+        timer = loop.schedule(TURN_NS, () -> {
+            boolean ends = cache.onIdle(this);
+            if (ends || cache.isShortOfMemory()) {
+                closeReader();
+            }
+            if (!ends) {
+                rest();
+            }
+        });
     }
 
     private void closeReader() {
         if (reader != null) {
-            reader.close();
+            reader.closeAsync();
             reader = null;
         }
     }

@@ -30,7 +30,12 @@ class ScanTest {
                         }
                         return method.invoke(real, arguments);
                     });
-            BlockCache cache = new BlockCache(List.of(loop), "127.0.0.1:0", MemoryBudget.unlimited(), 1 << 20);
+            BlockCache cache = new BlockCache(
+                    List.of(loop),
+                    List.of(transport.newLoop("kafka-scan")),
+                    "127.0.0.1:0",
+                    MemoryBudget.unlimited(),
+                    1 << 20);
             exhausted.set(true);
 
             for (int attempt = 1; attempt <= 2; attempt++) {

@@ -16,8 +16,7 @@ import io.weft.testing.sim.SimHost;
 import java.util.List;
 import java.util.Objects;
 
-/** A listener's side for consumers, without sockets, on the simulator's first node. Topics get two partitions. It
- * must not be made to fetch or search, which takes real threads. */
+/** A listener's side for consumers, without sockets, on the simulator's first node. Topics get two partitions. */
 final class SimFetching {
     private SimFetching() {}
 
@@ -36,7 +35,7 @@ final class SimFetching {
                 weft.log()::boundsAsync,
                 new PartitionSummaries(loop, weft.log(), topics, share, 2),
                 topics,
-                new BlockCache(List.of(loop), address, host.memory(), 1 << 20),
+                new BlockCache(List.of(loop), List.of(loop), address, host.memory(), 1 << 20),
                 new Budget(loop, share, 8),
                 new Budget(loop, share, 8),
                 new Budget(loop, share, 8),
