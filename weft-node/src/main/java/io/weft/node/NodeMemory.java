@@ -89,7 +89,9 @@ final class NodeMemory {
         Set<Role> roles = settings.get(NodeSettings.ROLES);
         return switch (use) {
             case UNFINISHED_FRAMES,
+                    UNFINISHED_SMALL_FRAMES,
                     UNSENT_FRAMES,
+                    UNSENT_READS,
                     WEB_ANSWERS,
                     INDEX_CACHE,
                     CONNECTIONS,

@@ -99,6 +99,11 @@ final class BoundLoop implements Loop {
         }
 
         @Override
+        public void onArriving() {
+            receiver.onArriving();
+        }
+
+        @Override
         public void onWritable() {
             receiver.onWritable();
         }

@@ -8,6 +8,7 @@ import io.weft.protocol.feed.FeedMessages.OpenPull;
 import io.weft.protocol.feed.FeedMessages.OpenScopedPull;
 import io.weft.protocol.feed.FeedMessages.Subscribe;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Failure;
@@ -39,7 +40,7 @@ public final class Pull implements ChunkSource {
     private long nextPosition;
     private int creditBytes;
     private long linkFrames;
-    private int arrivingBytes;
+    private long receivedBytes;
     private int linkSilentTicks;
     private int silentTicks;
     private boolean closed;
@@ -83,6 +84,7 @@ public final class Pull implements ChunkSource {
         this.nextPosition = open.from();
         this.creditBytes = limitBytes;
         this.linkFrames = link.frames;
+        this.receivedBytes = link.session.connection().receivedBytes();
         this.ticker = client.loop().every(stretch * TICK_NS, this::tick);
         link.pulls.put(id, this);
         // A server that lacks the right to a named topic denies the pull, but would leave out an unnamed one in
@@ -177,9 +179,10 @@ public final class Pull implements ChunkSource {
     }
 
     private void tick() {
-        int arrivedBefore = arrivingBytes;
-        arrivingBytes = link.session.connection().arrivingBytes();
-        if (link.frames == linkFrames && arrivingBytes > arrivedBefore) {
+        Connection connection = link.session.connection();
+        long receivedBefore = receivedBytes;
+        receivedBytes = connection.receivedBytes();
+        if ((link.frames == linkFrames && receivedBytes > receivedBefore) || connection.isKeptWaiting()) {
             // The next server would begin the same frame again.
             linkSilentTicks = 0;
             return;

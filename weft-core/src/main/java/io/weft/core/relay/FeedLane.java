@@ -15,7 +15,7 @@ import io.weft.protocol.feed.FeedMessages.Subscribe;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Stripes;
 import io.weft.protocol.memory.MemoryShare;
-import io.weft.protocol.net.Connection;
+import io.weft.protocol.memory.Reservation;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
@@ -36,7 +36,8 @@ import java.util.function.Consumer;
  * by the reader's wishes and rights, and sends it. The frames of a pull cover its range in order and without gaps.
  *
  * <p>A pull with no credit, or on a connection that is not writable, holds no bytes here and makes no demand. When the
- * connection drains, the pull that has waited longest goes first.
+ * connection drains, the pull that has waited longest goes first. Nor does a pull hold bytes while it waits for room for a large
+ * frame: it asks for them again when its turn has come.
  *
  * <p>A range in which a pull wants nothing gets no frame of its own. It joins the pull's next frame, which the session's
  * next heartbeat brings at the latest.
@@ -181,6 +182,7 @@ final class FeedLane {
         private final long memoryBytes;
         private final boolean whole;
         private final int stretch;
+        private Reservation room = Reservation.NONE;
         private long position;
         private long sentPosition;
         private long creditBytes;
@@ -208,10 +210,10 @@ final class FeedLane {
 
         void pump() {
             Peer peer = peer(session);
-            if (demanding || creditBytes <= 0 || !isOpen() || peer.blocked.contains(this)) {
+            if (demanding || creditBytes <= 0 || !room.isGranted() || !isOpen() || peer.blocked.contains(this)) {
                 return;
             }
-            if (!session.connection().isWritable()) {
+            if (!maySend()) {
                 peer.blocked.add(this);
                 return;
             }
@@ -229,6 +231,25 @@ final class FeedLane {
                 source.close(() -> filters.giveBack(memoryBytes));
             }
             peer(session).blocked.remove(this);
+            releaseRoom();
+        }
+
+        private void releaseRoom() {
+            room.release();
+            room = Reservation.NONE;
+        }
+
+        /** Whoever has been given room must use it, or those who wait for it would wait for this reader's backlog too. */
+        private boolean maySend() {
+            return room == Reservation.NONE ? session.connection().isWritable() : room.isGranted();
+        }
+
+        private boolean hasRoomFor(int bytes) {
+            if (room.bytes() < bytes) {
+                releaseRoom();
+                room = session.connection().reserve(bytes, this::pump);
+            }
+            return room.isGranted();
         }
 
         private boolean isOpen() {
@@ -237,18 +258,20 @@ final class FeedLane {
 
         private void onPieces(List<Piece> pieces) {
             demanding = false;
-            Connection connection = session.connection();
             if (pieces.isEmpty() && isOpen() && ++emptyAnswers % stretch == 0) {
                 sendRange();
             }
             for (Piece piece : pieces) {
-                if (!isOpen() || piece.first() != position || creditBytes <= 0 || !connection.isWritable()) {
+                if (!isOpen() || piece.first() != position || creditBytes <= 0 || !maySend()) {
                     piece.release();
                 } else if (whole) {
                     send(piece);
                 } else {
                     sendSelected(piece);
                 }
+            }
+            if (room.isGranted()) {
+                releaseRoom();
             }
             if (position == open.to()) {
                 close();
@@ -266,11 +289,17 @@ final class FeedLane {
         }
 
         private void send(Piece piece) {
+            if (!hasRoomFor(piece.items().readableBytes())) {
+                piece.release();
+                return;
+            }
             position = piece.end();
             if (piece.count() == 0 && position < open.to()) {
                 piece.release();
             } else {
                 session.connection().send(header(piece.count(), piece.items().readableBytes()), piece.items());
+                session.connection().releaseWhenSent(room);
+                room = Reservation.NONE;
                 lastTurn = ++turns;
             }
         }

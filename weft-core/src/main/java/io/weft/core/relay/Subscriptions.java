@@ -26,10 +26,9 @@ import org.jspecify.annotations.Nullable;
  * The standing pulls of one loop. It reads for each as a client would, so those at the tail share one stream from the
  * brokers, and each gets one frame for all that an epoch brings it.
  *
- * <p>A pull holds only chunks, which are counted and shared. They are copied just as they are sent, for one pull at a time,
- * and a large copy waits while the node has much that is unsent.
+ * <p>A pull holds only chunks, which are counted and shared. They are copied just as they are sent, for one pull at a time.
  *
- * <p>A pull that has asked for nothing for two heartbeats, for lack of credit or of room on its socket, holds no bytes here.
+ * <p>A pull that has asked for nothing for two heartbeats, for lack of credit or of room on its connection, holds no bytes here.
  * It begins afresh with its next demand.
  */
 final class Subscriptions {
@@ -41,52 +40,35 @@ final class Subscriptions {
     private static final int PIECE_BYTES = 512 << 10;
     private static final int IDLE_BEATS = 2;
 
-    /** A smaller piece never waits for room among the unsent frames. */
-    private static final int SMALL_PIECE_BYTES = 64 << 10;
-
-    private static final long RETRY_NS = 5_000_000;
-
     /** With the half second before a source counts as stalled, a reader is sent to another server after one to two seconds. */
     private static final long STALL_NS = 400_000_000;
 
     private final Loop loop;
     private final ReadLoop home;
     private final MemoryShare memory;
-    private final MemoryShare unsent;
     private final Set<Source> reading = new LinkedHashSet<>();
 
     /** Those that may be able to answer. One that is closed in the turn in which it was opened has cost nothing. */
     private final Set<Source> due = new LinkedHashSet<>();
 
-    /** Those that wait for room among the unsent frames, in the order of their turns. */
-    private final Set<Source> crowdedOut = new LinkedHashSet<>();
-
     private final OncePerTurn answering;
-    private final OncePerTurn retrying;
     private boolean beating;
 
     Subscriptions(Loop loop, String ownAddress, MemoryBudget budget) {
         this.loop = loop;
         this.memory = budget.share(MemoryUse.FEED_READS);
-        this.unsent = budget.share(MemoryUse.UNSENT_FRAMES);
         this.home = ReadLoop.inNode(loop, ownAddress, memory);
-        this.answering = new OncePerTurn(loop::execute, () -> answerAll(due));
-        this.retrying = new OncePerTurn(task -> loop.schedule(RETRY_NS, task), () -> answerAll(crowdedOut));
+        this.answering = new OncePerTurn(loop::execute, this::answerAll);
     }
 
     PieceSource open(Filter filter) {
         return new Source(filter);
     }
 
-    private static void answerAll(Set<Source> sources) {
-        List<Source> all = List.copyOf(sources);
-        sources.clear();
+    private void answerAll() {
+        List<Source> all = List.copyOf(due);
+        due.clear();
         all.forEach(Source::answer);
-    }
-
-    /** Below half, clients that do not read are left alone, so waiting for them might never end. */
-    private boolean hasRoomFor(int bytes) {
-        return bytes <= SMALL_PIECE_BYTES || !unsent.isHalfSpent();
     }
 
     private void keepBeating() {
@@ -156,7 +138,6 @@ final class Subscriptions {
             taken.clear();
             reading.remove(this);
             due.remove(this);
-            crowdedOut.remove(this);
         }
 
         private void subscribe(long from, long to) {
@@ -210,10 +191,6 @@ final class Subscriptions {
             if (ending != null) {
                 stop();
                 demand.onFailure().accept(failureOf(ending));
-            } else if (!hasRoomFor(Piece.bytesOf(taken))) {
-                unsent.noteShortage();
-                crowdedOut.add(this);
-                retrying.request();
             } else if (!taken.isEmpty()) {
                 waiting = null;
                 beats = 0;

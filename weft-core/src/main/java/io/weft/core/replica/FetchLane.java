@@ -10,6 +10,8 @@ import io.weft.protocol.feed.Slots;
 import io.weft.protocol.index.DigestRows;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.memory.Pace;
+import io.weft.protocol.memory.Reservation;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FileRange;
 import io.weft.protocol.net.FrameType;
@@ -23,6 +25,9 @@ import io.weft.protocol.segment.FetchMessages.DefineFilter;
 import io.weft.protocol.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +36,9 @@ import org.jspecify.annotations.Nullable;
  * a filtered reader it checks them itself, and sends what that wants. Either needs the right to read every topic.
  *
  * <p>Recent bytes go from the page cache to the socket without a copy. Older ones are read by disk loops, so neither
- * appends nor readers at the tail wait behind them. Those wait their turn for the node's memory. A reader that is
- * behind is paced by a {@link CatchUpQueue}. A reader that stops
- * reading holds a few MiB and a queue of requests.
+ * appends nor readers at the tail wait behind them. A range that is sent from memory first waits for room
+ * on its connection, and then goes to its end. A reader that is behind is paced by a {@link CatchUpQueue}. A reader that stops
+ * reading holds a few MiB and a queue of requests, and is closed if it keeps a deleted copy on the disk.
  */
 public final class FetchLane {
     private static final int DISK_LOOPS = 4;
@@ -52,6 +57,9 @@ public final class FetchLane {
 
     /** A longer range is filtered on a disk loop, so that pushes do not wait for it. */
     private static final int MOST_FILTERED_HERE_BYTES = 128 << 10;
+
+    /** A reader has between one and two of these to take what it has asked for of a copy that is deleted. */
+    private static final long DELETED_COPY_NS = 20 * Pace.TICK_NS;
 
     private final LocalCopies localCopies;
     private final Loop loop;
@@ -114,6 +122,11 @@ public final class FetchLane {
 
         private final DefinedFilters filters;
         private final CatchUpQueue catchingUp = new CatchUpQueue(background, loop, this::serve);
+
+        /** The ranges that have their copies pinned. */
+        private final Set<Answer> answers = new LinkedHashSet<>();
+
+        private boolean watchesCopies;
         private long busyBytes;
         private boolean paused;
         private boolean serving;
@@ -152,6 +165,7 @@ public final class FetchLane {
         void onClose() {
             filters.close();
             catchingUp.close();
+            List.copyOf(answers).forEach(Answer::abandon);
         }
 
         private void deny() {
@@ -201,33 +215,31 @@ public final class FetchLane {
                 catchingUp.add(() -> serve(fetch, filter, false), fetch.length);
                 return;
             }
-            busyBytes += cost(fetch);
-            readBytes.increment(fetch.length);
-            Disk.File file = copy.file;
             if (fetch.end > copy.readableBytes || !(copy.batches || mayHaveAnyKind)) {
+                localCopies.unpin(copy);
                 sendNotHere(fetch);
-                finish(fetch, copy);
-            } else if (file == null
-                    || !localCopies.isWarm(copy)
-                    || (filter != null && fetch.length > MOST_FILTERED_HERE_BYTES)) {
-                int bytes = filter == null ? fetch.length : 2 * fetch.length;
-                Runnable read = () -> disks.submit(new Read(fetch, filter, copy, bytes));
-                if (memory.takeOrWait(bytes, loop, read)) {
-                    read.run();
-                }
-            } else if (filter != null || fetch.offsets.length > 1 || fetch.length < LEAST_ZERO_COPY_BYTES) {
-                DiskLoops.runHere(new Read(fetch, filter, copy, 0));
-            } else {
-                servedBytes.increment(fetch.length);
-                FileRange bytes = new FileRange(file, fetch.fileOffset(0), fetch.length);
-                connection.send(frame(fetch, 0), bytes, () -> finish(fetch, copy));
+                return;
             }
+            Answer answer = new Answer(fetch, filter, copy);
+            answers.add(answer);
+            busyBytes += cost(fetch);
+            watchCopies();
+            answer.begin();
         }
 
-        private void finish(FetchRequest fetch, Copy copy) {
-            localCopies.unpin(copy);
-            busyBytes -= cost(fetch);
-            serve();
+        private void watchCopies() {
+            if (!watchesCopies && !answers.isEmpty()) {
+                watchesCopies = true;
+                loop.schedule(DELETED_COPY_NS, () -> {
+                    watchesCopies = false;
+                    if (answers.stream().anyMatch(answer -> answer.outlivesCopy)) {
+                        session.close();
+                    } else {
+                        answers.forEach(answer -> answer.outlivesCopy = !localCopies.has(answer.fetch.segment));
+                        watchCopies();
+                    }
+                });
+            }
         }
 
         private void sendNotHere(FetchRequest fetch) {
@@ -238,8 +250,75 @@ public final class FetchLane {
             return connection.frame(FrameType.BYTES, Integer.BYTES + bytes).writeInt(fetch.id);
         }
 
+        /** One range, from when its copy is pinned until the connection has its bytes. */
+        private final class Answer {
+            private final FetchRequest fetch;
+            private final @Nullable Filter filter;
+            private final Copy copy;
+            private Reservation room = Reservation.NONE;
+            private boolean begun;
+            private boolean outlivesCopy;
+
+            Answer(FetchRequest fetch, @Nullable Filter filter, Copy copy) {
+                this.fetch = fetch;
+                this.filter = filter;
+                this.copy = copy;
+            }
+
+            void begin() {
+                if (connection.copiesFiles() || !goesFromFile()) {
+                    room = connection.reserve(fetch.length, this::send);
+                }
+                if (room.isGranted()) {
+                    send();
+                }
+            }
+
+            void abandon() {
+                if (!begun) {
+                    finish();
+                }
+            }
+
+            private boolean isWarm() {
+                return copy.file != null && localCopies.isWarm(copy);
+            }
+
+            private boolean goesFromFile() {
+                return isWarm() && filter == null && fetch.offsets.length == 1 && fetch.length >= LEAST_ZERO_COPY_BYTES;
+            }
+
+            private void send() {
+                begun = true;
+                readBytes.increment(fetch.length);
+                Disk.File file = copy.file;
+                if (file != null && goesFromFile()) {
+                    servedBytes.increment(fetch.length);
+                    connection.send(
+                            frame(fetch, 0), new FileRange(file, fetch.fileOffset(0), fetch.length), this::finish);
+                } else if (isWarm() && (filter == null || fetch.length <= MOST_FILTERED_HERE_BYTES)) {
+                    DiskLoops.runHere(new Read(this, 0));
+                } else {
+                    int bytes = filter == null ? fetch.length : 2 * fetch.length;
+                    Runnable read = () -> disks.submit(new Read(this, bytes));
+                    if (memory.takeOrWait(bytes, loop, read)) {
+                        read.run();
+                    }
+                }
+            }
+
+            private void finish() {
+                connection.releaseWhenSent(room);
+                answers.remove(this);
+                localCopies.unpin(copy);
+                busyBytes -= cost(fetch);
+                serve();
+            }
+        }
+
         /** Reads a range into its frame. */
         private final class Read implements DiskLoops.Job {
+            private final Answer answer;
             private final FetchRequest fetch;
             private final @Nullable Filter filter;
             private final Copy copy;
@@ -247,11 +326,12 @@ public final class FetchLane {
             private final int takenBytes;
             private boolean intact;
 
-            Read(FetchRequest fetch, @Nullable Filter filter, Copy copy, int takenBytes) {
-                this.filter = filter;
+            Read(Answer answer, int takenBytes) {
+                this.answer = answer;
                 this.takenBytes = takenBytes;
-                this.fetch = fetch;
-                this.copy = copy;
+                this.fetch = answer.fetch;
+                this.filter = answer.filter;
+                this.copy = answer.copy;
                 this.frame = frame(fetch, filter == null ? fetch.length : likelyBytes(filter));
             }
 
@@ -326,7 +406,7 @@ public final class FetchLane {
                 if (takenBytes > 0) {
                     memory.giveBack(takenBytes);
                 }
-                finish(fetch, copy);
+                answer.finish();
             }
         }
     }

@@ -88,6 +88,14 @@ public final class MemoryShare {
         return false;
     }
 
+    /** Takes a waiter out of the queue. If it has been served already, its task still runs. */
+    public void stopWaiting(Runnable onTaken) {
+        synchronized (waiters) {
+            waiters.removeIf(waiter -> waiter.onTaken == onTaken);
+        }
+        serveWaiters();
+    }
+
     /** Counts bytes that are in memory already, and returns whether the share is still within its limit, or is all theirs. */
     public boolean take(long bytes) {
         long used = usedBytes.addAndGet(bytes);

@@ -7,8 +7,10 @@ import java.util.Locale;
  * other uses that the node's roles have.
  */
 public enum MemoryUse {
-    UNFINISHED_FRAMES(Pool.BUFFERS, 11, "unfinished frames"),
-    UNSENT_FRAMES(Pool.BUFFERS, 12, "answers that clients have not read"),
+    UNFINISHED_FRAMES(Pool.BUFFERS, 8, "unfinished frames"),
+    UNFINISHED_SMALL_FRAMES(Pool.BUFFERS, 3, "small unfinished frames"),
+    UNSENT_FRAMES(Pool.BUFFERS, 6, "answers that clients have not read"),
+    UNSENT_READS(Pool.BUFFERS, 6, "messages on their way to readers"),
     WEB_ANSWERS(Pool.BUFFERS, 2, "pages and metrics that have not been read"),
     RINGS(Pool.BUFFERS, 6, "batches that wait for their copies"),
     APPENDS(Pool.BUFFERS, 6, "copies that wait for the disk"),

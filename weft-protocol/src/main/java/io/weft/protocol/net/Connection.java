@@ -1,6 +1,8 @@
 package io.weft.protocol.net;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.memory.Pace;
+import io.weft.protocol.memory.Reservation;
 
 /**
  * An ordered stream of frames, used from one loop. It can break or go silent at any point.
@@ -18,6 +20,9 @@ public interface Connection {
     /** Peers of an earlier release are refused at the greeting. */
     int OLDEST_RELEASE = 3;
 
+    /** How long a {@link FrameType#WAITING} holds. The node repeats it at each tick. */
+    long WAITING_NS = 4 * Pace.TICK_NS;
+
     /** Allocates a frame with its header. Write the body to it, then send it. */
     ByteBuf frame(FrameType type, int expectedBodyBytes);
 
@@ -32,7 +37,27 @@ public interface Connection {
     /** False while more than a few MiB wait to be sent. {@link Receiver#onWritable} follows. */
     boolean isWritable();
 
-    /** Stops or resumes reading from the socket. Frames that were already read still arrive, and once the peer has closed, so do all that the socket holds. */
+    /**
+     * Sets memory aside for a large frame that is yet to be built, so that it can be sent to its end however slowly the
+     * client reads. If that is not granted at once, {@code onGranted} runs when it is, and the client is told to wait. Closing
+     * the connection releases it, and then nothing runs.
+     */
+    default Reservation reserve(int bytes, Runnable onGranted) {
+        return Reservation.NONE;
+    }
+
+    /** Releases a reservation once all that has been sent so far has left. */
+    default void releaseWhenSent(Reservation room) {}
+
+    /** Whether a file's range is copied to memory to be sent, and so needs a reservation. */
+    default boolean copiesFiles() {
+        return false;
+    }
+
+    /**
+     * Stops or resumes reading from the socket. Meanwhile a client is told to wait. Frames that were already read still arrive,
+     * and once the peer has closed, so do all that the socket holds.
+     */
     void setReading(boolean reading);
 
     /** Who is at the other end of an accepted connection. */
@@ -41,8 +66,13 @@ public interface Connection {
     /** The {@link #RELEASE} of the other end. On an outgoing connection it is 0 until the node has answered. */
     int peerRelease();
 
-    /** How many bytes have come of a frame that is not whole yet. While that grows the peer is not silent, though the link may be thin. */
-    int arrivingBytes();
+    /** How many bytes have come so far, of whole frames or not. While that grows the peer is not silent, though the link may be thin. */
+    long receivedBytes();
+
+    /** Whether the node has just said that this client must wait for its turn, to be read or to be answered. */
+    default boolean isKeptWaiting() {
+        return false;
+    }
 
     /** Closes the connection. The receiver gets no further call, not even {@code onClose}. */
     void close();

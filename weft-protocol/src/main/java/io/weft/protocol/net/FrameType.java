@@ -22,9 +22,19 @@ public enum FrameType {
     BYTES,
     CHUNK,
     /** The length of the next frame. Only the transport sees it. */
-    LENGTH;
+    LENGTH,
+    /** The node lives, but keeps this client waiting for its turn. Only the transport sees it. */
+    WAITING;
+
+    /** The first release that knows {@link #WAITING}. */
+    public static final int WAITING_RELEASE = 4;
 
     private static final FrameType[] ALL = values();
+
+    /** Whether only the transport sees it. */
+    public boolean isOfTransport() {
+        return ordinal() <= GOODBYE.ordinal() || this == LENGTH || this == WAITING;
+    }
 
     public static FrameType of(int code) {
         MalformedException.require(code >= 0 && code < ALL.length, "unknown frame type");

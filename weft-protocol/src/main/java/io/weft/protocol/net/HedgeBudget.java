@@ -37,6 +37,12 @@ public final class HedgeBudget {
         return true;
     }
 
+    /** Pays for a hedge only if all of it has been saved up. */
+    public boolean trySpendAll(int bytes, long nowNs) {
+        update(nowNs);
+        return savedBytes >= bytes && trySpend(bytes, nowNs);
+    }
+
     /** Whether sending has earned so much, beyond what any loop has. */
     public boolean covers(int bytes) {
         return savedBytes - LEAST_BYTES >= bytes;

@@ -13,10 +13,18 @@ public interface Receiver {
      */
     void onFrame(FrameType type, ByteBuf body);
 
+    /**
+     * Asked once a frame's header has come, before memory is reserved for it. If it says no, reading stops, and it is asked
+     * again after {@link Connection#setReading}. Should the peer close meanwhile, that frame and all behind it are dropped.
+     */
+    default boolean mayBegin(FrameType type, int bodyBytes) {
+        return true;
+    }
+
     /** On an outgoing connection, before anything else arrives: the history that the node has. */
     default void onWelcome(History history) {}
 
-    /** Bytes have come of a frame that is not whole yet. */
+    /** The peer lives, though no frame is whole: bytes of one have come, one waits for memory, or a node says to wait. */
     default void onArriving() {}
 
     default void onWritable() {}

@@ -25,11 +25,17 @@ public final class Routes {
     private final IntObjectMap<BiConsumer<Session, ByteBuf>> requests = new IntObjectHashMap<>();
     private final IntObjectMap<BiConsumer<Session, ByteBuf>> notices = new IntObjectHashMap<>();
     private final Map<FrameType, BiConsumer<Session, ByteBuf>> frames = new EnumMap<>(FrameType.class);
+    private final Map<FrameType, Admission> admissions = new EnumMap<>(FrameType.class);
     private Consumer<Session> onArriving = session -> {};
     private Consumer<Session> onWritable = session -> {};
     private BiConsumer<Session, Failure> onClose = (session, cause) -> {};
     private @Nullable MemoryShare requestMemory;
     private int maxRequestBytes = Connection.MAX_FRAME_BYTES;
+
+    /** Decides whether a frame is read now. See {@link Receiver#mayBegin}. */
+    public interface Admission {
+        boolean mayBegin(Session session, int bodyBytes);
+    }
 
     /** Decodes no larger request or notice. Such a request fails as invalid, and such a notice is malformed. */
     public Routes limitMessages(int bytes) {
@@ -99,6 +105,11 @@ public final class Routes {
         return add(frames, type, handler);
     }
 
+    public Routes onBegin(FrameType type, Admission admission) {
+        admissions.put(type, admission);
+        return this;
+    }
+
     public Routes onArriving(Consumer<Session> handler) {
         onArriving = onArriving.andThen(handler);
         return this;
@@ -132,6 +143,11 @@ public final class Routes {
             throw new MalformedException("this service does not know that " + type + " frame");
         }
         handler.accept(session, body);
+    }
+
+    boolean mayBegin(Session session, FrameType type, int bodyBytes) {
+        Admission admission = admissions.get(type);
+        return admission == null || admission.mayBegin(session, bodyBytes);
     }
 
     void arriving(Session session) {

@@ -150,6 +150,11 @@ public final class Session implements Receiver {
     }
 
     @Override
+    public boolean mayBegin(FrameType type, int bodyBytes) {
+        return routes.mayBegin(this, type, bodyBytes);
+    }
+
+    @Override
     public void onWelcome(History history) {
         peerHistory = history;
         welcomed = true;

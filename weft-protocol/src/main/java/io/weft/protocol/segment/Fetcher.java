@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.HedgeBudget;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
@@ -24,16 +25,21 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A fetch goes to the first replica, which has recent bytes in memory, unless that is far slower or busier than
  * another. If the chosen one is silent the next is asked as well, and
- * the first good answer wins, so a slow link still makes progress. When every replica has been tried, the segment is
+ * the first good answer wins. One whose bytes flow, or that has said to wait, is not silent. The next is then asked only within a
+ * {@link HedgeBudget}, since it may be the reader's own link that is full. When every replica has been tried, the segment is
  * located afresh. A fetch ends only with its bytes, a lasting failure or a cancel. The caller bounds how many are open.
  */
 public final class Fetcher {
     private static final long TICK_NS = 25_000_000;
     private static final long LEAST_PATIENCE_NS = 100_000_000;
     private static final long MOST_PATIENCE_NS = 5_000_000_000L;
-    private static final long SHUN_NS = 3_000_000_000L;
-    private static final long QUICK_NS = 3_000_000;
-    private static final long FADE_NS = 500_000_000;
+
+    /** A source that has sent nothing for this long is disconnected, and one that is alive is overtaken at any cost. */
+    private static final long LAST_PATIENCE_NS = 4 * MOST_PATIENCE_NS;
+
+    /** Answers that nobody wants any more are worth a new connection from this size on. */
+    private static final int WASTED_BYTES = 1 << 20;
+
     private static final long IDLE_NS = 60_000_000_000L;
     /** What a read from the disk is taken to cost, counting the harm to writers. */
     private static final long UNCACHED_NS = 12_000_000;
@@ -50,6 +56,7 @@ public final class Fetcher {
     private final Records records = new Records();
     private final Selections selections = new Selections();
     private final Map<Endpoint, Source> sources = new LinkedHashMap<>();
+    private final HedgeBudget hedges;
     private int nextId;
     private long allOutstandingBytes;
     private long usualWaitNs;
@@ -71,6 +78,7 @@ public final class Fetcher {
     public Fetcher(Loop loop, int lane, Locator locator) {
         this.loop = loop;
         this.lane = lane;
+        this.hedges = new HedgeBudget(loop.nowNs());
         this.locations = new Locations(loop, locator);
     }
 
@@ -115,7 +123,7 @@ public final class Fetcher {
 
     /** Passes over a node for a while, where there is a choice, because the caller has found it silent. */
     public void shun(String address) {
-        source(address).shunnedUntilNs = loop.nowNs() + SHUN_NS;
+        source(address).health.shun(loop.nowNs());
     }
 
     /** The same, but only until it shows that it is idle and not frozen. */
@@ -133,6 +141,7 @@ public final class Fetcher {
         if (fetch.length < Records.HEADER_BYTES || fetch.length > Records.MAX_BYTES || fetch.offset < 0) {
             throw new IllegalArgumentException("cannot fetch " + fetch.length + " bytes at " + fetch.offset);
         }
+        hedges.onFirstSend(fetch.length, loop.nowNs());
         fetch.locate(false);
         return fetch;
     }
@@ -255,7 +264,7 @@ public final class Fetcher {
             }
         }
 
-        private void tryNext() {
+        void tryNext() {
             if (isOver()) {
                 return;
             }
@@ -284,43 +293,14 @@ public final class Fetcher {
         }
     }
 
-    /** One request to one replica. Once it is overtaken, another replica has been asked in its place. */
-    private static final class Attempt {
-        final Fetch fetch;
-        final int length;
-        final long sentNs;
-        /** How much of its wait is explained by all that this reader had asked for. */
-        final long queuedNs;
-
-        boolean overtaken;
-
-        Attempt(Fetch fetch, int length, long sentNs, long queuedNs) {
-            this.queuedNs = queuedNs;
-            this.fetch = fetch;
-            this.length = length;
-            this.sentNs = sentNs;
-        }
-
-        void moveOn() {
-            if (!overtaken) {
-                overtaken = true;
-                fetch.tryNext();
-            }
-        }
-    }
-
     /** One replica, and the requests that it has not answered. */
     private final class Source {
         private final Endpoint endpoint;
         private final Map<Integer, Attempt> attempts = new LinkedHashMap<>();
+        private final SourceHealth health = new SourceHealth(loop.nowNs());
         private final FilterNumbers filters = new FilterNumbers();
         private @Nullable Session session;
         private long outstandingBytes;
-        private long latencyNs;
-        private long heardNs = loop.nowNs();
-        private long shunnedUntilNs = heardNs;
-        private long arrivedNs = heardNs;
-        private int arrivingBytes;
         private boolean wasLate;
         private boolean probing;
 
@@ -328,12 +308,11 @@ public final class Fetcher {
             this.endpoint = endpoint;
         }
 
+        /** Bytes outstanding only break ties. */
         long cost(long nowNs) {
-            // Bytes outstanding only break ties. The memory of slowness fades, so that the source is tried again.
-            long slowness = Math.max(0, (latencyNs >> Math.min(63, (nowNs - heardNs) / FADE_NS)) - QUICK_NS);
             return outstandingBytes / 64
-                    + slowness
-                    + (wasLate || probing || shunnedUntilNs - nowNs > 0 ? SHUNNED_COST : 0);
+                    + health.slownessNs(nowNs)
+                    + (wasLate || probing || health.isShunned(nowNs) ? SHUNNED_COST : 0);
         }
 
         boolean isAsked(Fetch fetch) {
@@ -353,6 +332,7 @@ public final class Fetcher {
             if (session == null) {
                 Routes routes = new Routes()
                         .onFrame(FrameType.BYTES, this::onBytes)
+                        .onArriving(from -> health.onArriving())
                         .onNotice(
                                 FetchMessages.FetchDenied.class,
                                 (from, denied) -> drop(from, new Failure(Failure.Code.DENIED, denied.message())))
@@ -367,7 +347,7 @@ public final class Fetcher {
             Session open = connect();
             long nowNs = loop.nowNs();
             if (attempts.isEmpty()) {
-                heardNs = nowNs;
+                health.restart(nowNs);
             }
             int id = forRepair ? nextId++ | Integer.MIN_VALUE : nextId++ & Integer.MAX_VALUE;
             int bytes = length;
@@ -391,10 +371,9 @@ public final class Fetcher {
             if (attempt == null) {
                 return;
             }
-            heardNs = loop.nowNs();
-            usualWaitNs += (Math.min(heardNs - attempt.sentNs, 2 * usualWaitNs + LEAST_PATIENCE_NS) - usualWaitNs) / 8;
-            long unexplainedNs = Math.max(0, heardNs - attempt.sentNs - attempt.queuedNs);
-            latencyNs = Math.min(unexplainedNs, latencyNs + (unexplainedNs - latencyNs) / 4);
+            long waitedNs = loop.nowNs() - attempt.sentNs;
+            usualWaitNs += (Math.min(waitedNs, 2 * usualWaitNs + LEAST_PATIENCE_NS) - usualWaitNs) / 8;
+            health.onAnswer(Math.max(0, waitedNs - attempt.queuedNs), loop.nowNs());
             allOutstandingBytes -= attempt.length;
             outstandingBytes -= attempt.length;
             if (attempt.fetch.filter != null) {
@@ -438,22 +417,24 @@ public final class Fetcher {
 
         /** A source must be late at two ticks in a row, so that a pause of this loop is not held against it. */
         void watch(long nowNs, long patienceNs) {
-            boolean silent = nowNs - heardNs > patienceNs;
+            if (session != null) {
+                health.observe(session.connection(), nowNs);
+            }
+            boolean silent = health.isSilent(nowNs, patienceNs);
             // One that is answering may only have a long queue, and asking twice would lengthen the others'.
             long overdueNs = silent ? 0 : 4 * patienceNs;
             boolean late =
                     !attempts.isEmpty() && nowNs - attempts.values().iterator().next().sentNs > overdueNs;
-            if (session != null && session.connection().arrivingBytes() != arrivingBytes) {
-                arrivingBytes = session.connection().arrivingBytes();
-                arrivedNs = nowNs;
-            }
-            if (late && session != null && Math.min(nowNs - heardNs, nowNs - arrivedNs) > 4 * MOST_PATIENCE_NS) {
+            if (late && session != null && (isWasted() || health.quietNs(nowNs) > LAST_PATIENCE_NS)) {
                 session.close();
             }
             if (late && wasLate) {
-                shunnedUntilNs = nowNs + SHUN_NS;
+                health.shun(nowNs);
                 for (Attempt attempt : List.copyOf(attempts.values())) {
-                    if (nowNs - attempt.sentNs > overdueNs) {
+                    long waitedNs = nowNs - attempt.sentNs;
+                    if (waitedNs > overdueNs
+                            && !attempt.overtaken
+                            && (silent || waitedNs > LAST_PATIENCE_NS || hedges.trySpendAll(attempt.length, nowNs))) {
                         attempt.moveOn();
                     }
                 }
@@ -461,12 +442,18 @@ public final class Fetcher {
             wasLate = late;
         }
 
+        /** Whether much is on its way, and all of it has come from elsewhere. Closing is the only way to cancel it. */
+        private boolean isWasted() {
+            return outstandingBytes >= WASTED_BYTES
+                    && attempts.values().stream().allMatch(attempt -> attempt.fetch.isOver());
+        }
+
         private void drop(Session from, Failure cause) {
             if (from != session) {
                 return;
             }
             disconnect();
-            shunnedUntilNs = loop.nowNs() + SHUN_NS;
+            health.shun(loop.nowNs());
             List<Attempt> open = List.copyOf(attempts.values());
             attempts.clear();
             allOutstandingBytes -= outstandingBytes;
@@ -481,7 +468,7 @@ public final class Fetcher {
         }
 
         boolean closeIfIdle(long nowNs) {
-            boolean idle = attempts.isEmpty() && nowNs - heardNs > IDLE_NS;
+            boolean idle = attempts.isEmpty() && health.quietNs(nowNs) > IDLE_NS;
             if (idle) {
                 disconnect();
             }

@@ -1,13 +1,14 @@
 package io.weft.testing.sim;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
+import io.weft.protocol.memory.Reservation;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FileRange;
+import io.weft.protocol.net.FlowControl;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.HistoryGate;
@@ -16,51 +17,36 @@ import io.weft.protocol.net.Receiver;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
-import io.weft.protocol.wire.MalformedException;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One end of a simulated connection. It holds the packets that are on their way to it. */
+/** One end of a simulated connection. Its {@link SimInbox} holds the packets that are on their way to it. */
 final class SimConnection implements Connection {
     private static final int HIGH_WATER_BYTES = 2 << 20;
-    private static final long RETRANSMIT_NS = 200_000_000;
+    private static final int LOW_WATER_BYTES = 16 << 10;
     private static final Failure RESET = new Failure(Failure.Code.UNREACHABLE, "connection reset");
-
-    private static final long TRICKLE_NS = 5_000_000;
 
     private final SimWorld world;
     private final SimMachine machine;
     private final Service service;
-    private final Deque<Packet> incoming = new ArrayDeque<>();
+    private final SimInbox inbox;
     private @Nullable SimConnection peer;
     private @Nullable SimLoop loop;
     private @Nullable Receiver receiver;
-    /** The WELCOME, which arrives with the first packet. */
-    private @Nullable History welcome;
 
-    /** The bodies of those packets whose bytes arrive evenly. */
-    private final Set<byte[]> trickling = new HashSet<>();
-
-    private long incomingBytes;
-    /** When the last packet is sent again, if it was lost. A packet that follows it reveals the loss much sooner. */
-    private long retransmitNs;
+    /** On a node's end of a client's connection. */
+    private @Nullable FlowControl flow;
 
     private Runnable onShut = () -> {};
     private boolean full;
-    private boolean pumping;
-    private boolean reading = true;
     private boolean closed;
-    private boolean silent;
 
     private SimConnection(SimWorld world, SimMachine machine, Service service) {
         this.world = world;
         this.machine = machine;
         this.service = service;
+        this.inbox = new SimInbox(world, this);
     }
 
     static SimConnection open(SimWorld world, SimLoop loop, Endpoint endpoint, Receiver receiver) {
@@ -107,14 +93,17 @@ final class SimConnection implements Connection {
             onShut = () -> host.nodeLimit().onClosed(service, end);
         }
         Session session = new Session(lane.loop(), lane.routes(), accepted -> attach((SimLoop) lane.loop(), accepted));
+        if (!peer().loop().host().isNode()) {
+            flow = new FlowControl(lane.loop(), host.memory(), new Metered());
+        }
         History own = host.historyGate().admit(session, lane.loop(), expected);
-        peer().welcome = own;
+        peer().inbox.welcome(own);
         if (own.excludes(expected)) {
             Failure refusal = HistoryGate.refusal(own);
             shut(refusal);
             lane.loop().execute(() -> session.onClose(refusal));
         }
-        pump();
+        inbox.pump();
     }
 
     private SimConnection attach(SimLoop owner, Receiver newReceiver) {
@@ -162,9 +151,12 @@ final class SimConnection implements Connection {
             byte[] sent = copy == 0 ? body : body.clone();
             post(verdict.delay().toNanos(), type, sent, null);
             if (verdict.trickles()) {
-                peer().trickling.add(sent);
-                peer().trickle(sent);
+                peer().inbox.trickle(sent);
             }
+        }
+        if (flow != null) {
+            full |= flow.isBacklogged() && unsentBytes() > LOW_WATER_BYTES;
+            flow.enforceUnsent();
         }
     }
 
@@ -184,111 +176,27 @@ final class SimConnection implements Connection {
     }
 
     private void post(long extraNs, FrameType type, byte[] body, @Nullable Failure end) {
-        SimConnection to = peer();
-        if (!to.closed) {
-            long sentNs = world.localNs();
-            SimNetwork network = world.network();
-            long delayNs = network.delayNs(machine, to.machine, body.length);
-            long dueNs = sentNs + extraNs + delayNs + network.enqueue(machine, to.machine, HEADER_BYTES + body.length);
-            to.retransmitBy(dueNs + 2 * delayNs);
-            if (network.loses(machine, to.machine)) {
-                dueNs += RETRANSMIT_NS;
-                to.retransmitNs = dueNs;
-            }
-            to.incoming.add(new Packet(sentNs, dueNs, type, body, end));
-            to.incomingBytes += body.length;
-            full |= to.incomingBytes > HIGH_WATER_BYTES;
-            to.pump();
+        if (!peer().closed) {
+            peer().inbox.add(extraNs, type, body, end);
+            full |= peer().inbox.bytes() > HIGH_WATER_BYTES;
         }
     }
 
-    /** Tells the receiver of the parts of a packet, for as long as that is under way. */
-    private void trickle(byte[] body) {
-        world.at(world.nowNs() + TRICKLE_NS, () -> {
-            if (!closed && trickling.contains(body)) {
-                if (loop != null && world.network().carries(peer().machine, machine)) {
-                    loop.deliver(() -> {
-                        if (!closed && reading && arrivingBytes() > 0) {
-                            receiver().onArriving();
-                        }
-                    });
-                }
-                trickle(body);
-            }
-        });
-    }
-
-    private void retransmitBy(long dueNs) {
-        if (dueNs < retransmitNs && !incoming.isEmpty()) {
-            Packet lost = incoming.removeLast();
-            incoming.add(new Packet(lost.sentNs, dueNs, lost.type, lost.body, lost.end));
-            pumping = false;
-        }
-        retransmitNs = 0;
-    }
-
-    /** Arranges for the first packet to be received, once it is due and can get through. */
-    private void pump() {
-        Packet next = incoming.peek();
-        if (next == null || pumping || !reading || loop == null) {
-            return;
-        }
-        pumping = true;
-        world.at(next.dueNs, this::arrive);
-    }
-
-    private void arrive() {
-        if (closed || silent) {
-            return;
-        }
-        if (world.network().carries(peer().machine, machine)) {
-            loop().deliver(this::receive);
-        } else {
-            world.network().whenChanged(this::arrive);
-        }
-    }
-
-    private void receive() {
-        History met = welcome;
-        welcome = null;
-        if (met != null && !closed) {
-            receiver().onWelcome(met);
-        }
-        while (reading && !incoming.isEmpty() && incoming.peek().dueNs <= world.nowNs()) {
-            Packet packet = incoming.remove();
-            incomingBytes -= packet.body.length;
-            trickling.remove(packet.body);
-            if (packet.end != null) {
-                fail(packet.end);
-            } else {
-                hand(packet);
-            }
-        }
-        SimConnection sender = peer();
-        if (sender.full && incomingBytes <= HIGH_WATER_BYTES / 2) {
-            sender.full = false;
-            sender.loop().execute(() -> {
-                if (!sender.closed) {
-                    sender.receiver().onWritable();
+    void tellIfWritable() {
+        boolean backlogged = flow != null && flow.isBacklogged() && unsentBytes() > LOW_WATER_BYTES / 2;
+        if (full && peer().inbox.bytes() <= HIGH_WATER_BYTES / 2 && !backlogged) {
+            full = false;
+            loop().execute(() -> {
+                if (!closed) {
+                    receiver().onWritable();
                 }
             });
         }
-        pumping = false;
-        pump();
     }
 
-    private void hand(Packet packet) {
-        ByteBuf body = Unpooled.wrappedBuffer(packet.body);
-        try {
-            receiver().onFrame(packet.type, body);
-        } catch (MalformedException e) {
-            if (!world.network().isMalformedExpected()) {
-                String start = ByteBufUtil.hexDump(packet.body, 0, Math.min(32, packet.body.length));
-                throw new IllegalStateException(peer().machine + " sent a bad " + packet.type + ": " + start, e);
-            }
-            fail(new Failure(Failure.Code.INVALID, String.valueOf(e.getMessage())));
-        }
-        body.release();
+    private long unsentBytes() {
+        SimStream out = peer().inbox.stream();
+        return out == null ? 0 : out.writtenBytes() - out.sentBytes();
     }
 
     @Override
@@ -298,8 +206,33 @@ final class SimConnection implements Connection {
 
     @Override
     public void setReading(boolean read) {
-        reading = read;
-        pump();
+        inbox.setReading(read);
+    }
+
+    @Override
+    public Reservation reserve(int bytes, Runnable onGranted) {
+        return flow == null ? Reservation.NONE : flow.reserve(bytes, onGranted);
+    }
+
+    @Override
+    public void releaseWhenSent(Reservation room) {
+        SimStream out = peer().inbox.stream();
+        if (out == null || room == Reservation.NONE) {
+            room.release();
+        } else {
+            out.whenSent(() -> loop().execute(room::release));
+        }
+    }
+
+    /** So that the sending of files takes its turns too. */
+    @Override
+    public boolean copiesFiles() {
+        return true;
+    }
+
+    @Override
+    public boolean isKeptWaiting() {
+        return inbox.isKeptWaiting();
     }
 
     @Override
@@ -308,13 +241,8 @@ final class SimConnection implements Connection {
     }
 
     @Override
-    public int arrivingBytes() {
-        Packet next = incoming.peek();
-        if (next == null || !trickling.contains(next.body)) {
-            return 0;
-        }
-        return (int)
-                (next.body.length * Math.min(1, (double) (world.nowNs() - next.sentNs) / (next.dueNs - next.sentNs)));
+    public long receivedBytes() {
+        return inbox.receivedBytes();
     }
 
     @Override
@@ -329,31 +257,27 @@ final class SimConnection implements Connection {
 
     /** Breaks the connection under its owner, and drops what is under way in both directions. */
     void reset() {
-        peer().dropAfter(Long.MIN_VALUE);
-        dropAfter(Long.MIN_VALUE);
+        peer().inbox.dropAfter(Long.MIN_VALUE);
+        inbox.dropAfter(Long.MIN_VALUE);
         peer().post(0, FrameType.GOODBYE, new byte[0], RESET);
         post(0, FrameType.GOODBYE, new byte[0], RESET);
     }
 
     /** Nothing more arrives at either end, and neither is told. */
     void silence() {
-        silent = peer().machine != machine;
-        peer().silent = silent;
+        if (peer().machine != machine) {
+            inbox.silence();
+            peer().inbox.silence();
+        }
     }
 
     /** The process has ended, so what it would have sent after waiting for its disk was never sent. */
     void abandon() {
-        peer().dropAfter(machine.isPowered() ? world.nowNs() : world.nowNs() - world.vary(100_000));
+        peer().inbox.dropAfter(machine.isPowered() ? world.nowNs() : world.nowNs() - world.vary(100_000));
         shut(RESET);
     }
 
-    private void dropAfter(long sentNs) {
-        while (!incoming.isEmpty() && incoming.getLast().sentNs > sentNs && incoming.getLast().end == null) {
-            incomingBytes -= incoming.removeLast().body.length;
-        }
-    }
-
-    private void fail(Failure cause) {
+    void fail(Failure cause) {
         if (!closed) {
             shut(cause);
             receiver().onClose(cause);
@@ -366,7 +290,10 @@ final class SimConnection implements Connection {
         }
         closed = true;
         onShut.run();
-        incoming.clear();
+        inbox.close();
+        if (flow != null) {
+            flow.close();
+        }
         if (loop != null) {
             loop.host().connections().remove(this);
             countConnection(-1);
@@ -380,22 +307,76 @@ final class SimConnection implements Connection {
         }
     }
 
-    private SimConnection peer() {
+    SimMachine machine() {
+        return machine;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    boolean isAttached() {
+        return loop != null;
+    }
+
+    @Nullable
+    FlowControl flow() {
+        return flow;
+    }
+
+    SimConnection peer() {
         return Objects.requireNonNull(peer);
     }
 
-    private SimLoop loop() {
+    SimLoop loop() {
         return Objects.requireNonNull(loop);
     }
 
-    private Receiver receiver() {
+    Receiver receiver() {
         return Objects.requireNonNull(receiver);
     }
 
-    private record Packet(
-            long sentNs,
-            long dueNs,
-            FrameType type,
-            byte[] body,
-            @Nullable Failure end) {}
+    /** What flow control sees of this connection. */
+    private final class Metered implements FlowControl.Socket {
+        @Override
+        public long receivedBytes() {
+            return SimConnection.this.receivedBytes();
+        }
+
+        @Override
+        public long sentBytes() {
+            SimStream out = peer().inbox.stream();
+            return out == null ? 0 : out.sentBytes();
+        }
+
+        @Override
+        public long unsentBytes() {
+            return SimConnection.this.unsentBytes();
+        }
+
+        @Override
+        public void updateReading() {
+            inbox.pump();
+        }
+
+        @Override
+        public void tellArriving() {
+            receiver().onArriving();
+        }
+
+        @Override
+        public void sayWaiting() {
+            if (peerRelease() >= FrameType.WAITING_RELEASE && unsentBytes() == 0) {
+                send(frame(FrameType.WAITING, 0));
+            }
+        }
+
+        @Override
+        public void cutOff(Failure why) {
+            if (!closed) {
+                shut(why);
+                loop().execute(() -> receiver().onClose(why));
+            }
+        }
+    }
 }

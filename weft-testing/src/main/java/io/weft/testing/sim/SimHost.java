@@ -124,6 +124,10 @@ public final class SimHost implements Host {
         return machine;
     }
 
+    boolean isNode() {
+        return !services.isEmpty();
+    }
+
     public boolean isAlive() {
         return alive;
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The links between machines. As with TCP, one connection keeps its order and waits out a partition, while frames on
@@ -26,6 +27,7 @@ public final class SimNetwork {
     private final Map<SimMachine, Long> extraDelaysNs = new HashMap<>();
     private final Map<SimMachine, Integer> lossPercents = new HashMap<>();
     private final Map<SimMachine, Cap> caps = new HashMap<>();
+    private final Map<SimMachine, List<SharedLink>> sharedLinks = new HashMap<>();
     private List<Runnable> stalled = new ArrayList<>();
     private Function<Frame, Verdict> interceptor = frame -> Verdict.DELIVER;
     private long delayNs = 100_000;
@@ -53,6 +55,27 @@ public final class SimNetwork {
     /** Limits what a machine sends, and what it gets. All its connections share one queue each way. */
     public void cap(SimMachine machine, long bytesPerS) {
         caps.put(machine, new Cap(bytesPerS));
+    }
+
+    /**
+     * Gives a machine a thin link, each way, which its connections share evenly as TCP's do. Frames arrive bit by bit, and a
+     * connection that is not read stops using the link once its socket is full. It outlasts {@link #heal}.
+     */
+    public void shape(SimMachine machine, long bytesPerS) {
+        sharedLinks
+                .computeIfAbsent(
+                        machine, unused -> List.of(new SharedLink(world, bytesPerS), new SharedLink(world, bytesPerS)))
+                .forEach(link -> link.setRate(bytesPerS));
+    }
+
+    @Nullable
+    SharedLink sharedLink(SimMachine machine, boolean outward) {
+        List<SharedLink> both = sharedLinks.get(machine);
+        return both == null ? null : both.get(outward ? 0 : 1);
+    }
+
+    boolean isShaped(SimMachine from, SimMachine to) {
+        return from != to && (sharedLinks.containsKey(from) || sharedLinks.containsKey(to));
     }
 
     /** Stops what one machine sends to another, and not the other way. */

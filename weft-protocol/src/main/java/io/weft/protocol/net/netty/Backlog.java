@@ -2,91 +2,46 @@ package io.weft.protocol.net.netty;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
-import io.netty.channel.WriteBufferWaterMark;
-import io.weft.protocol.memory.MemoryShare;
-import io.weft.protocol.net.Connection;
-import io.weft.protocol.net.Loop;
+import io.netty.channel.ChannelPromise;
 
-/**
- * The memory that waits to be sent to one client, charged to a budget that all of a node's clients share. Only what the
- * socket will not take counts, so a client that reads is served even when others have spent the budget.
- *
- * <p>A client is cut off when its backlog passes its own limit, grows beyond the budget, or stands still for a second while
- * over half of the budget is spent. From that half on, streams also pause at a far smaller backlog.
- */
-final class Backlog {
-    /** Streams pause far below this. Only a client that asks and asks without reading the answers gets here. */
-    private static final long MAX_BYTES = 2L * Connection.MAX_FRAME_BYTES;
-
-    private static final long PATIENCE_NS = 1_000_000_000;
-
-    private static final WriteBufferWaterMark LOW_MARK = new WriteBufferWaterMark(32 << 10, 64 << 10);
-
-    private final Loop loop;
+/** Measures what one socket has been given and has not sent. Netty counts only whole buffers, and file ranges as memory. */
+public final class Backlog {
     private final Channel channel;
-    private final FrameBudget budget;
-    private final Runnable cutOff;
     private long fileBytes;
-    private int chargedBytes;
-    private boolean shrank;
-    private boolean watching;
+    private long lastLeftBytes;
+    private long sentBytes;
 
-    Backlog(Loop loop, Channel channel, MemoryShare share, Runnable cutOff) {
-        this.loop = loop;
+    public Backlog(Channel channel) {
         this.channel = channel;
-        this.budget = new FrameBudget(share);
-        this.cutOff = cutOff;
-        channel.closeFuture().addListener(closed -> settle());
     }
 
-    /** Netty counts the file ranges that wait, but they take no memory. */
+    /** Hands a buffer or a file range to the channel, which does not send it yet. */
+    public void write(Object message, ChannelPromise promise) {
+        sentBytes();
+        channel.write(message, promise);
+        lastLeftBytes = leftBytes();
+    }
+
     void addFileBytes(long change) {
         fileBytes += change;
     }
 
-    void afterWrite() {
-        if (!settle() || chargedBytes > MAX_BYTES) {
-            channel.flush();
-            settle();
-            if (chargedBytes > MAX_BYTES || !budget.fits()) {
-                budget.share().noteShortage();
-                cutOff.run();
-            }
-        }
-    }
-
-    /** Netty does not tell when it sends the rest, so a backlog is looked at until it is gone. */
-    void afterFlush() {
-        settle();
-        if (chargedBytes > FrameBudget.FREE_BYTES) {
-            channel.config().setWriteBufferWaterMark(budget.share().isHalfSpent() ? LOW_MARK : Sockets.WATER_MARK);
-        } else if (channel.config().getWriteBufferWaterMark() == LOW_MARK
-                && !budget.share().isHalfSpent()) {
-            channel.config().setWriteBufferWaterMark(Sockets.WATER_MARK);
-        }
-        if (chargedBytes > FrameBudget.FREE_BYTES && !watching) {
-            watching = true;
-            shrank = false;
-            loop.schedule(PATIENCE_NS, this::look);
-        }
-    }
-
-    private void look() {
-        watching = false;
-        settle();
-        if (!shrank && chargedBytes > FrameBudget.FREE_BYTES && budget.share().isHalfSpent()) {
-            budget.share().noteShortage();
-            cutOff.run();
-        } else {
-            afterFlush();
-        }
-    }
-
-    private boolean settle() {
+    /** The memory that waits. A buffer counts until its last byte has gone. */
+    public long memoryBytes() {
         ChannelOutboundBuffer waiting = channel.unsafe().outboundBuffer();
-        int before = chargedBytes;
-        chargedBytes = waiting == null ? 0 : (int) Math.max(0, waiting.totalPendingWriteBytes() - fileBytes);
-        shrank |= chargedBytes < before;
-        return budget.hold(chargedBytes);
+        return waiting == null ? 0 : Math.max(0, waiting.totalPendingWriteBytes() - fileBytes);
+    }
+
+    /** About how much the socket has taken so far, counting each byte of a large buffer as it goes. */
+    public long sentBytes() {
+        long leftBytes = leftBytes();
+        sentBytes += Math.max(0, lastLeftBytes - leftBytes);
+        lastLeftBytes = leftBytes;
+        return sentBytes;
+    }
+
+    private long leftBytes() {
+        ChannelOutboundBuffer waiting = channel.unsafe().outboundBuffer();
+        return waiting == null ? 0 : waiting.totalPendingWriteBytes() - waiting.currentProgress();
     }
 }

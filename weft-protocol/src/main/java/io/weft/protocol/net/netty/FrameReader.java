@@ -4,6 +4,7 @@ import static io.weft.protocol.net.Connection.HEADER_BYTES;
 import static io.weft.protocol.net.Connection.MAX_FRAME_BYTES;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.util.ReferenceCountUtil;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * leaves unfinished gets a buffer of its own. If it is large, the rest is read straight into that buffer together with the
  * next header, so a stream of large frames is not copied at all.
  *
- * <p>That buffer is never larger than 64 KiB or twice what the peer has really sent, whatever length it announces.
+ * <p>That buffer is never larger than 64 KiB or twice what the peer has really sent, whatever length it announces. Until
+ * the sink has room for the whole frame, it holds only what has come.
  */
 final class FrameReader {
     private static final int LARGE_FRAME_BYTES = 32 << 10;
@@ -28,6 +30,21 @@ final class FrameReader {
     interface Sink {
         /** Returns false if it wants no more. */
         boolean accept(FrameType type, ByteBuf body);
+
+        /** If not, what has come is kept until {@link #resume}. */
+        default boolean mayBegin(FrameType type, int bodyBytes) {
+            return true;
+        }
+
+        /** Whether the unfinished frame may be read to its end. It is asked until it says so. */
+        default boolean hasRoomFor(int bodyBytes, int arrivedBytes) {
+            return true;
+        }
+
+        /** Whether the next frame may find no room, so that little must be read beyond this one. */
+        default boolean isCrowded() {
+            return false;
+        }
     }
 
     private final Sink sink;
@@ -38,11 +55,20 @@ final class FrameReader {
 
     private int headerBytes;
     private @Nullable ByteBuf partial;
+
+    /** What has come behind the header of a frame that may not begin yet. */
+    private @Nullable ByteBuf heldBack;
+
     private FrameType partialType = FrameType.HELLO;
     private int partialBodyBytes;
     private long receivedBytes;
+    /** What has been read straight into the unfinished frame. */
+    private int inPlaceBytes;
+
+    private int copiedBytes;
     private int trailerBytes;
     private int announcedLength;
+    private boolean hasRoom;
     private boolean lastWasLarge;
     private boolean readingIntoSlab;
     private boolean ended;
@@ -55,12 +81,20 @@ final class FrameReader {
     /** The buffer for the socket's next read, which is then given to {@link #feed} or released. */
     ByteBuf target() {
         ByteBuf body = partial;
-        readingIntoSlab = body == null || partialBodyBytes < LARGE_FRAME_BYTES;
+        readingIntoSlab = body == null || partialBodyBytes < LARGE_FRAME_BYTES || !hasRoom(body.writerIndex());
         if (body == null || readingIntoSlab) {
-            return slab.room(lastWasLarge ? PROBE_BYTES : Integer.MAX_VALUE);
+            return slab.room(lastWasLarge ? PROBE_BYTES : wantedBytes());
         }
         makeRoom(body, 1);
         return body.retain();
+    }
+
+    /** The most that the next read should bring. */
+    int wantedBytes() {
+        if (slab.heldBack == 0 && !sink.isCrowded()) {
+            return Integer.MAX_VALUE;
+        }
+        return PROBE_BYTES + (partial != null && hasRoom(arrivedBytes()) ? partialBodyBytes - arrivedBytes() : 0);
     }
 
     /**
@@ -81,6 +115,30 @@ final class FrameReader {
         cut(bytes);
     }
 
+    /** Asks again whether the frame that was held back may begin. */
+    void resume() {
+        ByteBuf bytes = takeHeldBack();
+        if (bytes != null) {
+            try {
+                begin(bytes);
+                cut(bytes);
+            } finally {
+                bytes.release();
+            }
+        }
+    }
+
+    boolean isHeldBack() {
+        return heldBack != null;
+    }
+
+    private @Nullable ByteBuf takeHeldBack() {
+        ByteBuf bytes = heldBack;
+        heldBack = null;
+        slab.heldBack -= bytes == null ? 0 : 1;
+        return bytes;
+    }
+
     /** The limit on frames does not count the trailer of {@link Checksums}, and long frames must be announced. */
     void expectChecksums() {
         trailerBytes = Checksums.TRAILER_BYTES;
@@ -95,13 +153,14 @@ final class FrameReader {
         return partial == null ? 0 : partial.writerIndex();
     }
 
-    /** The size of the buffer of the unfinished frame. */
-    int heldBytes() {
-        return partial == null ? 0 : partial.capacity();
+    /** How much has come in all. */
+    long receivedBytes() {
+        return receivedBytes + inPlaceBytes;
     }
 
     void end() {
         ended = true;
+        ReferenceCountUtil.release(takeHeldBack());
         if (partial != null) {
             partial.release();
             partial = null;
@@ -109,8 +168,8 @@ final class FrameReader {
     }
 
     private void feedInPlace(ByteBuf body) {
+        inPlaceBytes = body.writerIndex() - copiedBytes;
         if (body.writerIndex() >= partialBodyBytes) {
-            receivedBytes += partialBodyBytes;
             finishPartial(body);
             cut(body.readerIndex(partialBodyBytes));
         }
@@ -119,9 +178,12 @@ final class FrameReader {
     private void cut(ByteBuf bytes) {
         while (!ended && bytes.isReadable()) {
             ByteBuf body = partial;
-            if (body != null) {
+            if (heldBack != null) {
+                heldBack.writeBytes(bytes);
+            } else if (body != null) {
                 int length = Math.min(bytes.readableBytes(), partialBodyBytes - body.writerIndex());
                 makeRoom(body, length);
+                copiedBytes += length;
                 if (body.writeBytes(bytes, length).writerIndex() == partialBodyBytes) {
                     finishPartial(body);
                 }
@@ -150,26 +212,50 @@ final class FrameReader {
                                 : length == announcedLength),
                 "its length is not the one that was announced");
         announcedLength = 0;
-        int bodyBytes = length - 1;
-        lastWasLarge = bodyBytes >= LARGE_FRAME_BYTES;
-        if (bytes.readableBytes() >= bodyBytes) {
-            deliver(type, bytes.readRetainedSlice(bodyBytes));
+        partialType = type;
+        partialBodyBytes = length - 1;
+        lastWasLarge = partialBodyBytes >= LARGE_FRAME_BYTES;
+        begin(bytes);
+    }
+
+    private void begin(ByteBuf bytes) {
+        boolean mayBegin = sink.mayBegin(partialType, partialBodyBytes - trailerBytes);
+        if (ended) {
+            return;
+        } else if (!mayBegin) {
+            heldBack = Transport.ALLOCATOR.directBuffer(bytes.readableBytes());
+            slab.heldBack++;
+            return;
+        } else if (bytes.readableBytes() >= partialBodyBytes) {
+            deliver(partialType, bytes.readRetainedSlice(partialBodyBytes));
             return;
         }
-        partialType = type;
-        partialBodyBytes = bodyBytes;
-        long credit = Math.max(FREE_CREDIT_BYTES, 2 * receivedBytes);
-        partial = Transport.ALLOCATOR.directBuffer((int) Math.min(credit, bodyBytes + HEADER_BYTES));
+        copiedBytes = 0;
+        hasRoom = false;
+        partial = Transport.ALLOCATOR.directBuffer(capacityFor(bytes.readableBytes()));
     }
 
     private void makeRoom(ByteBuf body, int bytes) {
-        if (body.writableBytes() < bytes) {
-            body.capacity(Math.min(partialBodyBytes + HEADER_BYTES, 2 * (body.writerIndex() + bytes)));
+        int neededBytes = body.writerIndex() + bytes;
+        if (!hasRoom(neededBytes) || body.capacity() < neededBytes) {
+            body.capacity(capacityFor(neededBytes));
         }
+    }
+
+    private int capacityFor(int neededBytes) {
+        long credit = Math.max(FREE_CREDIT_BYTES, 2 * Math.max(neededBytes, receivedBytes()));
+        return hasRoom(neededBytes) ? (int) Math.min(credit, partialBodyBytes + HEADER_BYTES) : neededBytes;
+    }
+
+    private boolean hasRoom(int arrivedBytes) {
+        hasRoom = hasRoom || sink.hasRoomFor(partialBodyBytes, arrivedBytes);
+        return hasRoom;
     }
 
     private void finishPartial(ByteBuf body) {
         partial = null;
+        receivedBytes += inPlaceBytes;
+        inPlaceBytes = 0;
         ByteBuf frame = body.retainedSlice(0, partialBodyBytes);
         body.release();
         deliver(partialType, frame);

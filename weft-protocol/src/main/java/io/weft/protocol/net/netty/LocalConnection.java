@@ -37,6 +37,7 @@ final class LocalConnection implements Connection {
     private @Nullable Receiver receiver;
     private long backlogBytes;
     private long takenBytes;
+    private long receivedBytes;
     private boolean writable = true;
     private boolean reading = true;
     private boolean open = true;
@@ -136,8 +137,8 @@ final class LocalConnection implements Connection {
     }
 
     @Override
-    public int arrivingBytes() {
-        return 0;
+    public long receivedBytes() {
+        return receivedBytes;
     }
 
     @Override
@@ -194,7 +195,14 @@ final class LocalConnection implements Connection {
 
     private void deliver() {
         while (reading && open && receiver != null && !inbox.isEmpty()) {
-            Frame frame = inbox.remove();
+            Frame frame = inbox.element();
+            if (!receiver.mayBegin(frame.type, frame.body.readableBytes())) {
+                reading = false;
+                break;
+            } else if (inbox.poll() == null) {
+                break;
+            }
+            receivedBytes += HEADER_BYTES + frame.body.readableBytes();
             takenBytes += HEADER_BYTES + frame.body.readableBytes();
             try {
                 receiver.onFrame(frame.type, frame.body);

@@ -14,6 +14,9 @@ final class Slab {
 
     private @Nullable ByteBuf memory;
 
+    /** How many of the loop's connections hold a frame that their receiver does not let begin. */
+    int heldBack;
+
     /** An empty buffer of at most that capacity, which the caller releases. */
     ByteBuf room(int mostBytes) {
         if (memory != null && memory.refCnt() == 1) {

@@ -5,13 +5,12 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.DefaultFileRegion;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.weft.protocol.memory.MemoryBudget;
-import io.weft.protocol.memory.MemoryShare;
-import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.memory.Reservation;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FileRange;
+import io.weft.protocol.net.FlowControl;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Principal;
@@ -22,21 +21,9 @@ import io.weft.protocol.wire.Wire;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A {@link Connection} on a socket. Small frames of one turn are copied into one buffer, large ones are passed on as they
- * are, and all leave in one gathered write.
- */
+/** A {@link Connection} on a socket. A client's is under {@link FlowControl} at the node's end. */
 final class SocketConnection extends ChannelInboundHandlerAdapter implements Connection, FrameReader.Sink {
-    private static final int SMALL_BYTES = 2 << 10;
-    private static final int GATHER_BYTES = 16 << 10;
-    /** Below this, reading a file range costs less than a separate {@code sendfile} and packet. */
-    private static final int SENDFILE_BYTES = 16 << 10;
-
-    private static final int FILE_CHUNK_BYTES = 256 << 10;
     private static final int TLS_READ_BYTES = 128 << 10;
-
-    /** A client's unfinished frame may stand still this long while over half of the share for those is spent. */
-    private static final long STALLED_FRAME_NS = 2_000_000_000L;
 
     private final NettyLoop loop;
     private final Channel channel;
@@ -45,18 +32,15 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private final boolean tls;
     private final @Nullable Checksums checksums;
     private final FrameReader reader;
-    private final Runnable flush = this::flush;
+    private final SocketWriter writer;
     private @Nullable Receiver receiver;
-    private @Nullable ByteBuf gathered;
-    private @Nullable FrameBudget budget;
-    private @Nullable Backlog backlog;
+    private @Nullable FlowControl flow;
     private boolean delivering;
     private int peerRelease;
     private boolean awaitsWelcome;
-    private boolean flushRequested;
     private boolean open = true;
-    private boolean watchesFrame;
-    private boolean heard;
+    private boolean paused;
+    private long waitsUntilNs = System.nanoTime();
     /** Whether the present run of reads has brought a whole frame. */
     private boolean framed;
 
@@ -67,47 +51,24 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         this.peer = peer;
         this.principal = principal;
         reader = new FrameReader(loop.slab(), this);
+        writer = new SocketWriter(loop, channel);
         TlsHandler handler = channel.pipeline().get(TlsHandler.class);
         tls = handler != null;
         checksums = tls ? null : new Checksums();
         if (handler != null) {
             handler.decryptInto(reader::target);
         }
-        channel.config()
-                .<ReadPlan>getRecvByteBufAllocator()
-                .readInto(tls ? () -> Transport.ALLOCATOR.directBuffer(TLS_READ_BYTES) : reader::target);
+        channel.config().<ReadPlan>getRecvByteBufAllocator().readInto(tls ? this::tlsTarget : reader::target);
     }
 
-    /** Ends this connection when an unfinished frame, or what waits to be sent, does not fit a budget that it shares. */
+    private ByteBuf tlsTarget() {
+        return Transport.ALLOCATOR.directBuffer(Math.min(TLS_READ_BYTES, reader.wantedBytes()));
+    }
+
+    /** Has this client's frames take their turns for a node's memory. */
     void chargeTo(MemoryBudget memory) {
-        budget = new FrameBudget(memory.share(MemoryUse.UNFINISHED_FRAMES));
-        backlog = new Backlog(
-                loop,
-                channel,
-                memory.share(MemoryUse.UNSENT_FRAMES),
-                () -> fail(new Failure(Failure.Code.UNREACHABLE, peer + " does not read its answers")));
-    }
-
-    private void settle() {
-        if (budget != null && !budget.hold(reader.heldBytes())) {
-            refuse(budget.share().refusal(Failure.Code.UNAVAILABLE, "try again"));
-        }
-        watchFrame();
-    }
-
-    private void watchFrame() {
-        if (budget != null && !watchesFrame && reader.heldBytes() > FrameBudget.FREE_BYTES) {
-            MemoryShare share = budget.share();
-            watchesFrame = true;
-            heard = false;
-            loop.schedule(STALLED_FRAME_NS, () -> {
-                watchesFrame = false;
-                if (!heard && channel.config().isAutoRead() && share.isHalfSpent() && reader.heldBytes() > 0) {
-                    refuse(share.refusal(Failure.Code.UNAVAILABLE, "a frame stood still half sent. Send it again"));
-                }
-                watchFrame();
-            });
-        }
+        flow = new FlowControl(loop, memory, new Metered());
+        writer.chargeTo(flow);
     }
 
     void setReceiver(Receiver receiver) {
@@ -140,9 +101,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     @Override
     public void send(ByteBuf frame, ByteBuf tail) {
         ByteBuf trailer = seal(frame, tail, 0);
-        write(frame);
-        write(tail);
-        write(trailer);
+        writer.write(frame);
+        writer.write(tail);
+        writer.write(trailer);
     }
 
     /** Gives a frame its length, and returns what must follow its tail. */
@@ -162,32 +123,13 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     @Override
     public void send(ByteBuf frame, FileRange tail, Runnable onDone) {
         ByteBuf trailer = seal(frame, Unpooled.EMPTY_BUFFER, tail.length());
-        write(frame);
-        sendFile(tail, onDone);
-        write(trailer);
-    }
-
-    private void sendFile(FileRange tail, Runnable onDone) {
-        if (open && !tls && tail.length() >= SENDFILE_BYTES && tail.source() instanceof FileSource file) {
-            passGathered();
-            addFileBytes(tail.length());
-            pass(new DefaultFileRegion(file.channel(), tail.offset(), tail.length()) {
-                @Override
-                protected void deallocate() {
-                    addFileBytes(-tail.length());
-                    loop.execute(onDone);
-                }
-            });
-            return;
-        }
+        writer.write(frame);
         try {
-            for (int done = 0; open && done < tail.length(); done += FILE_CHUNK_BYTES) {
-                write(Frames.read(tail, done, Math.min(FILE_CHUNK_BYTES, tail.length() - done)));
-            }
+            writer.write(tail, onDone);
         } catch (IOException e) {
             fail(new Failure(Failure.Code.UNREACHABLE, "cannot read a file to send to " + peer + ": " + e));
         }
-        loop.execute(onDone);
+        writer.write(trailer);
     }
 
     @Override
@@ -196,11 +138,57 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     }
 
     @Override
-    public void setReading(boolean reading) {
-        if (open) {
-            heard = true;
-            channel.config().setAutoRead(reading);
+    public Reservation reserve(int bytes, Runnable onGranted) {
+        return flow == null ? Reservation.NONE : flow.reserve(bytes, onGranted);
+    }
+
+    @Override
+    public void releaseWhenSent(Reservation room) {
+        if (room != Reservation.NONE) {
+            writer.whenSent(room::release);
         }
+    }
+
+    @Override
+    public boolean copiesFiles() {
+        return tls;
+    }
+
+    @Override
+    public void setReading(boolean reading) {
+        if (reading && paused && reader.isHeldBack()) {
+            loop.execute(() -> read(paused ? () -> {} : reader::resume));
+        }
+        paused = !reading;
+        if (flow != null) {
+            flow.setPaused(paused && !reader.isHeldBack());
+        }
+        updateReading();
+    }
+
+    private void updateReading() {
+        if (open) {
+            channel.config().setAutoRead(!paused && !reader.isHeldBack() && (flow == null || flow.wantsToRead()));
+        }
+    }
+
+    @Override
+    public boolean mayBegin(FrameType type, int bodyBytes) {
+        if (receiver == null || type.isOfTransport() || receiver.mayBegin(type, Math.max(0, bodyBytes))) {
+            return true;
+        }
+        paused = true;
+        return false;
+    }
+
+    @Override
+    public boolean hasRoomFor(int bodyBytes, int arrivedBytes) {
+        return flow == null || flow.hasRoomFor(bodyBytes, arrivedBytes);
+    }
+
+    @Override
+    public boolean isCrowded() {
+        return flow != null && flow.isCrowded();
     }
 
     @Override
@@ -209,8 +197,13 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     }
 
     @Override
-    public int arrivingBytes() {
-        return reader.arrivedBytes();
+    public long receivedBytes() {
+        return reader.receivedBytes();
+    }
+
+    @Override
+    public boolean isKeptWaiting() {
+        return waitsUntilNs - loop.nowNs() > 0;
     }
 
     @Override
@@ -222,7 +215,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     public void close() {
         receiver = null;
         if (open) {
-            flush();
+            writer.flush();
             end();
             channel.close();
         }
@@ -231,7 +224,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     /** Tells the peer why the connection ends, and then the receiver. */
     void refuse(Failure why) {
         if (open) {
-            passGathered();
+            writer.passGathered();
             end();
             ByteBuf goodbye = Frames.goodbye(why);
             Farewell.say(channel, goodbye.writeBytes(seal(goodbye, Unpooled.EMPTY_BUFFER, 0)));
@@ -284,11 +277,17 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         } else if (type == FrameType.LENGTH) {
             MalformedException.require(intact && body.readableBytes() == Integer.BYTES, "a bad LENGTH");
             reader.announce(body.readInt());
+        } else if (type == FrameType.WAITING) {
+            waitsUntilNs = loop.nowNs() + WAITING_NS;
+            tellArriving();
         } else if (receiver != null) {
             framed = true;
             receiver.onFrame(type, body);
         }
         delivering = false;
+        if (flow != null) {
+            flow.onFrame();
+        }
         return open;
     }
 
@@ -303,7 +302,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        requestFlush();
+        writer.requestFlush();
     }
 
     @Override
@@ -314,18 +313,31 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     /** With TLS, a read may bring only a part of a record, and so nothing of the frame yet. */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (open && receiver != null && (reader.arrivedBytes() > 0 || (tls && !framed))) {
-            receiver.onArriving();
+        if (reader.arrivedBytes() > 0 || (tls && !framed)) {
+            tellArriving();
         }
         framed = false;
+    }
+
+    private void tellArriving() {
+        if (open && receiver != null) {
+            receiver.onArriving();
+        }
     }
 
     /** Handles bytes that have arrived, and releases them. */
     void take(ByteBuf bytes) {
         try {
-            heard = true;
-            reader.feed(bytes);
-            settle();
+            read(() -> reader.feed(bytes));
+        } finally {
+            bytes.release();
+        }
+    }
+
+    private void read(Runnable step) {
+        try {
+            step.run();
+            updateReading();
         } catch (MalformedException e) {
             if (awaitsWelcome) {
                 fail(new Failure(
@@ -339,8 +351,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         } catch (Throwable thrown) {
             loop.transport().escaped(thrown);
             fail(thrown);
-        } finally {
-            bytes.release();
         }
     }
 
@@ -375,80 +385,12 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         fail(cause);
     }
 
-    private void write(ByteBuf bytes) {
-        int length = bytes.readableBytes();
-        if (length == 0) {
-            bytes.release();
-            return;
-        }
-        if (gathered != null && (length > SMALL_BYTES || gathered.readableBytes() + length > GATHER_BYTES)) {
-            passGathered();
-        }
-        if (!open) {
-            bytes.release();
-            return;
-        }
-        requestFlush();
-        if (length > SMALL_BYTES) {
-            pass(bytes);
-            return;
-        }
-        if (gathered == null) {
-            gathered = Transport.ALLOCATOR.directBuffer(Math.max(256, length));
-        }
-        if (gathered.writableBytes() < length) {
-            gathered.capacity(GATHER_BYTES);
-        }
-        gathered.writeBytes(bytes, bytes.readerIndex(), length);
-        bytes.release();
-    }
-
-    private void passGathered() {
-        ByteBuf bytes = gathered;
-        if (bytes != null) {
-            gathered = null;
-            pass(bytes);
-        }
-    }
-
-    private void pass(Object message) {
-        channel.write(message, channel.voidPromise());
-        if (backlog != null) {
-            backlog.afterWrite();
-        }
-    }
-
-    private void addFileBytes(long change) {
-        if (backlog != null) {
-            backlog.addFileBytes(change);
-        }
-    }
-
-    private void requestFlush() {
-        if (!flushRequested) {
-            flushRequested = true;
-            loop.flushLater(flush);
-        }
-    }
-
-    private void flush() {
-        flushRequested = false;
-        if (open && channel.isActive()) {
-            passGathered();
-            channel.flush();
-            if (backlog != null) {
-                backlog.afterFlush();
-            }
-        }
-    }
-
     private void end() {
         open = false;
+        writer.close();
         reader.end();
-        settle();
-        if (gathered != null) {
-            gathered.release();
-            gathered = null;
+        if (flow != null) {
+            flow.close();
         }
     }
 
@@ -460,5 +402,49 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
                 last.onClose(cause);
             }
         });
+    }
+
+    /** What flow control sees of this connection. */
+    private final class Metered implements FlowControl.Socket {
+        @Override
+        public long receivedBytes() {
+            return reader.receivedBytes();
+        }
+
+        @Override
+        public long sentBytes() {
+            return writer.backlog().sentBytes();
+        }
+
+        @Override
+        public long unsentBytes() {
+            return writer.backlog().memoryBytes();
+        }
+
+        @Override
+        public void updateReading() {
+            SocketConnection.this.updateReading();
+        }
+
+        @Override
+        public void tellArriving() {
+            SocketConnection.this.tellArriving();
+        }
+
+        @Override
+        public void sayWaiting() {
+            if (peerRelease >= FrameType.WAITING_RELEASE && writer.backlog().memoryBytes() == 0) {
+                send(frame(FrameType.WAITING, 0));
+            }
+        }
+
+        @Override
+        public void cutOff(Failure why) {
+            if (writer.backlog().memoryBytes() == 0) {
+                refuse(why);
+            } else {
+                fail(why);
+            }
+        }
     }
 }

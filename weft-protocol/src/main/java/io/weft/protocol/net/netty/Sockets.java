@@ -25,6 +25,7 @@ public final class Sockets {
     private static final MessageSizeEstimator.Handle BUFFER_SIZES = DefaultMessageSizeEstimator.DEFAULT.newHandle();
     private static final MessageSizeEstimator.Handle SIZES =
             message -> message instanceof FileRegion region ? (int) region.count() : BUFFER_SIZES.size(message);
+    private static final long UNSENT_IN_KERNEL_BYTES = 512 << 10;
     private static final int CONNECT_TIMEOUT_MS = 5_000;
     private static final int KEEPALIVE_SECONDS = 10;
     private static final int KEEPALIVE_IDLE_SECONDS = 60;
@@ -54,6 +55,16 @@ public final class Sockets {
         if (EPOLL) {
             config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
             config.setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_SECONDS);
+        }
+    }
+
+    /**
+     * Keeps the kernel from taking megabytes that the peer has no room for. It would ask for more only after a third of them,
+     * and until then a slow reader would look like one that has stopped.
+     */
+    public static void showProgress(Channel channel) {
+        if (channel instanceof EpollSocketChannel && channel.isActive()) {
+            channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_IN_KERNEL_BYTES);
         }
     }
 

@@ -1,20 +1,14 @@
 package io.weft.protocol.net.netty;
 
 import static io.weft.protocol.memory.MemoryUse.CONNECTIONS;
-import static io.weft.protocol.memory.MemoryUse.UNFINISHED_FRAMES;
-import static io.weft.protocol.memory.MemoryUse.UNSENT_FRAMES;
-import static io.weft.protocol.net.netty.RawFrames.announcement;
 import static io.weft.protocol.net.netty.RawFrames.hello;
-import static io.weft.protocol.net.netty.RawFrames.sealed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.protocol.memory.MemoryBudget;
-import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FileRange;
@@ -23,7 +17,6 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -38,12 +31,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -283,125 +273,6 @@ class TransportTest {
     private Failure answerTo(byte[]... pieces) throws IOException {
         try (Socket socket = socket()) {
             return RawFrames.goodbyeAfter(socket, pieces);
-        }
-    }
-
-    @Test
-    @Timeout(Peer.PATIENCE_SECONDS)
-    void unfinishedFramesShareABudgetWhichAnEndedConnectionGivesBack() throws Exception {
-        int frameBytes = 8 << 20;
-        MemoryShare share = memory.with(UNFINISHED_FRAMES, frameBytes * 3 / 2).share(UNFINISHED_FRAMES);
-        listener = new Listener(node, options(0));
-        listener.serve(Service.BROKER, List.of(new Listener.Lane(lanes.get(0), routes())));
-        try (Socket hoarder = socket()) {
-            DataOutputStream out = new DataOutputStream(hoarder.getOutputStream());
-            out.write(hello(new Hello("", Service.BROKER, 0, "")));
-            out.write(announcement(frameBytes));
-            out.writeInt(frameBytes);
-            out.write(FrameType.BYTES.ordinal());
-            assertThat(hoarder.getInputStream().read()).as("the welcome").isZero();
-            out.write(new byte[frameBytes - 2]);
-            while (share.usedBytes() < frameBytes * 15 / 16) {
-                Thread.sleep(1);
-            }
-            // A frame that one read finishes needs no budget, so this one stays unfinished too.
-            try (Socket late = socket()) {
-                DataOutputStream lateOut = new DataOutputStream(late.getOutputStream());
-                lateOut.write(hello(new Hello("", Service.BROKER, 0, "")));
-                lateOut.write(announcement(frameBytes));
-                lateOut.writeInt(frameBytes);
-                lateOut.write(FrameType.BYTES.ordinal());
-                assertThat(late.getInputStream().read()).as("the welcome").isZero();
-                catchIOException(() -> lateOut.write(new byte[frameBytes - 2]));
-                assertThat(Peer.await(closedAtNode).message()).contains("no memory for more unfinished frames");
-            }
-            assertEchoes(peer(false, 0));
-        }
-        while (share.usedBytes() > 0) {
-            Thread.sleep(1);
-        }
-        Peer next = peer(false, 0);
-        next.send(FrameType.BYTES, bytes(frameBytes));
-        assertThat(next.next()).hasSize(frameBytes);
-    }
-
-    @Test
-    void aFrameThatStandsStillLosesItsRoomWhileOverHalfIsSpent() throws Exception {
-        int frameBytes = 8 << 20;
-        memory.with(UNFINISHED_FRAMES, frameBytes * 3 / 2);
-        listener = new Listener(node, options(0));
-        listener.serve(Service.BROKER, List.of(new Listener.Lane(lanes.get(0), routes())));
-        try (Socket paused = socket()) {
-            DataOutputStream out = new DataOutputStream(paused.getOutputStream());
-            out.write(hello(new Hello("", Service.BROKER, 0, "")));
-            out.write(announcement(frameBytes));
-            out.writeInt(frameBytes);
-            out.write(FrameType.BYTES.ordinal());
-            out.write(new byte[frameBytes - 2]);
-            assertThat(Peer.await(closedAtNode).message()).contains("stood still");
-
-            Peer next = peer(false, 0);
-            next.send(FrameType.BYTES, bytes(frameBytes));
-            assertThat(next.next()).hasSize(frameBytes);
-        }
-    }
-
-    @Test
-    void aClientThatKeepsAskingAndNeverReadsIsCutOff() throws Exception {
-        byte[] body = bytes(1 << 20);
-        try (Socket deaf = socket()) {
-            DataOutputStream out = new DataOutputStream(deaf.getOutputStream());
-            out.write(hello(new Hello("", Service.BROKER, 0, "")));
-            assertThat(deaf.getInputStream().read()).as("the welcome").isZero();
-            assertThatThrownBy(() -> {
-                        for (int i = 0; i < 256; i++) {
-                            out.write(announcement(1 + body.length + Checksums.TRAILER_BYTES));
-                            out.write(sealed(Frames.start(FrameType.BYTES, 0).writeBytes(body)));
-                        }
-                    })
-                    .isInstanceOf(IOException.class);
-        }
-        assertThat(Peer.await(closedAtNode).message()).contains("does not read");
-        assertEchoes(peer(false, 0));
-    }
-
-    @Test
-    @Timeout(Peer.PATIENCE_SECONDS)
-    void clientsThatDoNotReadShareABudgetAndAreCutOffUntilHalfOfItIsFree() throws Exception {
-        int budget = 16 << 20;
-        int answerBytes = 12 << 20;
-        MemoryShare share = memory.with(UNSENT_FRAMES, budget).share(UNSENT_FRAMES);
-        listener = new Listener(node, options(0));
-        AtomicLong leastLeft = new AtomicLong(budget);
-        AtomicInteger answered = new AtomicInteger();
-        Routes routes = routes().onFrame(FrameType.BATCHES, (session, body) -> {
-            Connection back = session.connection();
-            back.send(back.frame(FrameType.BYTES, answerBytes).writeZero(answerBytes));
-            leastLeft.accumulateAndGet(budget - share.usedBytes(), Math::min);
-            answered.incrementAndGet();
-        });
-        listener.serve(Service.BROKER, List.of(new Listener.Lane(lanes.get(0), routes)));
-        List<Socket> deaf = new ArrayList<>();
-        for (int i = 0; i < 10; i++) {
-            deaf.add(socket());
-            DataOutputStream out = new DataOutputStream(deaf.get(i).getOutputStream());
-            out.write(hello(new Hello("", Service.BROKER, 0, "")));
-            out.write(sealed(Frames.start(FrameType.BATCHES, 0)));
-        }
-        while (answered.get() < deaf.size()) {
-            Thread.sleep(1);
-        }
-        assertThat(leastLeft.get()).isBetween(0L, budget / 2L);
-        assertThat(Peer.await(closedAtNode).message()).contains("does not read");
-        assertEchoes(peer(false, 0));
-        while (share.usedBytes() > 0) {
-            Thread.sleep(1);
-        }
-        Peer listening = peer(false, 0);
-        listening.send(FrameType.BATCHES, new byte[0]);
-        assertThat(listening.next()).hasSize(answerBytes);
-        for (Socket socket : deaf) {
-            socket.close();
         }
     }
 

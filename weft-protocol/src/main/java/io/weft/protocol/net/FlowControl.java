@@ -1,0 +1,283 @@
+package io.weft.protocol.net;
+
+import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.memory.Pace;
+import io.weft.protocol.memory.Reservation;
+import io.weft.protocol.wire.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory that one client's frames take on a node, in both directions. Closing a connection for room throws away what
+ * has crossed the link, and its client begins again at once. So when memory is short, frames wait their turn instead, and
+ * each that has begun runs to its end.
+ *
+ * <ul>
+ *   <li>An arriving frame reserves its whole length, or the socket is not read until it can. Small frames have a queue of
+ *       their own.
+ *   <li>A service reserves room before it builds a large frame. While that is short, a connection has one turn at a time.
+ *   <li>Other frames are counted once the socket will not take them. Streams pause long before their share is spent.
+ *   <li>A client that is kept waiting is told so at each tick. One that keeps others waiting must keep a {@link Pace}.
+ * </ul>
+ */
+public final class FlowControl {
+    /** This much counts as part of the connection, each way, so that requests and answers pass when the shares are spent. */
+    public static final int FREE_BYTES = 4 << 10;
+
+    /** A peer that only announces a frame gets no place in the queue. */
+    private static final int BEGUN_BYTES = 1 << 10;
+
+    private static final int SMALL_ARRIVING_BYTES = 128 << 10;
+
+    /** A smaller answer needs no reservation while the share for unsent frames is ample. */
+    private static final int SMALL_ANSWER_BYTES = 64 << 10;
+
+    /** Streams pause far below this. Only a client that asks and asks without reading the answers gets here. */
+    private static final long MAX_UNSENT_BYTES = 2L * Connection.MAX_FRAME_BYTES;
+
+    /** The connection under it, real or simulated. */
+    public interface Socket {
+        long receivedBytes();
+
+        /** How much the network has taken so far. */
+        long sentBytes();
+
+        /** The memory of what it has not taken yet. */
+        long unsentBytes();
+
+        /** {@link #wantsToRead} may have changed. */
+        void updateReading();
+
+        /** Tells the receiver that a frame is on its way, though none of it is being read. */
+        void tellArriving();
+
+        /** Sends {@link FrameType#WAITING}, if the peer knows it and has nothing else to read. */
+        void sayWaiting();
+
+        void cutOff(Failure why);
+    }
+
+    private final Loop loop;
+    private final Socket socket;
+    private final MemoryShare smallFrames;
+    private final MemoryShare largeFrames;
+    private final MemoryShare reads;
+    private final MemoryShare unsent;
+    private final Pace arrivalPace = new Pace();
+    private final Pace sendPace = new Pace();
+
+    /** Reservations for frames to send: those that have asked the share, and those that wait for these to end. */
+    private final List<Reservation> requested = new ArrayList<>(0);
+
+    private final List<Reservation> deferred = new ArrayList<>(0);
+    private @Nullable Reservation arriving;
+    private long chargedBytes;
+    private boolean paused;
+    private boolean hasSpoken;
+    private boolean ticking;
+    private boolean closed;
+
+    public FlowControl(Loop loop, MemoryBudget memory, Socket socket) {
+        this.loop = loop;
+        this.socket = socket;
+        this.smallFrames = memory.share(MemoryUse.UNFINISHED_SMALL_FRAMES);
+        this.largeFrames = memory.share(MemoryUse.UNFINISHED_FRAMES);
+        this.reads = memory.share(MemoryUse.UNSENT_READS);
+        this.unsent = memory.share(MemoryUse.UNSENT_FRAMES);
+    }
+
+    /** Whether an unfinished frame may have a buffer of its whole length. If it has to wait, reading stops. */
+    public boolean hasRoomFor(int frameBytes, int arrivedBytes) {
+        if (arriving == null && frameBytes > FREE_BYTES && arrivedBytes >= BEGUN_BYTES && !closed) {
+            arriving = new Reservation(shareFor(frameBytes), frameBytes, socket::updateReading, ended -> {});
+            if (!arriving.request(loop)) {
+                socket.updateReading();
+            }
+            keepTicking();
+        }
+        return arriving == null ? frameBytes <= FREE_BYTES : arriving.isGranted();
+    }
+
+    /** A frame is whole, and its receiver has had it. */
+    public void onFrame() {
+        Reservation ended = arriving;
+        if (ended != null) {
+            boolean waited = !ended.isGranted();
+            arriving = null;
+            ended.release();
+            if (waited) {
+                socket.updateReading();
+            }
+        }
+    }
+
+    /** Whether some client's frame waits. Sockets are then read in small steps, since the next frame may have to wait too. */
+    public boolean isCrowded() {
+        return smallFrames.isAwaited() || largeFrames.isAwaited();
+    }
+
+    public boolean wantsToRead() {
+        return !paused && (arriving == null || arriving.isGranted());
+    }
+
+    /** The service has stopped reading, or goes on. */
+    public void setPaused(boolean pause) {
+        paused = pause;
+        keepTicking();
+    }
+
+    /** See {@link Connection#reserve}. */
+    public Reservation reserve(int bytes, Runnable onGranted) {
+        if (closed || bytes <= (isBacklogged() ? FREE_BYTES : SMALL_ANSWER_BYTES)) {
+            return Reservation.NONE;
+        }
+        Reservation room = new Reservation(reads, bytes, onGranted, this::onReleased);
+        if (deferred.isEmpty() && mayRequest(room)) {
+            requested.add(room);
+            room.request(loop);
+        } else {
+            deferred.add(room);
+        }
+        if (!room.isGranted() && !hasSpoken) {
+            hasSpoken = true;
+            socket.sayWaiting();
+        }
+        keepTicking();
+        return room;
+    }
+
+    /** Whether clients have left so much unread that streams must pause at a small backlog. */
+    public boolean isBacklogged() {
+        return unsent.isHalfSpent();
+    }
+
+    /** Counts what waits to be sent without a reservation, and returns false if that has grown and does not fit. */
+    public boolean chargeUnsent() {
+        long bytes = closed ? 0 : socket.unsentBytes();
+        long growth = (bytes <= FREE_BYTES ? 0 : Math.max(0, bytes - grantedBytes() - FREE_BYTES)) - chargedBytes;
+        chargedBytes += growth;
+        if (growth < 0) {
+            unsent.giveBack(-growth);
+        } else if (growth > 0) {
+            unsent.take(growth);
+            keepTicking();
+        }
+        return growth <= 0 || unsentFits();
+    }
+
+    /** Ends the connection if its backlog still does not fit, now that the network has taken what it will. */
+    public void enforceUnsent() {
+        chargeUnsent();
+        if (!unsentFits()) {
+            cutOffReader(unsent);
+        }
+    }
+
+    public void close() {
+        closed = true;
+        onFrame();
+        List.copyOf(deferred).forEach(Reservation::release);
+        List.copyOf(requested).forEach(Reservation::release);
+        chargeUnsent();
+    }
+
+    private MemoryShare shareFor(int frameBytes) {
+        return frameBytes <= SMALL_ARRIVING_BYTES ? smallFrames : largeFrames;
+    }
+
+    private boolean unsentFits() {
+        return chargedBytes == 0
+                || (chargedBytes <= MAX_UNSENT_BYTES
+                        && unsent.usedBytes() <= Math.max(chargedBytes, unsent.limitBytes()));
+    }
+
+    /** A slow reader with many turns would keep the room from quick ones. */
+    private boolean mayRequest(Reservation room) {
+        return requested.isEmpty() || (!reads.isAwaited() && room.bytes() <= reads.spareBytes());
+    }
+
+    private void onReleased(Reservation room) {
+        if (!requested.remove(room)) {
+            deferred.remove(room);
+        }
+        while (!closed && !deferred.isEmpty() && mayRequest(deferred.get(0))) {
+            Reservation next = deferred.remove(0);
+            requested.add(next);
+            next.requestLater(loop);
+        }
+    }
+
+    private long grantedBytes() {
+        long bytes = 0;
+        for (Reservation room : requested) {
+            bytes += room.isGranted() ? room.bytes() : 0;
+        }
+        return bytes;
+    }
+
+    private void keepTicking() {
+        if (!ticking && !closed && (paused || arriving != null || !requested.isEmpty() || chargedBytes > 0)) {
+            ticking = true;
+            loop.schedule(Pace.TICK_NS, this::tick);
+        }
+    }
+
+    private void tick() {
+        if (!closed) {
+            judgeArrival();
+        }
+        if (!closed) {
+            judgeSending();
+        }
+        if (!closed) {
+            speak();
+        }
+        ticking = false;
+        keepTicking();
+    }
+
+    /** From half on, one that stands still goes even before anybody has to wait. */
+    private static boolean isWanted(MemoryShare share, boolean hasMoved) {
+        return share.isAwaited() || (!hasMoved && share.isHalfSpent());
+    }
+
+    private void judgeArrival() {
+        int heldBytes = arriving != null && wantsToRead() ? arriving.bytes() : 0;
+        MemoryShare share = shareFor(heldBytes);
+        long receivedBytes = socket.receivedBytes();
+        if (arrivalPace.isTooSlow(receivedBytes, heldBytes, isWanted(share, arrivalPace.hasMoved(receivedBytes)))) {
+            socket.cutOff(share.refusal(
+                    Failure.Code.UNAVAILABLE, "a frame stood still half sent, or came too slowly. Send it again"));
+        }
+    }
+
+    private void judgeSending() {
+        chargeUnsent();
+        long sentBytes = socket.sentBytes();
+        boolean hasMoved = sendPace.hasMoved(sentBytes);
+        boolean holdsReads = grantedBytes() > 0 && isWanted(reads, hasMoved);
+        boolean holdsOthers = chargedBytes > 0
+                && (isWanted(unsent, hasMoved) || unsent.usedBytes() - chargedBytes > unsent.limitBytes() / 2);
+        if (sendPace.isTooSlow(sentBytes, socket.unsentBytes(), holdsReads || holdsOthers)) {
+            cutOffReader(holdsReads ? reads : unsent);
+        }
+    }
+
+    private void cutOffReader(MemoryShare share) {
+        share.noteShortage();
+        socket.cutOff(new Failure(Failure.Code.UNREACHABLE, "the client does not read its answers"));
+    }
+
+    private void speak() {
+        hasSpoken = !wantsToRead() || !deferred.isEmpty() || !requested.stream().allMatch(Reservation::isGranted);
+        if (hasSpoken) {
+            socket.sayWaiting();
+        }
+        if (arriving != null && !arriving.isGranted()) {
+            socket.tellArriving();
+        }
+    }
+}

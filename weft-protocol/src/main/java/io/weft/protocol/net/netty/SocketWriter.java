@@ -1,0 +1,161 @@
+package io.weft.protocol.net.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.DefaultFileRegion;
+import io.netty.channel.WriteBufferWaterMark;
+import io.weft.protocol.net.FileRange;
+import io.weft.protocol.net.FlowControl;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes to one socket. Small buffers of one turn are copied together, large ones are passed on as they are, and all leave in
+ * one gathered write. Once it is closed, it releases what it is given.
+ */
+final class SocketWriter {
+    private static final int SMALL_BYTES = 2 << 10;
+    private static final int GATHER_BYTES = 16 << 10;
+    /** Below this, reading a file range costs less than a separate {@code sendfile} and packet. */
+    private static final int SENDFILE_BYTES = 16 << 10;
+
+    private static final int FILE_CHUNK_BYTES = 256 << 10;
+
+    /** Where a client's streams pause and go on while clients have left much unread. */
+    private static final WriteBufferWaterMark LOW_MARK = new WriteBufferWaterMark(8 << 10, 16 << 10);
+
+    private final NettyLoop loop;
+    private final Channel channel;
+    private final Backlog backlog;
+    private final Runnable flush = this::flush;
+    private @Nullable ByteBuf gathered;
+    private @Nullable FlowControl flow;
+    private boolean flushRequested;
+    private boolean open = true;
+
+    SocketWriter(NettyLoop loop, Channel channel) {
+        this.loop = loop;
+        this.channel = channel;
+        this.backlog = new Backlog(channel);
+    }
+
+    void chargeTo(FlowControl control) {
+        flow = control;
+        Sockets.showProgress(channel);
+    }
+
+    Backlog backlog() {
+        return backlog;
+    }
+
+    /** Runs a task once the socket has taken all that is written so far, or has closed with some of it. */
+    void whenSent(Runnable task) {
+        passGathered();
+        if (open) {
+            backlog.write(Unpooled.EMPTY_BUFFER, channel.newPromise().addListener(sent -> task.run()));
+            requestFlush();
+        }
+    }
+
+    /** {@code onDone} runs when the file is free again, also if it cannot be read. */
+    void write(FileRange tail, Runnable onDone) throws IOException {
+        if (open
+                && channel.pipeline().get(TlsHandler.class) == null
+                && tail.length() >= SENDFILE_BYTES
+                && tail.source() instanceof FileSource file) {
+            passGathered();
+            backlog.addFileBytes(tail.length());
+            // The kernel still reads the file after it has taken the range. If the file is reused by then, a reader
+            // that was
+            // paused gets other bytes, and takes them for damage, since a record's checksum covers its place.
+            pass(new DefaultFileRegion(file.channel(), tail.offset(), tail.length()) {
+                @Override
+                protected void deallocate() {
+                    backlog.addFileBytes(-tail.length());
+                    loop.execute(onDone);
+                }
+            });
+            return;
+        }
+        try {
+            for (int done = 0; open && done < tail.length(); done += FILE_CHUNK_BYTES) {
+                write(Frames.read(tail, done, Math.min(FILE_CHUNK_BYTES, tail.length() - done)));
+            }
+        } finally {
+            loop.execute(onDone);
+        }
+    }
+
+    void write(ByteBuf bytes) {
+        int length = bytes.readableBytes();
+        if (length == 0) {
+            bytes.release();
+            return;
+        }
+        if (gathered != null && (length > SMALL_BYTES || gathered.readableBytes() + length > GATHER_BYTES)) {
+            passGathered();
+        }
+        if (!open) {
+            bytes.release();
+            return;
+        }
+        requestFlush();
+        if (length > SMALL_BYTES) {
+            pass(bytes);
+            return;
+        }
+        if (gathered == null) {
+            gathered = Transport.ALLOCATOR.directBuffer(Math.max(256, length));
+        }
+        if (gathered.writableBytes() < length) {
+            gathered.capacity(GATHER_BYTES);
+        }
+        gathered.writeBytes(bytes, bytes.readerIndex(), length);
+        bytes.release();
+    }
+
+    void passGathered() {
+        ByteBuf bytes = gathered;
+        if (bytes != null) {
+            gathered = null;
+            pass(bytes);
+        }
+    }
+
+    private void pass(Object message) {
+        backlog.write(message, channel.voidPromise());
+        if (flow != null && !flow.chargeUnsent()) {
+            channel.flush();
+            flow.enforceUnsent();
+        }
+    }
+
+    void requestFlush() {
+        if (!flushRequested) {
+            flushRequested = true;
+            loop.flushLater(flush);
+        }
+    }
+
+    void flush() {
+        flushRequested = false;
+        if (open && channel.isActive()) {
+            passGathered();
+            channel.flush();
+            if (flow != null) {
+                flow.chargeUnsent();
+                boolean low = flow.isBacklogged() && backlog.memoryBytes() > 0;
+                channel.config().setWriteBufferWaterMark(low ? LOW_MARK : Sockets.WATER_MARK);
+            }
+        }
+    }
+
+    void close() {
+        open = false;
+        if (gathered != null) {
+            gathered.release();
+            gathered = null;
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.weft.protocol.segment;
+
+import io.weft.protocol.net.Connection;
+
+/** How quick and how alive one replica has been for a {@link Fetcher}. Bytes of an unfinished answer, or word to wait, show life. */
+final class SourceHealth {
+    private static final long SHUN_NS = 3_000_000_000L;
+    private static final long QUICK_NS = 3_000_000;
+    private static final long FADE_NS = 500_000_000;
+    private static final long MOST_INVESTED_NS = 5_000_000_000L;
+
+    private long latencyNs;
+    private long answeredNs;
+    private long aliveNs;
+    private long shunnedUntilNs;
+    private long receivedBytes;
+
+    /** Whether it has shown life since its last whole answer. */
+    private boolean begun;
+
+    SourceHealth(long nowNs) {
+        shunnedUntilNs = nowNs;
+        restart(nowNs);
+    }
+
+    /** It owes nothing from before now. */
+    void restart(long nowNs) {
+        answeredNs = nowNs;
+        aliveNs = nowNs;
+        begun = false;
+    }
+
+    void onArriving() {
+        begun = true;
+    }
+
+    /** {@code unexplainedNs} is the part of the wait that the reader's own requests do not explain. */
+    void onAnswer(long unexplainedNs, long nowNs) {
+        latencyNs = Math.min(unexplainedNs, latencyNs + (unexplainedNs - latencyNs) / 4);
+        restart(nowNs);
+    }
+
+    void observe(Connection connection, long nowNs) {
+        if ((begun && connection.receivedBytes() != receivedBytes) || connection.isKeptWaiting()) {
+            aliveNs = nowNs;
+        }
+        receivedBytes = connection.receivedBytes();
+    }
+
+    long quietNs(long nowNs) {
+        return nowNs - aliveNs;
+    }
+
+    /** TCP stands still after a loss, and leaving an answer that has begun wastes as much time as it has taken so far. */
+    boolean isSilent(long nowNs, long patienceNs) {
+        return quietNs(nowNs) > patienceNs + Math.min(MOST_INVESTED_NS, 2 * (aliveNs - answeredNs));
+    }
+
+    /** The memory of it fades, so that the source is tried again. */
+    long slownessNs(long nowNs) {
+        return Math.max(0, (latencyNs >> Math.min(63, (nowNs - answeredNs) / FADE_NS)) - QUICK_NS);
+    }
+
+    void shun(long nowNs) {
+        shunnedUntilNs = nowNs + SHUN_NS;
+    }
+
+    boolean isShunned(long nowNs) {
+        return shunnedUntilNs - nowNs > 0;
+    }
+}
