@@ -9,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** A file of {@code key = value} lines. A {@code #} at the start of a line or after a space begins a comment. */
 public final class SettingsFile {
@@ -50,7 +51,7 @@ public final class SettingsFile {
         Files.deleteIfExists(draft);
         Files.writeString(draft, text, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-        FileDisk.sync(file.toAbsolutePath().getParent());
+        FileDisk.sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
     }
 
     private static String text(Path file) throws IOException {
