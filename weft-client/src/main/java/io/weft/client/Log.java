@@ -15,6 +15,10 @@ import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.summary.SummaryMessages.SetPartitions;
 import io.weft.protocol.summary.SummaryMessages.TopicCounts;
 import io.weft.protocol.summary.SummaryMessages.TopicLosses;
+import io.weft.protocol.topicindex.AskIndexers;
+import io.weft.protocol.topicindex.AskPlaces;
+import io.weft.protocol.topicindex.AskPlaces.Answer;
+import io.weft.protocol.topicindex.AskPlaces.Question;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.time.Duration;
@@ -60,6 +64,23 @@ public final class Log {
     public CompletableFuture<Long> positionAtAsync(Instant time) {
         long wallMs = TimeUnit.MILLISECONDS.convert(Duration.ofSeconds(time.getEpochSecond(), time.getNano()));
         return ask(new SeekTime(wallMs)).thenApply(Found::position);
+    }
+
+    /**
+     * For the Kafka listener: asks the topic index, as {@link AskPlaces} says. The result is empty until an upgrade's old messages are
+     * counted. Every message that was ordered before such a call has its position as its offset.
+     */
+    public CompletableFuture<Optional<List<Answer>>> placesAsync(long atLeast, List<Question> questions) {
+        return Weft.start(
+                home.loop(),
+                (onReply, onFailure) ->
+                        home.askPlaces(atLeast, questions, answers -> onReply.accept(Optional.of(answers)), failure -> {
+                            if (failure.equals(AskIndexers.NOT_COUNTED)) {
+                                onReply.accept(Optional.empty());
+                            } else {
+                                onFailure.accept(failure);
+                            }
+                        }));
     }
 
     /**

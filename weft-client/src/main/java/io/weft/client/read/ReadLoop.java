@@ -5,9 +5,14 @@ import io.weft.client.context.Call;
 import io.weft.client.context.Change;
 import io.weft.client.context.ClientContext;
 import io.weft.protocol.front.Describe;
+import io.weft.protocol.front.Describe.Topology;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.topicindex.AskIndexers;
+import io.weft.protocol.topicindex.AskPlaces.Answer;
+import io.weft.protocol.topicindex.AskPlaces.Question;
+import io.weft.protocol.topicindex.TopicIndexClient;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
@@ -47,6 +52,7 @@ public final class ReadLoop {
     private final List<SharedTail> tails;
 
     private final List<Fanout> fanouts;
+    private final TopicIndexClient topicIndex;
     private volatile boolean sharing = true;
     private long refreshedNs;
 
@@ -62,6 +68,7 @@ public final class ReadLoop {
                 .map(use -> new Fanout(client.loop()))
                 .toList();
         this.client = client;
+        this.topicIndex = new TopicIndexClient(client.loop(), this::findIndexers);
         this.servers = servers;
         this.context = new ReadContext(client.loop(), this::indexServers, () -> {
             firstLane.compareAndSet(-1, loop().random().nextInt(1 << 20));
@@ -130,6 +137,28 @@ public final class ReadLoop {
     public void close() {
         List.copyOf(closeListeners).forEach(listener -> listener.accept(CLOSED));
         context.close();
+        topicIndex.close();
+    }
+
+    /** Asks the topic index, as {@link TopicIndexClient#ask} does. During an upgrade it fails as {@link AskIndexers#NOT_COUNTED}. */
+    public void askPlaces(
+            long atLeast, List<Question> questions, Consumer<List<Answer>> onAnswers, Consumer<Failure> onFailure) {
+        topicIndex.ask(atLeast, questions, TIMEOUT_NS, onAnswers, onFailure);
+    }
+
+    /** A connection's release may be that of a process which is long gone. Only a fresh answer on it shows that the upgrade goes on. */
+    private void findIndexers(Consumer<AskIndexers.Owners> onFound, Consumer<Failure> onFailure) {
+        Consumer<Topology> askAgain = described -> askFront(
+                new AskIndexers(),
+                onFound,
+                failure -> onFailure.accept(failure.equals(Request.TOO_NEW) ? AskIndexers.NOT_COUNTED : failure));
+        askFront(new AskIndexers(), onFound, failure -> {
+            if (failure.equals(Request.TOO_NEW)) {
+                client.describe(TIMEOUT_NS, askAgain, onFailure);
+            } else {
+                onFailure.accept(failure);
+            }
+        });
     }
 
     /** Asks any index server. */
