@@ -152,21 +152,42 @@ final class Cursor implements MessageView {
         return batch.routing(message);
     }
 
-    int partitioning() {
-        return batch.partitioning(message);
+    @Override
+    public int partition() {
+        return batch.isPinned(message) ? batch.partitioning(message) : Publisher.BY_ROUTING;
+    }
+
+    @Override
+    public boolean isReadable() {
+        return body != null || batch.body(message).isReadable();
     }
 
     @Override
     public Message toMessage() {
         return new Message(
-                position, topic(), body().key(), body().value(), headers(), timestamp(), publisher(), routing());
+                position, topic(), body().key(), body().value(), headers(), timestamp(), publisher(), routing(), partition());
     }
 
     private Body body() {
         if (body == null) {
-            body = batch.body(message);
+            Body parsed = batch.body(message);
+            if (!parsed.isReadable()) {
+                throw unreadable();
+            }
+            body = parsed;
         }
         return body;
+    }
+
+    /** It names the whole run, since a batch that cannot be expanded has no readable message. */
+    private UnreadableException unreadable() {
+        int count = 1;
+        while (message + count < messages
+                && batch.place(message + count) == batch.place(message) + count
+                && !batch.body(message + count).isReadable()) {
+            count++;
+        }
+        return new UnreadableException(topic(), position, position + count);
     }
 
     /** One {@link ByteBuffer} over each of the chunk's buffers, made when first needed, since batches alternate among them. */

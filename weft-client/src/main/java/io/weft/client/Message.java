@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param timestamp what its publisher gave, in milliseconds since 1970
  * @param publisher the identity of its publisher
  * @param routing the number that decides its group slot: the hash of its key, unless its publisher gave another
+ * @param partition the Kafka partition that its publisher gave, or {@link Publisher#BY_ROUTING}
  */
 public record Message(
         long position,
@@ -23,7 +24,20 @@ public record Message(
         List<Header> headers,
         long timestamp,
         long publisher,
-        int routing) {
+        int routing,
+        int partition) {
+    /** One whose routing number decides its partition. */
+    public Message(
+            long position,
+            String topic,
+            byte @Nullable [] key,
+            byte @Nullable [] value,
+            List<Header> headers,
+            long timestamp,
+            long publisher,
+            int routing) {
+        this(position, topic, key, value, headers, timestamp, publisher, routing, Publisher.BY_ROUTING);
+    }
     /** The slot, from 0 to 255, of the messages with this key that were given no routing number of their own. */
     public static int slotOf(byte[] key) {
         return Slots.ofRouting(Routing.ofKey(key));
@@ -44,7 +58,8 @@ public record Message(
                 && headers.equals(message.headers)
                 && timestamp == message.timestamp
                 && publisher == message.publisher
-                && routing == message.routing;
+                && routing == message.routing
+&& partition == message.partition;
     }
 
     @Override

@@ -48,7 +48,7 @@ public final class MessageBatch {
     }
 
     /**
-     * Adds a message with every field given.
+     * Adds a message with every field given but a partition.
      *
      * @param routing a number from 0 that decides the message's group slot and Kafka partition, or {@link Publisher#BY_KEY}
      * @throws IllegalArgumentException if the message is too large or its topic's name is not valid
@@ -63,13 +63,14 @@ public final class MessageBatch {
             byte @Nullable [] value,
             int offset,
             int length) {
-        return add(topic, routing, false, timestampMs, key, headers, value, offset, length);
+        return add(topic, routing, Publisher.BY_ROUTING, timestampMs, key, headers, value, offset, length);
     }
 
-    MessageBatch add(
+    /** The same with a partition, as {@link Publisher#publish(String, int, int, long, byte[], List, byte[]) publish} takes it. */
+    public MessageBatch add(
             String topic,
             int routing,
-            boolean pinned,
+            int partition,
             long timestampMs,
             byte @Nullable [] key,
             List<Header> headers,
@@ -77,6 +78,7 @@ public final class MessageBatch {
             int offset,
             int length) {
         Objects.checkFromIndexSize(offset, length, value == null ? 0 : value.length);
+        boolean pinned = Publisher.checkPartition(partition, key);
         int mostBytes = publisher.measure(topic, key, headers, length);
         if (builder == null) {
             builder = publisher.outbox().newBuilder(Math.max(mostBytes, expectedBytes));
@@ -87,7 +89,7 @@ public final class MessageBatch {
         }
         int chosenRouting = routing >= 0 ? routing : key == null ? keylessRouting : Routing.ofKey(key);
         try {
-            builder.add(topic, chosenRouting, pinned, timestampMs, key, headers, value, offset, length);
+            builder.add(topic, pinned ? Batches.pin(chosenRouting, partition) : chosenRouting, pinned, timestampMs, key, headers, value, offset, length);
         } finally {
             if (builder.messages() == 0) {
                 clear();

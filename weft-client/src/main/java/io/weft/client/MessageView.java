@@ -38,6 +38,11 @@ public interface MessageView {
 
     int routing();
 
+    int partition();
+
+    /** If not, its key, value, headers and timestamp throw {@link UnreadableException}, as a copy of it does. */
+    boolean isReadable();
+
     default int slot() {
         return Slots.ofRouting(routing());
     }

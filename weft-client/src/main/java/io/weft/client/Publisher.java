@@ -33,6 +33,9 @@ public final class Publisher implements AutoCloseable {
     /** In place of a routing number: use the hash of the key, as Kafka's default partitioner does. */
     public static final int BY_KEY = -1;
 
+    /** In place of a partition: the routing number decides it. */
+    public static final int BY_ROUTING = -1;
+
     public static final int MAX_NOTE_BYTES = NameNote.MAX_BYTES;
 
     private final Weft weft;
@@ -134,7 +137,7 @@ public final class Publisher implements AutoCloseable {
     }
 
     /**
-     * Publishes a message with every field given.
+     * Publishes a message with every field given but a partition.
      *
      * @param routing a number from 0 that decides the message's group slot and Kafka partition, or {@link #BY_KEY}
      */
@@ -145,15 +148,45 @@ public final class Publisher implements AutoCloseable {
             byte @Nullable [] key,
             List<Header> headers,
             byte @Nullable [] value) {
+        return publish(topic, routing, BY_ROUTING, timestampMs, key, headers, value);
+    }
+
+    /**
+     * The same with a Kafka partition of its own, so that the routing number decides only its slot. A copy with a message's
+     * {@code routing()} and {@code partition()} keeps both. A batch with such a message is not compressed.
+     *
+     * @param partition from 0 to 4,095, or {@link #BY_ROUTING}. It is taken modulo the topic's number of partitions
+     */
+    public CompletableFuture<Long> publish(
+            String topic,
+            int routing,
+            int partition,
+            long timestampMs,
+            byte @Nullable [] key,
+            List<Header> headers,
+            byte @Nullable [] value) {
+        checkPartition(partition, key);
         int mostBytes = measure(topic, key, headers, value == null ? 0 : value.length);
         int chosenRouting = routing < 0 && key != null ? Routing.ofKey(key) : routing;
         Position position = new Position();
         try {
-            outbox.add(topic, chosenRouting, timestampMs, key, headers, value, mostBytes, position);
+            outbox.add(topic, chosenRouting, partition, timestampMs, key, headers, value, mostBytes, position);
             return position;
         } catch (InterruptedException e) {
             throw Weft.interrupted();
         }
+    }
+
+    /** Returns whether it is a partition of the message's own. */
+    static boolean checkPartition(int partition, byte @Nullable [] key) {
+        if (partition < BY_ROUTING || partition >= Batches.MAX_PARTITIONS) {
+            throw new IllegalArgumentException("the partition is " + partition + ": it must be from 0 to "
+                    + (Batches.MAX_PARTITIONS - 1) + ", or BY_ROUTING");
+        } else if (partition != BY_ROUTING && key != null && key.length > Batches.MAX_PINNED_KEY_BYTES) {
+            throw new IllegalArgumentException("a message with a partition of its own can have a key of at most "
+                    + Batches.MAX_PINNED_KEY_BYTES + " bytes");
+        }
+        return partition != BY_ROUTING;
     }
 
     /** An empty batch, which can be filled and published any number of times. */

@@ -102,6 +102,7 @@ public final class Reader implements AutoCloseable {
      * next poll begins with the same message.
      *
      * @throws TrimmedException if the next position has been deleted
+     * @throws UnreadableException if the next message was published damaged
      * @throws WeftException if it lacks a right, or was sent past the end of the log
      */
     public List<Message> poll(Duration timeout) {
@@ -121,6 +122,10 @@ public final class Reader implements AutoCloseable {
         };
         try {
             read(timeout, maxMessages, gather);
+        } catch (UnreadableException e) {
+            if (messages.isEmpty()) {
+                throw e;
+            }
         } catch (RuntimeException | Error e) {
             if (!messages.isEmpty()) {
                 messages.clear();

@@ -1,5 +1,6 @@
 package io.weft.client.publish;
 
+import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.Header;
 import io.weft.protocol.wire.Failure;
@@ -27,6 +28,7 @@ final class OpenBatch implements Receipt {
     void add(
             String topic,
             int routing,
+            int partition,
             long timestampMs,
             byte @Nullable [] key,
             List<Header> headers,
@@ -35,8 +37,9 @@ final class OpenBatch implements Receipt {
             long nowNs) {
         receipts.ensureCapacity(receipts.size() + 1);
         int chosenRouting = routing < 0 ? keylessRouting : routing;
+        boolean pinned = partition >= 0;
         try {
-            builder.add(topic, chosenRouting, timestampMs, key, headers, value, 0, value == null ? 0 : value.length);
+            builder.add(topic, pinned ? Batches.pin(chosenRouting, partition) : chosenRouting, pinned, timestampMs, key, headers, value, 0, value == null ? 0 : value.length);
         } finally {
             if (builder.messages() == 0) {
                 builder.discard();

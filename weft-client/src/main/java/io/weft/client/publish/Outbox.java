@@ -61,6 +61,7 @@ public final class Outbox {
     public synchronized void add(
             String topic,
             int routing,
+            int partition,
             long timestampMs,
             byte @Nullable [] key,
             List<Header> headers,
@@ -78,7 +79,7 @@ public final class Outbox {
             expectedBytes = Math.min(options.batchBytes(), filledBytes * 2);
         }
         OpenBatch batch = open != null ? open : new OpenBatch(newBuilder(mostBytes), nextKeylessRouting(), nowNs);
-        batch.add(topic, routing, timestampMs, key, headers, value, receipt, nowNs);
+        batch.add(topic, routing, partition, timestampMs, key, headers, value, receipt, nowNs);
         if (open == null) {
             open = batch;
             wakeLoop();

@@ -105,6 +105,7 @@ final class Splitter {
         builder.add(
                 reader.topic(message),
                 reader.routing(message),
+                reader.isPinned(message),
                 body.timestampMs(),
                 body.key(),
                 body.headers(),

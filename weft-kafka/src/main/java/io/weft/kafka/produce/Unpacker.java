@@ -1,7 +1,6 @@
 package io.weft.kafka.produce;
 
 import com.github.luben.zstd.Zstd;
-import io.weft.client.KafkaPartitions;
 import io.weft.client.MessageBatch;
 import io.weft.client.Publisher;
 import io.weft.protocol.batch.Batches;
@@ -137,9 +136,9 @@ public final class Unpacker {
         }
         try {
             if (key != null && routing == NO_NUMBER) {
-                KafkaPartitions.addPinned(
-                        batch,
+                batch.add(
                         append.topic,
+                        hash,
                         append.partition,
                         timestampMs,
                         key,

@@ -26,6 +26,7 @@ public final class BatchBuilder {
     private int messages;
     private int tableBytes;
     private int lastTopic;
+    private boolean hasPins;
     private boolean finished;
 
     /** The buffer grows if it must, which copies it, so a good guess of the size saves time. */
@@ -87,7 +88,7 @@ public final class BatchBuilder {
         add(topic, routing, false, timestampMs, key, headers, value, valueOffset, valueLength);
     }
 
-    /** The same for a message that may be {@link Batches pinned}, and then has a key of a length that allows it. */
+    /** The same for a message that may be {@link Batches pinned}, and then has no key that is too long for that. */
     public void add(
             String topic,
             int routing,
@@ -125,19 +126,20 @@ public final class BatchBuilder {
         rows[row + 1] = routing;
         rows[row + 2] = end - Batches.HEADER_BYTES;
         lastTopic = topicNumber;
+        hasPins |= pinned;
         tableBytes = newTableBytes;
         messages++;
     }
 
     /**
-     * Hands over the batch, yet to be {@link Batches#stamp stamped}. Bodies that do not shrink stay uncompressed. A caller
-     * that has failed to take it over may call this again.
+     * Hands over the batch, yet to be {@link Batches#stamp stamped}. Bodies that do not shrink, or have a pin, stay uncompressed.
+     * A caller that has failed to take it over may call this again.
      */
     public ByteBuf finish(Compression compression) {
         if (finished) {
             return out;
         }
-        Compression used = compression != Compression.NONE && compress(compression) ? compression : Compression.NONE;
+        Compression used = compression != Compression.NONE && !hasPins && compress(compression) ? compression : Compression.NONE;
         Batches.setHeader(out, 0, used.ordinal(), topics.size(), messages, out.writerIndex() - Batches.HEADER_BYTES);
         for (int row = 0; row < messages * ROW_INTS; row += ROW_INTS) {
             out.writeShort(rows[row]).writeInt(rows[row + 1]);
@@ -185,10 +187,12 @@ public final class BatchBuilder {
     }
 
     private void writeKey(byte @Nullable [] key, boolean pinned) {
-        if (pinned && key != null) {
-            int length = key.length + 1;
-            out.writeInt(Batches.PADDING | (length & 0x7F) << 24 | (length >>> 7 & 0x7F) << 16 | length >>> 14 << 8)
-                    .writeBytes(key);
+        if (pinned) {
+            int length = key == null ? 0 : key.length + 1;
+            out.writeInt(Batches.PADDING | (length & 0x7F) << 24 | (length >>> 7 & 0x7F) << 16 | length >>> 14 << 8);
+            if (key != null) {
+                out.writeBytes(key);
+            }
         } else {
             writeBytes(key);
         }

@@ -17,7 +17,7 @@ import io.netty.buffer.ByteBuf;
  * and the rows describe them uncompressed. A selection is a batch that holds some of another's messages. Each of its rows
  * ends with the message's place in the original (4).
  *
- * <p>From format 3 on, a message is <i>pinned</i> if its key's length is padded to four bytes, which readers of every release
+ * <p>From format 3 on, a message is <i>pinned</i> if its key's length, even a null's, is padded to four bytes, which readers of every release
  * pass over. Its routing number is then its Kafka partition, above the eight bits of its slot. Its batch is not compressed.
  */
 public final class Batches {
@@ -30,6 +30,8 @@ public final class Batches {
 
     /** A longer key's length leaves no byte for padding. */
     public static final int MAX_PINNED_KEY_BYTES = (1 << 21) - 2;
+
+    public static final int MAX_PARTITIONS = 1 << 12;
 
     /** The bits of a padded length that do not depend on its value. */
     static final int PADDING_MASK = 0x808080FF;
@@ -52,6 +54,11 @@ public final class Batches {
     /** The number whose remainder is the Kafka partition of a message with this routing number. */
     public static int partitioning(int routing, boolean pinned) {
         return pinned ? routing >>> Byte.SIZE : routing;
+    }
+
+    /** The routing number of a message that is pinned to a partition, and keeps the slot of another number. */
+    public static int pin(int routing, int partition) {
+        return partition << Byte.SIZE | routing & 0xFF;
     }
 
     public static long publisher(ByteBuf bytes, int index) {

@@ -27,7 +27,7 @@ public final class Body {
 
     Body() {}
 
-    /** False if the sender wrote nonsense. The message still has its position, and reads as having no content at all. */
+    /** False if the sender wrote nonsense. The message still has its position, but its fields here mean nothing. */
     public boolean isReadable() {
         return readable;
     }

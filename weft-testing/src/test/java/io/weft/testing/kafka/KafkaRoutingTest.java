@@ -14,7 +14,6 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A Weft program publishes again what a Kafka producer has put in partitions of its own choice. */
 class KafkaRoutingTest extends OnThreeListeners {
@@ -22,7 +21,7 @@ class KafkaRoutingTest extends OnThreeListeners {
 
     @Test
     void aCopyWithTheRoutingNumberKeepsPartitionAndSlot() throws Exception {
-        copy("odd", 5, MessageView::routing);
+        copy("odd", 5, MessageView::routing, view -> Publisher.BY_ROUTING);
 
         assertThat(cluster.readAll("odd-copy"))
                 .hasSize(KEYS)
@@ -30,17 +29,20 @@ class KafkaRoutingTest extends OnThreeListeners {
     }
 
     @Test
-    @ExpectedToFail("clients3-routing-no-longer-gives-partition")
-    void andKeepsThePartitionIfTheirNumberIsEven() throws Exception {
-        copy("even", 6, MessageView::routing);
+    void andWithThePartitionAlsoIfTheirNumberIsEven() throws Exception {
+        copy("even", 6, MessageView::routing, view -> view.toMessage().partition());
+
+        assertThat(cluster.readAll("even-copy"))
+                .hasSize(KEYS)
+                .allMatch(copy -> copy.slot() == Message.slotOf(copy.key()));
     }
 
     @Test
-    void asOneWithThePartitioningNumberDoes() throws Exception {
-        copy("chosen", 6, KafkaPartitions::partitioning);
+    void oneWithThePartitioningNumberKeepsThePartition() throws Exception {
+        copy("chosen", 6, KafkaPartitions::partitioning, view -> Publisher.BY_ROUTING);
     }
 
-    private void copy(String topic, int count, ToIntFunction<MessageView> routing) throws Exception {
+    private void copy(String topic, int count, ToIntFunction<MessageView> routing, ToIntFunction<MessageView> partition) throws Exception {
         cluster.create(topic, count);
         List<TopicPartition> copies = cluster.create(topic + "-copy", count);
         try (KafkaProducer<String, String> producer = cluster.producer()) {
@@ -57,6 +59,7 @@ class KafkaRoutingTest extends OnThreeListeners {
                     out.publish(
                             topic + "-copy",
                             routing.applyAsInt(view),
+partition.applyAsInt(view),
                             message.timestamp(),
                             message.key(),
                             List.of(),

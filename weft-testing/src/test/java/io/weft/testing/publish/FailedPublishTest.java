@@ -1,5 +1,7 @@
 package io.weft.testing.publish;
 
+import io.weft.client.MessageView;
+import io.weft.client.UnreadableException;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -105,6 +107,62 @@ class FailedPublishTest {
 
         assertThatThrownBy(damaged::join).hasCauseInstanceOf(LostException.class);
         assertThat(readLog()).singleElement().satisfies(FailedPublishTest::assertWhole);
+    }
+
+    /** The damage is done to what the reader fetches, with a checksum to match, as if a broker had stored it unchecked. */
+    @Test
+    void oneThatWasStoredStopsItsReaderThere() {
+        MessageBatch batch = publisher.newBatch();
+        for (int i = 0; i < 5; i++) {
+            batch.add("t", KEY, VALUE);
+        }
+        int bodyBytes = Long.BYTES + 3 + KEY.length + VALUE.length;
+        publisher.publish(batch, new Callback(() -> {}));
+        cluster.await(publisher.closeAsync());
+        cluster.world().network().intercept(frame -> {
+            if (frame.type() == FrameType.BYTES && frame.to() == cluster.clientMachine("app")) {
+                ByteBuf body = frame.body();
+                int at = body.readerIndex() + Integer.BYTES + Records.HEADER_BYTES;
+                int place = body.getInt(at - Integer.BYTES) ^ new Records().crc(body, at, body.writerIndex() - at);
+                for (int message : List.of(2, 3)) {
+                    body.setInt(at + Batches.HEADER_BYTES + message * bodyBytes + Long.BYTES, -1);
+                }
+                body.setInt(at - Integer.BYTES, place ^ new Records().crc(body, at, body.writerIndex() - at));
+            }
+            return Verdict.DELIVER;
+        });
+        Reader reader = cluster.await(weft.reader().untilEnd().openAsync());
+        cluster.world().run(ofSeconds(1));
+
+        assertThat(reader.poll(Duration.ZERO)).hasSize(2).allSatisfy(FailedPublishTest::assertWhole);
+        assertThatThrownBy(() -> reader.poll(Duration.ZERO))
+                .isInstanceOf(UnreadableException.class)
+                .hasMessageContaining("positions 2 to 3");
+        assertThatThrownBy(() -> reader.poll(Duration.ZERO, MessageView::value))
+                .isInstanceOfSatisfying(UnreadableException.class, thrown -> reader.seek(thrown.end()));
+        cluster.world().run(ofSeconds(1));
+        assertThat(reader.poll(Duration.ZERO)).singleElement().satisfies(FailedPublishTest::assertWhole);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Compression.class)
+    void aPartitionComesBackBesideTheSlotOrIsRefusedAtOnce(Compression compression) {
+        Publisher choosing = cluster.await(weft.publisher().compression(compression).openAsync());
+        choosing.publish("t", Publisher.BY_KEY, 4095, 0, KEY, List.of(), new byte[500]);
+        choosing.publish("t", 300, 0, 0, null, List.of(), VALUE);
+        for (int partition : List.of(-2, 4096)) {
+            assertThatThrownBy(() -> choosing.publish("t", 0, partition, 0, KEY, List.of(), VALUE))
+                    .isInstanceOf(IllegalArgumentException.class);
+        }
+        choosing.publish("t", KEY, VALUE);
+        choosing.publish(
+                choosing.newBatch().add("t", 5, 6, 0, null, List.of(), new byte[500], 0, 500), new Callback(() -> {}));
+        cluster.await(choosing.closeAsync());
+
+        List<Message> log = readLog();
+        assertThat(log).map(Message::partition).containsExactly(4095, 0, Publisher.BY_ROUTING, 6);
+        assertThat(log).map(Message::slot).containsExactly(Message.slotOf(KEY), 300 % 256, Message.slotOf(KEY), 5);
+        assertThat(log).map(Message::key).containsExactly(KEY, null, KEY, null);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.weft.testing.publish;
 
+import io.weft.protocol.batch.Batches;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -245,10 +246,19 @@ class RefusalTest {
         byte[] value = new byte[valueBytes];
         value[0] = (byte) number;
         List<Header> headers = List.of(new Header("h", key));
-        sent.add(new Message(0, topic, key, value, headers, number, publisher.id(), number));
-        publisher.publish(topic, number, number, key, headers, value).whenComplete((position, failure) -> {
+        sent.add(new Message(0, topic, key, value, headers, number, publisher.id(), routingOf(number), partitionOf(number)));
+        publisher.publish(topic, routingOf(number), partitionOf(number), number, key, headers, value).whenComplete((position, failure) -> {
             outcomes.add(outcomes.size() != number ? "out of turn" : failure == null ? position : failure);
         });
+    }
+
+    /** Every third message has a partition of its own, which must survive the splitting of its batch. */
+    private static int partitionOf(int number) {
+        return number % 3 == 0 ? number % 7 : Publisher.BY_ROUTING;
+    }
+
+    private static int routingOf(int number) {
+        return number % 3 == 0 ? Batches.pin(number, partitionOf(number)) : number;
     }
 
     /** The others are in the log once each, in order, unchanged and where they were acknowledged. */
@@ -274,7 +284,7 @@ class RefusalTest {
                 assertThat(outcomes.get(i)).isEqualTo(position);
                 assertThat(log.get((int) position))
                         .isEqualTo(new Message(
-                                position++, was.topic(), was.key(), was.value(), was.headers(), i, was.publisher(), i));
+                                position++, was.topic(), was.key(), was.value(), was.headers(), i, was.publisher(), was.routing(), was.partition()));
             }
         }
         assertThat(log).hasSize((int) position);
