@@ -107,7 +107,7 @@ final class Archiver {
         List<String> followers = cluster.rootFollowers();
         boolean isAlone = cluster.loop().nowNs() - aloneUntilNs < 0
                 || !Shortage.in(cluster.view()).equals(Shortage.NONE);
-        if (isAlone || followers.isEmpty() || !cluster.view().upgraded()) {
+        if (isAlone || followers.isEmpty()) {
             return false;
         }
         StoreBlock block = new StoreBlock(
@@ -129,7 +129,7 @@ final class Archiver {
 
     /** A new leader's writer has met no full disk yet, so a shortage ends only when a record is stored, or none waits. */
     private void declare(Shortage shortage) {
-        if (!shortage.equals(Shortage.in(cluster.view())) && cluster.view().upgraded()) {
+        if (!shortage.equals(Shortage.in(cluster.view()))) {
             leadership.submit(new Shortage.Declare(shortage));
         }
     }

@@ -183,11 +183,7 @@ final class EntryFollower {
 
     /** Credit counts whole entries, which is what the reader keeps. */
     private void writeSelected(ByteBuf frame, long segment, int offset, int length, int messages) {
-        if (session.connection().peerRelease() < 2) {
-            Entries.write(frame, segment, offset, length, messages);
-        } else {
-            PackedEntries.write(frame, segment, offset, length, messages);
-        }
+        PackedEntries.write(frame, segment, offset, length, messages);
         creditBytes -= Entries.BYTES;
     }
 

@@ -96,7 +96,7 @@ final class Epochs {
             }
             if (directory.endEpoch() < recent.get(0).number()) {
                 refreshDirectory();
-                return Shortage.isIn(cluster.view()) && cluster.view().hasFormat(3)
+                return Shortage.isIn(cluster.view())
                         ? exact(unarchived.find(key, value, directory.endEpoch()), key, value)
                         : Lookup.Missing.NOT_YET;
             }

@@ -56,7 +56,6 @@ public final class IndexServer {
     private final SegmentLocator places;
     private final Epochs epochs;
     private final BoundsQueries questions;
-    private final StrayReaders strays;
     private final OncePerTurn pump;
     private final Upstream upstream;
     private final TagScan filteredReaders;
@@ -74,7 +73,6 @@ public final class IndexServer {
         this.filteredReaders = new TagScan(epochs);
         this.filters = host.memory().share(MemoryUse.FILTERS);
         this.questions = new BoundsQueries(cluster, epochs, readerRoutes);
-        this.strays = new StrayReaders(cluster);
         this.pump = new OncePerTurn(cluster.loop(), this::pump);
         this.upstream = new Upstream(cluster, window, this::demand, this::needsHistory, this::onEpochs);
     }
@@ -166,13 +164,7 @@ public final class IndexServer {
     }
 
     private void onFollow(Session session, FollowEntries follow) {
-        // A reader of release 0.1 knows no tags, and a filter takes them out.
-        Filter filter = session.connection().peerRelease() < 2 ? Filter.ALL : null;
-        follow(session, follow.position(), follow.creditBytes(), filter);
-        EntryFollower reader = readers.get(session);
-        if (reader != null && follow.position() > epochs.endPosition()) {
-            strays.check(session, follow.position(), session::isOpen, reader::fail);
-        }
+        follow(session, follow.position(), follow.creditBytes(), null);
     }
 
     private void onFollowSelected(Session session, FollowSelected follow) {

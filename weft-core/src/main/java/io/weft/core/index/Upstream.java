@@ -194,8 +194,7 @@ final class Upstream {
         checks++;
         if (++busyChecks == BUSY_CHECKS) {
             busyChecks = 0;
-            busy = window.endEpoch() - countedEpoch >= BUSY_CHECKS
-                    && cluster.view().upgraded();
+            busy = window.endEpoch() - countedEpoch >= BUSY_CHECKS;
             countedEpoch = window.endEpoch();
             findSources();
         }

@@ -3,7 +3,6 @@ package io.weft.core.relay;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.index.StrayReaders;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages;
 import io.weft.protocol.feed.FeedMessages.CancelPull;
@@ -50,7 +49,6 @@ final class FeedLane {
     private final MemoryShare filters;
     private final Counter sentBytes;
     private final Selector selector;
-    private final StrayReaders strays;
     private long turns;
 
     /** {@code caches} passes a demand to the loop that caches its first position. */
@@ -63,7 +61,6 @@ final class FeedLane {
             Counter sentBytes) {
         this.filters = filters;
         this.loop = cluster.loop();
-        this.strays = new StrayReaders(cluster);
         this.stripes = stripes;
         this.caches = caches;
         this.subscriptions = subscriptions;
@@ -121,10 +118,6 @@ final class FeedLane {
         peer.pulls.put(open.pull(), pull);
         keepBeating(session, peer);
         pull.pump();
-        // Readers pull whole stripes ahead of the log, but the rest of one only from where they are.
-        if (open.from() % stripes.positions() != 0 && open.to() % stripes.positions() == 0) {
-            strays.check(session, open.from(), pull::isOpen, pull::fail);
-        }
     }
 
     private void keepBeating(Session session, Peer peer) {

@@ -128,8 +128,7 @@ public final class BucketSalvage {
     }
 
     private CompletableFuture<Void> replay(EpochSalvage log, boolean losesMessages, long nextEpoch, long end) {
-        boolean recounts = losesMessages && remains.cluster().view().hasFormat(3);
-        mark(loaded, bucket -> recounts || damaged.get(bucket));
+        mark(loaded, bucket -> losesMessages || damaged.get(bucket));
         if (loaded.isEmpty()) {
             return completedFuture(null);
         }
@@ -143,7 +142,7 @@ public final class BucketSalvage {
                     return log.walk(from, GivenUp.NOTHING, new Replay());
                 })
                 .thenRun(() -> setBack.stream().forEach(this::list))
-                .thenCompose(listed -> recounts ? recount(log, nextEpoch, end) : completedFuture(null));
+                .thenCompose(listed -> losesMessages ? recount(log, nextEpoch, end) : completedFuture(null));
     }
 
     /** The names whose counts include messages that are given up, or null if none were looked for. */

@@ -34,7 +34,7 @@ sealed interface Change {
         }
     }
 
-    /** The bucket keeps only so many outcomes of its temporary names' earlier identities. Only once upgraded. */
+    /** The bucket keeps only so many outcomes of its temporary names' earlier identities. */
     @Tag(0x7B41D0E6)
     record OutcomesForgotten(int bucket, int kept) implements Change {}
 

@@ -56,7 +56,6 @@ final class ForgottenCheckpoints {
         IntStream.range(0, Buckets.COUNT).filter(wanted).forEach(bucket -> lost.put(bucket, latest.of(bucket)));
         Lineage lineage = view.fact(Lineage.class);
         if (lost.isEmpty()
-                || !view.hasFormat(3)
                 || lineage == null
                 || lineage.ancestors().isEmpty()) {
             return CompletableFuture.completedFuture(null);

@@ -20,10 +20,6 @@ final class OpenSegments {
         return view.version();
     }
 
-    boolean isUpgraded() {
-        return view.upgraded();
-    }
-
     /** Moves to a newer view, and returns whether the root waits to hear that this shard has. */
     boolean advance(ClusterView newer) {
         boolean changed = newer.unclosedSegments() != view.unclosedSegments();

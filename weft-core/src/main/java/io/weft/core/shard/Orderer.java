@@ -203,8 +203,7 @@ final class Orderer {
         } else if (table.position(row, index) == Grants.LOST) {
             slices.answer(descriptor, Outcomes.LOST, 0);
         } else {
-            byte code = segments.isUpgraded() ? ShardOutcomes.ORDERED_BEFORE : Outcomes.ORDERED;
-            slices.answer(descriptor, code, Grants.plus(table.position(row, index), before));
+            slices.answer(descriptor, ShardOutcomes.ORDERED_BEFORE, Grants.plus(table.position(row, index), before));
         }
     }
 

@@ -25,12 +25,10 @@ final class RunningCopies {
     private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final ClusterView view;
-    private final boolean ownersAnswer;
     private final Sessions sessions;
 
     RunningCopies(Loop loop, ClusterView view) {
         this.view = view;
-        this.ownersAnswer = view.hasFormat(3);
         this.sessions = new Sessions(loop, new Routes());
     }
 
@@ -46,7 +44,7 @@ final class RunningCopies {
     CompletableFuture<OwnedCopy> ofOwner(int bucket) {
         ShardInfo shard = view.shardOf(bucket);
         Member owner = shard == null ? null : view.members().get(shard.node());
-        if (shard == null || owner == null || !owner.up() || !owner.has(Role.SEQUENCER) || !ownersAnswer) {
+        if (shard == null || owner == null || !owner.up() || !owner.has(Role.SEQUENCER)) {
             return completedFuture(OwnedCopy.NONE);
         }
         CopyOwnedBucket request = new CopyOwnedBucket(bucket);

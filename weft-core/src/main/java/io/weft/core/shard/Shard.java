@@ -42,7 +42,7 @@ final class Shard {
         this.memory = new ShardMemory(context, buckets);
         this.segments = new OpenSegments(context.cluster().view());
         this.slices = new Slices(context, info, segments);
-        this.tenure = new Tenure(context.cluster(), info.generation(), slices);
+        this.tenure = new Tenure(context.cluster(), info.generation());
         this.identities = new Identities(context, buckets, memory, slices, startNs);
         this.orderer = new Orderer(context, buckets, memory, slices, segments, identities, startNs);
         this.checkpointer = new Checkpointer(context, info, buckets, slices, identities, follower.stalestBucket());

@@ -69,7 +69,7 @@ final class ShardMemory {
 
     /** There is no limit, unless the outcomes of names' earlier identities took all their memory at the last count. */
     int maxEarlierOutcomesInBucket() {
-        return countedHistoryBytes > quota(history) && context.cluster().view().upgraded()
+        return countedHistoryBytes > quota(history)
                 ? fitting(Integer.MAX_VALUE, quota(history) / OUTCOME_BYTES / buckets.size())
                 : Integer.MAX_VALUE;
     }

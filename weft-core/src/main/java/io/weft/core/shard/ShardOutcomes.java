@@ -19,7 +19,7 @@ public final class ShardOutcomes {
      */
     public static final byte NOT_NOW = -1;
 
-    /** In an upgraded cluster, {@link Outcomes#ORDERED} for a batch that had its position already. So only one broker counts it. */
+    /** {@link Outcomes#ORDERED} for a batch that had its position already. So only one broker counts it. */
     static final byte ORDERED_BEFORE = -2;
 
     private ShardOutcomes() {}

@@ -45,7 +45,6 @@ final class SliceRecords {
         Wire.write(out.writeByte(NOTE), NameNote.class, note);
     }
 
-    /** From format 3 on. */
     static void writeSetBack(ByteBuf out, CountsSetBack.Step step) {
         Wire.write(out.writeByte(SET_BACK), CountsSetBack.Step.class, step);
     }

@@ -203,7 +203,7 @@ final class Slices {
         changedBelow[bucket] = nextNumber + 1;
     }
 
-    void await(SealedSlice.Waiter waiter) {
+    private void await(SealedSlice.Waiter waiter) {
         if (stopped) {
             waiter.onDeposed().run();
         } else {

@@ -8,24 +8,21 @@ import java.util.function.Consumer;
 
 /**
  * Confirms that a shard has not been deposed, for answers that depend on nothing else. It asks the root through a read
- * barrier, since an empty slice for each would grow the epoch log of an idle cluster. Until the cluster has format 3, whose
- * root knows that question, it commits such a slice.
+ * barrier, since an empty slice for each would grow the epoch log of an idle cluster.
  */
 final class Tenure {
     private static final int PATIENCE_TICKS = 1;
 
     private final Cluster cluster;
     private final long generation;
-    private final Slices slices;
     private final SharedQuestion<Boolean> isOwner = new SharedQuestion<>(this::ask);
     private boolean asking;
     private boolean confirmed = true;
     private int unconfirmedTicks;
 
-    Tenure(Cluster cluster, long generation, Slices slices) {
+    Tenure(Cluster cluster, long generation) {
         this.cluster = cluster;
         this.generation = generation;
-        this.slices = slices;
     }
 
     <R> void reply(Reply<R> reply, R value) {
@@ -63,10 +60,6 @@ final class Tenure {
             unconfirmedTicks = owner ? 0 : unconfirmedTicks;
             onAnswer.accept(owner);
         };
-        if (cluster.view().hasFormat(3)) {
             cluster.askRoot(new ConfirmShard(generation), done -> answer.accept(true), failure -> answer.accept(false));
-        } else {
-            slices.await(new SealedSlice.Waiter(grant -> answer.accept(true), () -> answer.accept(false)));
-        }
     }
 }

@@ -17,7 +17,7 @@ public final class Entries {
 
     private Entries() {}
 
-    /** Makes the entry at an index a hole. It keeps a length that a reader of release 0.1 can ask for, and be refused. */
+    /** Makes the entry at an index a hole. It keeps a length, so that holes too fill the window of a reader. */
     public static void setHole(ByteBuf bytes, int index) {
         bytes.setInt(index + 16, messages(bytes, index));
         bytes.setLong(index, HOLE).setInt(index + 8, 0).setInt(index + 12, Records.HEADER_BYTES);

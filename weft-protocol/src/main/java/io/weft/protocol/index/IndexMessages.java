@@ -20,7 +20,7 @@ public final class IndexMessages {
 
     /**
      * The same for the entries whose tags may match a filter, {@link PackedEntries packed}, with holes in place of the others. A hole at the
-     * end of the log waits for the next heartbeat. It needs an upgraded cluster, and the same right.
+     * end of the log waits for the next heartbeat. It needs the same right.
      */
     @Tag(0x5F6A1D8C)
     public record FollowSelected(long position, int creditBytes, Filter filter) {}
