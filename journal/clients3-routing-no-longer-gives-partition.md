@@ -6,12 +6,16 @@
 
 **Cause.** [To give a key one slot](clients-kafka-key-split-between-members.md), such a record was pinned, and a pinned record's number gives its partition only together with a mark that a copy lacks.
 
-**Fix, in part.** A record is pinned only if no number lies in both its partition and its key's slot. Otherwise it gets that number, and copies keep both. With an odd number of partitions there always is one.
+**First fix, in part.** A record is pinned only if no number lies in both its partition and its key's slot. Otherwise it gets that number, and copies keep both. With an odd number of partitions there always is one.
 
-**Open.** The rest has no fix. The slot is the number's remainder by 256, and the partition its remainder by their count. If that count is even, a key in an odd slot and an even partition needs a number that is both odd and even.
+**Why one number is not enough.** The slot is the number's remainder by 256, and the partition its remainder by their count. If that count is even, a key in an odd slot and an even partition needs a number that is both odd and even.
 So a copy, which has only the number, keeps one of the two. Release 0.2 gave up the key's slot, in the original too. `routing()` now keeps the slot, and `KafkaPartitions.partitioning` the partition.
 
-**Test.** `KafkaRoutingTest`. `andKeepsThePartitionIfTheirNumberIsEven` is expected to fail.
+**Fix.** A message has an optional partition of its own, in `publish`, `MessageBatch.add` and `Message`. It is stored as the pin, so the format is the same.
+A copy with `routing()` and `partition()` keeps both. Any publisher can now pin, so a null key can be padded too, `Splitter` keeps the pin, and a batch with a pin is not compressed.
+Allowing that would make a node without the codec unable to tell a message's partition. The reviews below looked for a fix with one number, and still hold.
+
+**Test.** `KafkaRoutingTest`, `FailedPublishTest.aPartitionComesBackBesideTheSlotOrIsRefusedAtOnce`, and `RefusalTest` for batches that are split.
 
 **Cost.** Up to 255 additions for such a record.
 

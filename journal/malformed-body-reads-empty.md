@@ -15,5 +15,7 @@ code `MALFORMED`. Clients of 0.1 and 0.2 take an unknown code as a lasting refus
 **Cost.** Not measured. A lane reads a few lengths for each message, and expands each compressed batch once, which lowers the rate
 that it can take of those. The heap that this takes is [bounded for the whole broker](body-check-outside-the-budget.md).
 
-**Left.** Bodies that earlier releases stored still read as empty. A node that cannot load zstd takes such batches unchecked,
-since it must go on storing and serving them (`MissingCodecTest`). A wrong checksum of a readable message is still corrected.
+**Stored bodies.** Releases 0.1 and 0.2 stored some, and a node that cannot load zstd takes such batches unchecked, since it must go on
+storing and serving them (`MissingCodecTest`). In release 0.3 they still read as empty. Now the reader throws `UnreadableException`, with the run of
+positions, once it has returned all that lies before. It throws when a body is asked for, so a handler that wants only positions expands nothing.
+`FailedPublishTest.oneThatWasStoredStopsItsReaderThere` tests it. A wrong checksum of a readable message is still corrected.

@@ -165,7 +165,15 @@ final class Cursor implements MessageView {
     @Override
     public Message toMessage() {
         return new Message(
-                position, topic(), body().key(), body().value(), headers(), timestamp(), publisher(), routing(), partition());
+                position,
+                topic(),
+                body().key(),
+                body().value(),
+                headers(),
+                timestamp(),
+                publisher(),
+                routing(),
+                partition());
     }
 
     private Body body() {

@@ -59,7 +59,7 @@ public record Message(
                 && timestamp == message.timestamp
                 && publisher == message.publisher
                 && routing == message.routing
-&& partition == message.partition;
+                && partition == message.partition;
     }
 
     @Override

@@ -89,7 +89,16 @@ public final class MessageBatch {
         }
         int chosenRouting = routing >= 0 ? routing : key == null ? keylessRouting : Routing.ofKey(key);
         try {
-            builder.add(topic, pinned ? Batches.pin(chosenRouting, partition) : chosenRouting, pinned, timestampMs, key, headers, value, offset, length);
+            builder.add(
+                    topic,
+                    pinned ? Batches.pin(chosenRouting, partition) : chosenRouting,
+                    pinned,
+                    timestampMs,
+                    key,
+                    headers,
+                    value,
+                    offset,
+                    length);
         } finally {
             if (builder.messages() == 0) {
                 clear();

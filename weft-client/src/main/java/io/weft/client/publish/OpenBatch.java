@@ -1,7 +1,7 @@
 package io.weft.client.publish;
 
-import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.BatchBuilder;
+import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Header;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
@@ -39,7 +39,16 @@ final class OpenBatch implements Receipt {
         int chosenRouting = routing < 0 ? keylessRouting : routing;
         boolean pinned = partition >= 0;
         try {
-            builder.add(topic, pinned ? Batches.pin(chosenRouting, partition) : chosenRouting, pinned, timestampMs, key, headers, value, 0, value == null ? 0 : value.length);
+            builder.add(
+                    topic,
+                    pinned ? Batches.pin(chosenRouting, partition) : chosenRouting,
+                    pinned,
+                    timestampMs,
+                    key,
+                    headers,
+                    value,
+                    0,
+                    value == null ? 0 : value.length);
         } finally {
             if (builder.messages() == 0) {
                 builder.discard();

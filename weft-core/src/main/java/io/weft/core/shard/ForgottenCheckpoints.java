@@ -55,9 +55,7 @@ final class ForgottenCheckpoints {
     CompletableFuture<Void> find(EpochSalvage log, IntPredicate wanted) {
         IntStream.range(0, Buckets.COUNT).filter(wanted).forEach(bucket -> lost.put(bucket, latest.of(bucket)));
         Lineage lineage = view.fact(Lineage.class);
-        if (lost.isEmpty()
-                || lineage == null
-                || lineage.ancestors().isEmpty()) {
+        if (lost.isEmpty() || lineage == null || lineage.ancestors().isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
         long fromEpoch =

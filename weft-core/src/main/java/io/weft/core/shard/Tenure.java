@@ -60,6 +60,6 @@ final class Tenure {
             unconfirmedTicks = owner ? 0 : unconfirmedTicks;
             onAnswer.accept(owner);
         };
-            cluster.askRoot(new ConfirmShard(generation), done -> answer.accept(true), failure -> answer.accept(false));
+        cluster.askRoot(new ConfirmShard(generation), done -> answer.accept(true), failure -> answer.accept(false));
     }
 }

@@ -139,7 +139,8 @@ public final class BatchBuilder {
         if (finished) {
             return out;
         }
-        Compression used = compression != Compression.NONE && !hasPins && compress(compression) ? compression : Compression.NONE;
+        Compression used =
+                compression != Compression.NONE && !hasPins && compress(compression) ? compression : Compression.NONE;
         Batches.setHeader(out, 0, used.ordinal(), topics.size(), messages, out.writerIndex() - Batches.HEADER_BYTES);
         for (int row = 0; row < messages * ROW_INTS; row += ROW_INTS) {
             out.writeShort(rows[row]).writeInt(rows[row + 1]);

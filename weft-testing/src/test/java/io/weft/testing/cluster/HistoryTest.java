@@ -13,19 +13,10 @@ import io.weft.client.Weft;
 import io.weft.client.WeftException;
 import io.weft.core.host.Host;
 import io.weft.core.host.Settings;
-import io.weft.protocol.feed.FeedMessages.OpenPull;
-import io.weft.protocol.feed.FeedMessages.PullFailed;
-import io.weft.protocol.feed.Filter;
 import io.weft.protocol.front.Status;
-import io.weft.protocol.index.IndexMessages.FollowEntries;
-import io.weft.protocol.index.IndexMessages.FollowFailed;
-import io.weft.protocol.net.Endpoint;
-import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.History;
-import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
-import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimHost;
@@ -106,50 +97,6 @@ class HistoryTest {
         assertThatThrownBy(() -> cluster.await(send(old, "old2"))).hasCauseInstanceOf(OutcomeUnknownException.class);
         assertThat(cluster.await(send(successor, "new2"))).isEqualTo(1);
         assertThat(read(cluster.await(fresh.reader().openAsync()), 2)).containsExactly("new1", "new2");
-    }
-
-    /** The member has read nothing, so only its generation gives it away. */
-    @ParameterizedTest
-    @EnumSource
-    void row21ReadersThatNameNoHistoryFailWithTheCause(Ending ending) {
-        SimMachine machine = cluster.clientMachine("old");
-        machine.speakRelease(1);
-        Weft unbound =
-                Weft.inNode(List.of(machine.newLoop()), cluster.machine(1).address());
-        backUp();
-        Reader member =
-                cluster.await(unbound.reader().group("g").topics("quiet").openAsync());
-        cluster.await(member.commitAsync());
-        cluster.await(send(cluster.await(cluster.client("writer").publisher().openAsync()), "old"));
-        List<Record> resumptions =
-                List.of(new FollowEntries(1, 1 << 20), new OpenPull(0, 1, 4096, Filter.ALL, 1 << 20));
-        resumptions.forEach(
-                resumption -> assertThat(resume(machine, resumption)).isNotDone());
-
-        end(ending);
-
-        resumptions.forEach(resumption -> assertThat(cluster.await(resume(machine, resumption)))
-                .matches(failure -> failure.code() == Failure.Code.DENIED
-                        && failure.message().contains("replaced or recovered")));
-        assertThat(resume(machine, new OpenPull(0, 4096, 8192, Filter.ALL, 1 << 20)))
-                .isNotDone();
-        assertThatThrownBy(() -> read(member, 1)).hasMessageContaining("since this reader joined");
-    }
-
-    /** Sends what a reader of release 0.1 does on a new connection, and gives the node a second to refuse it. */
-    private CompletableFuture<Failure> resume(SimMachine from, Record resumption) {
-        CompletableFuture<Failure> refusal = new CompletableFuture<>();
-        Routes routes = new Routes()
-                .onFrame(FrameType.EPOCHS, (session, body) -> {})
-                .onFrame(FrameType.CHUNK, (session, body) -> {})
-                .onNotice(FollowFailed.class, (session, failed) -> refusal.complete(failed.failure()))
-                .onNotice(PullFailed.class, (session, failed) -> refusal.complete(failed.failure()));
-        Loop loop = from.newLoop();
-        Service service = resumption instanceof OpenPull ? Service.FEED : Service.INDEX;
-        loop.execute(() -> Session.connect(loop, new Endpoint(cluster.machine(2).address(), service), routes)
-                .tell(resumption));
-        cluster.world().run(ofSeconds(1));
-        return refusal;
     }
 
     @Test

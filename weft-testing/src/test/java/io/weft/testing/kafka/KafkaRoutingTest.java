@@ -42,7 +42,8 @@ class KafkaRoutingTest extends OnThreeListeners {
         copy("chosen", 6, KafkaPartitions::partitioning, view -> Publisher.BY_ROUTING);
     }
 
-    private void copy(String topic, int count, ToIntFunction<MessageView> routing, ToIntFunction<MessageView> partition) throws Exception {
+    private void copy(String topic, int count, ToIntFunction<MessageView> routing, ToIntFunction<MessageView> partition)
+            throws Exception {
         cluster.create(topic, count);
         List<TopicPartition> copies = cluster.create(topic + "-copy", count);
         try (KafkaProducer<String, String> producer = cluster.producer()) {
@@ -59,7 +60,7 @@ class KafkaRoutingTest extends OnThreeListeners {
                     out.publish(
                             topic + "-copy",
                             routing.applyAsInt(view),
-partition.applyAsInt(view),
+                            partition.applyAsInt(view),
                             message.timestamp(),
                             message.key(),
                             List.of(),

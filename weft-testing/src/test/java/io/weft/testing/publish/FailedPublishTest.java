@@ -1,7 +1,5 @@
 package io.weft.testing.publish;
 
-import io.weft.client.MessageView;
-import io.weft.client.UnreadableException;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,9 +9,11 @@ import io.weft.client.BatchCallback;
 import io.weft.client.LostException;
 import io.weft.client.Message;
 import io.weft.client.MessageBatch;
+import io.weft.client.MessageView;
 import io.weft.client.PublishException;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
+import io.weft.client.UnreadableException;
 import io.weft.client.Weft;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Compression;
@@ -147,7 +147,8 @@ class FailedPublishTest {
     @ParameterizedTest
     @EnumSource(Compression.class)
     void aPartitionComesBackBesideTheSlotOrIsRefusedAtOnce(Compression compression) {
-        Publisher choosing = cluster.await(weft.publisher().compression(compression).openAsync());
+        Publisher choosing =
+                cluster.await(weft.publisher().compression(compression).openAsync());
         choosing.publish("t", Publisher.BY_KEY, 4095, 0, KEY, List.of(), new byte[500]);
         choosing.publish("t", 300, 0, 0, null, List.of(), VALUE);
         for (int partition : List.of(-2, 4096)) {

@@ -1,6 +1,5 @@
 package io.weft.testing.publish;
 
-import io.weft.protocol.batch.Batches;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -15,6 +14,7 @@ import io.weft.client.Publisher;
 import io.weft.client.PublisherBuilder;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
+import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Header;
 import io.weft.protocol.net.FrameType;
@@ -246,10 +246,13 @@ class RefusalTest {
         byte[] value = new byte[valueBytes];
         value[0] = (byte) number;
         List<Header> headers = List.of(new Header("h", key));
-        sent.add(new Message(0, topic, key, value, headers, number, publisher.id(), routingOf(number), partitionOf(number)));
-        publisher.publish(topic, routingOf(number), partitionOf(number), number, key, headers, value).whenComplete((position, failure) -> {
-            outcomes.add(outcomes.size() != number ? "out of turn" : failure == null ? position : failure);
-        });
+        sent.add(new Message(
+                0, topic, key, value, headers, number, publisher.id(), routingOf(number), partitionOf(number)));
+        publisher
+                .publish(topic, routingOf(number), partitionOf(number), number, key, headers, value)
+                .whenComplete((position, failure) -> {
+                    outcomes.add(outcomes.size() != number ? "out of turn" : failure == null ? position : failure);
+                });
     }
 
     /** Every third message has a partition of its own, which must survive the splitting of its batch. */
@@ -284,7 +287,15 @@ class RefusalTest {
                 assertThat(outcomes.get(i)).isEqualTo(position);
                 assertThat(log.get((int) position))
                         .isEqualTo(new Message(
-                                position++, was.topic(), was.key(), was.value(), was.headers(), i, was.publisher(), was.routing(), was.partition()));
+                                position++,
+                                was.topic(),
+                                was.key(),
+                                was.value(),
+                                was.headers(),
+                                i,
+                                was.publisher(),
+                                was.routing(),
+                                was.partition()));
             }
         }
         assertThat(log).hasSize((int) position);
