@@ -8,7 +8,11 @@ The recovery kept all 200 and set the count to 0, so `weft publish --resume` sto
 **Cause.** The forgotten trim deleted a segment of the epoch log, so `NameSalvage` begins with a gap whose messages are given up. The name's count is 100 higher than what the slices show.
 Those 100 may have been forgotten, and then 200 is right. Or some lay in the gap, and then any count above 0 may skip them.
 
-**Why it is open.** A name's state does not say at which position it began, and the slices that would tell are gone. To keep the 200 would be a guess that can skip messages, which is worse than repeating them.
-Storing that position would change the format of checkpoints, and was not tried. The manual gave a narrower rule, and has been corrected.
+**Fix.** The walk of the epoch log now notices a name's first open. Whatever was lost before that cannot have been the name's, so only later losses put its count in doubt.
 
-**Test.** `StaleRootTest.aNameKeepsItsCountIfOnlyOthersMessagesHaveBeenTrimmedSince`, which is expected to fail. It passes without the trim.
+**Wrong guess.** This was thought to need a position in each name's checkpoint, and so a new format. But a name that began after the gap has its open in a slice that is still there.
+
+**Left.** A name that is older than the gap still goes back as far as the gap can have taken, and the plan lists its count. One stored position would not help it: that needs its count at the gap's start, which can be anywhere.
+To keep more would be a guess that can skip messages.
+
+**Test.** `StaleRootTest.aNameKeepsItsCountIfOnlyOthersMessagesHaveBeenTrimmedSince`.

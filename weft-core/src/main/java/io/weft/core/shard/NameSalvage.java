@@ -27,15 +27,19 @@ final class NameSalvage implements EpochSalvage.Visitor {
     private final long[] countedEnds;
     private final SortedMap<Long, Tally> byFirstIdentity = new TreeMap<>();
 
-    /** The buckets that have had a slice which is now given up, and how many messages their lost slices have had since. */
-    private final BitSet doubted = new BitSet();
+    /** For each bucket, how often it has had slices which are now given up. */
+    private final int[] doubts = new int[Buckets.COUNT];
 
+    /** For each bucket, how many messages its lost slices have had. */
     private final long[] unattributed = new long[Buckets.COUNT];
 
     /** The messages of one name that the slices show. */
     private static final class Tally {
         final Bucket bucket;
         final Bucket.Name name;
+        /** The bucket's doubts from before the name existed, if the walk has seen it begin. */
+        int earlierDoubts;
+
         long seen;
         /** Those from before an earlier recovery, which may have taken any of them out of the count. */
         long beforeRecovery;
@@ -69,7 +73,7 @@ final class NameSalvage implements EpochSalvage.Visitor {
 
     @Override
     public boolean wants(long epoch, Granted slice) {
-        return slice.messages() > 0 && !byFirstIdentity.isEmpty();
+        return !byFirstIdentity.isEmpty();
     }
 
     @Override
@@ -77,7 +81,7 @@ final class NameSalvage implements EpochSalvage.Visitor {
         ByteBuf bytes = slice.body();
         long position = slice.firstPosition();
         int at = slice.bodyIndex() + Slice.HEADER_BYTES;
-        for (long publisher : SliceRecords.publishersOfEntries(slice)) {
+        for (long publisher : SliceRecords.publishersOfEntries(slice, this::onChange)) {
             int messages = Entries.messages(bytes, at);
             Bucket bucket = buckets.ofPublisher(publisher);
             Bucket.Name name = bucket.nameOf(publisher);
@@ -88,7 +92,7 @@ final class NameSalvage implements EpochSalvage.Visitor {
                 tally.seen += messages;
                 tally.beforeLoss += tally.hasLost ? 0 : messages;
                 tally.beforeRecovery += position < earlier.endPosition() ? messages : 0;
-                if (!tally.hasLost && !doubted.get(bucket.number)) {
+                if (!tally.hasLost && !isDoubted(tally)) {
                     tally.beforeDoubt += messages;
                     tally.earlierUnattributed = unattributed[bucket.number];
                 }
@@ -96,6 +100,19 @@ final class NameSalvage implements EpochSalvage.Visitor {
             position += messages;
             at += Entries.BYTES;
         }
+    }
+
+    /** Nothing that was lost before a name's first open can have been its own. */
+    private void onChange(Change change) {
+        Tally tally = change instanceof Change.PublisherOpened opened ? byFirstIdentity.get(opened.publisher()) : null;
+        if (tally != null) {
+            tally.earlierDoubts = doubts[tally.bucket.number];
+            tally.earlierUnattributed = unattributed[tally.bucket.number];
+        }
+    }
+
+    private boolean isDoubted(Tally tally) {
+        return doubts[tally.bucket.number] > tally.earlierDoubts;
     }
 
     @Override
@@ -124,7 +141,7 @@ final class NameSalvage implements EpochSalvage.Visitor {
 
     /** After the walk: a bucket's state may count so many messages beyond its counted end, which are forgotten. */
     void onForgottenMessages(int bucket, long messages) {
-        doubted.set(bucket);
+        doubts[bucket]++;
         unattributed[bucket] += messages;
     }
 
@@ -148,7 +165,7 @@ final class NameSalvage implements EpochSalvage.Visitor {
     private void onUnknown(int bucket, long firstPosition, long endPosition, boolean news) {
         long messages = endPosition - Math.max(start, firstPosition);
         if (messages > 0) {
-            doubted.set(bucket, news || doubted.get(bucket));
+            doubts[bucket] += news ? 1 : 0;
             unattributed[bucket] += messages;
         }
     }
@@ -161,7 +178,7 @@ final class NameSalvage implements EpochSalvage.Visitor {
     private long safeCount(Tally tally, long ordered) {
         int bucket = tally.bucket.number;
         long unseen = ordered - tally.seen;
-        if (!tally.hasLost && !doubted.get(bucket)) {
+        if (!tally.hasLost && !isDoubted(tally)) {
             return ordered;
         } else if (unseen == 0 && tally.beforeRecovery == 0) {
             return tally.beforeLoss;

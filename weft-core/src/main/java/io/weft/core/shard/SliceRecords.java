@@ -104,8 +104,8 @@ final class SliceRecords {
         }
     }
 
-    /** The publisher of each of a slice's entries. */
-    static long[] publishersOfEntries(Granted slice) {
+    /** The publisher of each of a slice's entries. {@code onChange} gets the slice's changes. */
+    static long[] publishersOfEntries(Granted slice, Consumer<Change> onChange) {
         ByteBuf in = slice.body().slice(slice.bodyIndex(), slice.bodyBytes());
         LongStream.Builder publishers = LongStream.builder();
         for (in.readerIndex(Slice.recordsIndex(in, 0)); in.isReadable(); ) {
@@ -115,7 +115,7 @@ final class SliceRecords {
                     in.skipBytes(Short.BYTES);
                 }
                 case SKIP -> in.skipBytes(Long.BYTES + Short.BYTES + Integer.BYTES);
-                case CHANGE -> Wire.read(in, Change.class);
+                case CHANGE -> onChange.accept(Wire.read(in, Change.class));
                 case NOTE -> Wire.read(in, NameNote.class);
                 case SET_BACK -> Wire.read(in, CountsSetBack.Step.class);
                 default -> throw new MalformedException("unknown record in a slice");

@@ -190,7 +190,6 @@ class StaleRootTest {
     }
 
     @Test
-    @ExpectedToFail("ops5-old-log-name-goes-back-to-zero")
     void aNameKeepsItsCountIfOnlyOthersMessagesHaveBeenTrimmedSince() {
         // A restart closes the epoch log's segment, so that the forgotten trim deletes it.
         cluster.world().run(ofSeconds(12));
