@@ -283,6 +283,8 @@ final class SyntheticBroker {
             byte code = ShardOutcomes.code(frame, at);
             if (code == Outcomes.HELD) {
                 tally.held++;
+            } else if (code == ShardOutcomes.GRANTED) {
+                continue;
             } else if (code == ShardOutcomes.NOT_NOW || code == Outcomes.RETRY || code == Outcomes.RESEND) {
                 tally.sentBack++;
                 delay(sentBack, batch, nowNs + RETRY_NS);

@@ -104,7 +104,7 @@ final class BrokerLane {
                 return ring.refersTo(segment);
             }
         });
-        this.shards = new ShardLinks(loop, ring, this::onAnswer);
+        this.shards = new ShardLinks(cluster, ring, this::onAnswer);
         this.topics = new KnownTopics(cluster, this::onRootAsked);
         this.size = new SizeLimit(cluster, this::onRootAsked);
         this.metrics = new LaneMetrics(host.metrics(), number, ring);

@@ -1,6 +1,7 @@
 package io.weft.core.broker;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.Cluster;
 import io.weft.core.shard.Descriptors;
 import io.weft.core.shard.ShardOutcomes;
 import io.weft.protocol.index.DigestHeader;
@@ -33,6 +34,7 @@ final class ShardLink implements Receiver {
         void onAnswer(Slot slot, byte code, long value);
     }
 
+    private final Cluster cluster;
     private final Loop loop;
     private final Ring ring;
     private final Listener listener;
@@ -56,8 +58,9 @@ final class ShardLink implements Receiver {
     private long sink;
 
     /** With no endpoint, it only keeps count of descriptors until their buckets have an owner. */
-    ShardLink(Loop loop, Ring ring, Listener listener, @Nullable Endpoint endpoint) {
-        this.loop = loop;
+    ShardLink(Cluster cluster, Ring ring, Listener listener, @Nullable Endpoint endpoint) {
+        this.cluster = cluster;
+        this.loop = cluster.loop();
         this.ring = ring;
         this.listener = listener;
         this.endpoint = endpoint;
@@ -155,7 +158,10 @@ final class ShardLink implements Receiver {
         for (int at = from; at < to; at += ShardOutcomes.BYTES) {
             Slot slot = ring.find(ShardOutcomes.token(body, at));
             byte code = ShardOutcomes.code(body, at);
-            if (slot == null) {
+            if (code == ShardOutcomes.GRANTED) {
+                cluster.onGranted(ShardOutcomes.sequence(body, at), ShardOutcomes.value(body, at));
+                continue;
+            } else if (slot == null) {
                 continue;
             }
             if (slot.publisher != ShardOutcomes.publisher(body, at)

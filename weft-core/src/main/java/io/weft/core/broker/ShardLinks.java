@@ -1,11 +1,11 @@
 package io.weft.core.broker;
 
+import io.weft.core.cluster.Cluster;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.GatheredShards;
 import io.weft.core.view.ShardInfo;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Endpoint;
-import io.weft.protocol.net.Loop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -14,7 +14,7 @@ import java.util.Map;
 
 /** Which shard a lane sends each bucket's descriptors to. A bucket's new owner is sent all of them again. */
 final class ShardLinks {
-    private final Loop loop;
+    private final Cluster cluster;
     private final Ring ring;
     private final ShardLink.Listener listener;
     private final ShardLink ownerless;
@@ -25,11 +25,11 @@ final class ShardLinks {
     /** The generations at one endpoint. Gathered shards share theirs, and so one frame and one write. */
     private record Owner(List<Long> generations, Endpoint endpoint) {}
 
-    ShardLinks(Loop loop, Ring ring, ShardLink.Listener listener) {
-        this.loop = loop;
+    ShardLinks(Cluster cluster, Ring ring, ShardLink.Listener listener) {
+        this.cluster = cluster;
         this.ring = ring;
         this.listener = listener;
-        this.ownerless = new ShardLink(loop, ring, listener, null);
+        this.ownerless = new ShardLink(cluster, ring, listener, null);
         Arrays.fill(byBucket, ownerless);
         all.add(ownerless);
     }
@@ -61,7 +61,7 @@ final class ShardLinks {
         generations.forEach((endpoint, there) -> {
             Owner owner = new Owner(there, endpoint);
             ShardLink link = byOwner.get(owner);
-            current.put(owner, link != null ? link : new ShardLink(loop, ring, listener, endpoint));
+            current.put(owner, link != null ? link : new ShardLink(cluster, ring, listener, endpoint));
         });
         if (!current.equals(byOwner)) {
             changeOwners(view, current);

@@ -33,6 +33,9 @@ public interface Cluster {
     /** Says that {@link #rootLeader} refused or did not answer, so that it is looked for again. */
     void doubtRootLeader();
 
+    /** Says that the log reached an end in a leader term. The node stops the log if a later term has forgotten that. */
+    void onGranted(long leaderTerm, long end);
+
     /**
      * Sends a control request to the root's leader, following changes of leader for a few seconds. It may take effect
      * more than once. A passing failure means that it may or may not have taken effect.

@@ -1,6 +1,7 @@
 package io.weft.core.epoch;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Handwritten;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
@@ -48,12 +49,23 @@ public record Propose(
         }
     }
 
-    public record Grant(long epoch, long firstPosition) implements Handwritten {
-        static final Reader<Grant> READER = in -> new Grant(in.readLong(), in.readLong());
+    /** @param leaderTerm one in which the slice had this grant, or 0 from a leader of release 0.3 */
+    public record Grant(
+            long epoch, long firstPosition, @Added long leaderTerm) implements Handwritten {
+        static final Reader<Grant> READER =
+                in -> new Grant(in.readLong(), in.readLong(), in.isReadable() ? in.readLong() : 0);
+
+        public Grant(long epoch, long firstPosition) {
+            this(epoch, firstPosition, 0);
+        }
+
+        public Grant inTerm(long term) {
+            return new Grant(epoch, firstPosition, term);
+        }
 
         @Override
         public void write(ByteBuf out) {
-            out.writeLong(epoch).writeLong(firstPosition);
+            out.writeLong(epoch).writeLong(firstPosition).writeLong(leaderTerm);
         }
     }
 }

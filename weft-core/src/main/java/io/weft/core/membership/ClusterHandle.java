@@ -2,6 +2,7 @@ package io.weft.core.membership;
 
 import io.weft.core.cluster.Cluster;
 import io.weft.core.membership.PeerMessages.Leader;
+import io.weft.core.timeline.GrantedEnds;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.view.Tree;
@@ -25,13 +26,15 @@ public final class ClusterHandle implements Cluster {
     private final Loop loop;
     private final Supplier<Knowledge> latest;
     private final Runnable doubt;
+    private final GrantedEnds granted;
     private final RootCaller root;
     private final AtomicBoolean updateQueued = new AtomicBoolean();
     private final List<Runnable> listeners = new ArrayList<>();
     private Knowledge known;
     private @Nullable ClusterHandle shared;
 
-    ClusterHandle(Loop loop, Supplier<Knowledge> latest, Runnable doubt) {
+    ClusterHandle(Loop loop, Supplier<Knowledge> latest, Runnable doubt, GrantedEnds granted) {
+        this.granted = granted;
         this.loop = loop;
         this.latest = latest;
         this.doubt = doubt;
@@ -103,6 +106,11 @@ public final class ClusterHandle implements Cluster {
                 .map(Member::address)
                 .filter(leader().voters()::contains)
                 .toList();
+    }
+
+    @Override
+    public void onGranted(long leaderTerm, long end) {
+        granted.add(leaderTerm, end);
     }
 
     @Override

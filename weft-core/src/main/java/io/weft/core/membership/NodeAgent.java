@@ -13,6 +13,7 @@ import io.weft.core.membership.PeerMessages.CompareLeaders;
 import io.weft.core.membership.PeerMessages.Leader;
 import io.weft.core.membership.PeerMessages.Ping;
 import io.weft.core.membership.PeerMessages.Pong;
+import io.weft.core.timeline.GrantedEnds;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.view.ClusterView;
@@ -50,6 +51,7 @@ public final class NodeAgent implements Agent {
     private final Loop loop;
     private final Loop controlLoop;
     private final Routes routes = new Routes();
+    private final GrantedEnds granted = new GrantedEnds();
     private final OncePerTurn publish;
     private final ViewLog views;
     private final LeaderFinder finder;
@@ -90,7 +92,7 @@ public final class NodeAgent implements Agent {
             publish.request();
         });
         this.knowledge = new ClusterHandle.Knowledge(joiner.self(), views.view(), finder.leader());
-        this.own = new ClusterHandle(loop, () -> knowledge, this::doubtLeader);
+        this.own = new ClusterHandle(loop, () -> knowledge, this::doubtLeader, granted);
         this.watcher = new Watcher(own, timeoutNs, finder::onPong);
         this.health = new HealthRelay(own, follower, new StatusService(settings, own), routes);
         this.control = handle(controlLoop);
@@ -208,7 +210,7 @@ public final class NodeAgent implements Agent {
     }
 
     private ClusterHandle handle(Loop on) {
-        ClusterHandle handle = new ClusterHandle(on, () -> knowledge, () -> loop.execute(this::doubtLeader));
+        ClusterHandle handle = new ClusterHandle(on, () -> knowledge, () -> loop.execute(this::doubtLeader), granted);
         loop.execute(() -> {
             handles.add(handle);
             handle.queueUpdate();
@@ -317,6 +319,10 @@ public final class NodeAgent implements Agent {
 
     private void publish() {
         if (halting) {
+            return;
+        }
+        if (granted.areForgottenIn(views.view())) {
+            haltForRecovery();
             return;
         }
         if (knowsWhatTheRootHasLost()) {

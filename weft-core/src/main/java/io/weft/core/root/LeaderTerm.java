@@ -87,7 +87,7 @@ final class LeaderTerm implements Leadership {
         int start = proposal.readerIndex();
         checked.read(proposal);
         int bytes = proposal.readerIndex() - start;
-        if (enqueue(slices, new Queued(null, bytes, outcome(Propose.Grant.class, reply::send, reply::fail)))) {
+        if (enqueue(slices, new Queued(null, bytes, granting(reply::send, reply::fail)))) {
             proposals.writeBytes(proposal, start, bytes);
         }
     }
@@ -96,7 +96,7 @@ final class LeaderTerm implements Leadership {
         int start = proposals.writerIndex();
         slice.write(proposals);
         int bytes = proposals.writerIndex() - start;
-        if (!enqueue(slices, new Queued(null, bytes, outcome(Propose.Grant.class, onGrant, onFailure)))) {
+        if (!enqueue(slices, new Queued(null, bytes, granting(onGrant, onFailure)))) {
             proposals.writerIndex(start);
         }
     }
@@ -119,6 +119,13 @@ final class LeaderTerm implements Leadership {
         enqueue(
                 commands,
                 new Queued(encoded, encoded.encodedBytes(), outcome(Wire.replyType(command), onApplied, onFailure)));
+    }
+
+    private Consumer<Object> granting(Consumer<Propose.Grant> onGrant, Consumer<Failure> onFailure) {
+        return outcome(
+                Propose.Grant.class,
+                grant -> onGrant.accept(grant.inTerm(state.view().leaderTerm())),
+                onFailure);
     }
 
     private static <R> Consumer<Object> outcome(Class<R> type, Consumer<R> onReply, Consumer<Failure> onFailure) {

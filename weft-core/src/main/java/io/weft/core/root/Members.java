@@ -10,6 +10,7 @@ import io.weft.core.membership.MemberMessages.Join;
 import io.weft.core.membership.MemberMessages.Joined;
 import io.weft.core.timeline.LeaderTerms;
 import io.weft.core.timeline.Rollback;
+import io.weft.core.timeline.TermStart;
 import io.weft.core.view.Member;
 import io.weft.core.view.Tree;
 import io.weft.core.view.Upgrade;
@@ -257,6 +258,9 @@ final class Members implements RootPart {
         long version = machine.change(new ViewChange.TermBegan(leaderTerm, node));
         if (machine.view().hasFormat(3)) {
             machine.change(ViewChange.FactSet.of(before.plus(leaderTerm, version, mayBeRolledBack())));
+        }
+        if (machine.view().hasFormat(4)) {
+            machine.change(ViewChange.FactSet.of(new TermStart(leaderTerm, machine.end())));
         }
         return new Led(leaderTerm, version);
     }

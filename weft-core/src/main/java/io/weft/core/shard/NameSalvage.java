@@ -9,7 +9,6 @@ import io.weft.core.view.ClusterView;
 import io.weft.core.view.DeferredTrim;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.index.Entries;
-import java.util.BitSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;

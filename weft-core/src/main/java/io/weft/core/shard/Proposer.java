@@ -199,7 +199,7 @@ final class Proposer {
     }
 
     private void onGrant(Pending granted, Propose.Grant grant) {
-        if (granted.grant != null && !granted.grant.equals(grant)) {
+        if (granted.grant != null && !granted.grant.inTerm(grant.leaderTerm()).equals(grant)) {
             throw new IllegalStateException("one slice got both " + granted.grant + " and " + grant);
         }
         granted.grant = grant;

@@ -49,7 +49,7 @@ final class ShardOutcomeFrames {
     }
 
     /** Sends final answers, now that all the provisional positions in them have grants. */
-    void sendCommitted(Grants grants) {
+    void sendCommitted(Grants grants, long leaderTerm, long grantedEnd) {
         for (ByteBuf frame : frames.values()) {
             for (int at = Connection.HEADER_BYTES; at < frame.writerIndex(); at += ShardOutcomes.BYTES) {
                 if (ShardOutcomes.code(frame, at) == Outcomes.ORDERED) {
@@ -59,6 +59,9 @@ final class ShardOutcomeFrames {
                     }
                     ShardOutcomes.setValue(frame, at, position);
                 }
+            }
+            if (leaderTerm != 0) {
+                ShardOutcomes.write(frame, ShardOutcomes.GRANTED, ShardOutcomes.NO_TOKEN, 0, leaderTerm, grantedEnd);
             }
         }
         send();

@@ -22,6 +22,14 @@ public final class ShardOutcomes {
     /** {@link Outcomes#ORDERED} for a batch that had its position already. So only one broker counts it. */
     static final byte ORDERED_BEFORE = -2;
 
+    /**
+     * Ends a frame of committed answers, and is for no descriptor. The sequence is a leader term, and the value an end that the log
+     * reached in it. A broker of release 0.3 passes over it, as over any token that it does not know.
+     */
+    public static final byte GRANTED = -3;
+
+    static final long NO_TOKEN = -1;
+
     private ShardOutcomes() {}
 
     public static void write(ByteBuf out, byte code, long token, long publisher, long sequence, long value) {

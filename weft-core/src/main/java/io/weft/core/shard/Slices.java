@@ -250,7 +250,7 @@ final class Slices {
         granted = slice.number() + 1;
         grantedBelowEpoch = grant.epoch() + 1;
         grants.add(grant.firstPosition(), slice.messages());
-        slice.answers().sendCommitted(grants);
+        slice.answers().sendCommitted(grants, grant.leaderTerm(), grant.firstPosition() + slice.messages());
         sentAnswers.push(slice.answers());
         slice.waiters().forEach(waiter -> waiter.onGranted().accept(grant));
         long nowNs = loop.nowNs();

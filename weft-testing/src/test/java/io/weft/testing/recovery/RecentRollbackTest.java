@@ -15,7 +15,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The voters' disks are copied while they run, and all later messages go to segments that the copies know. */
 class RecentRollbackTest {
@@ -82,7 +81,6 @@ class RecentRollbackTest {
 
     /** The brokers have passed the acknowledgements on, and still run. */
     @Test
-    @ExpectedToFail("rollback-of-last-second-unseen")
     void aRollbackOfTheLastMomentIsFoundToo() {
         cluster.world().run(ofSeconds(3));
         old = copyVoters();

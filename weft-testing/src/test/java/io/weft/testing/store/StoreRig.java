@@ -277,6 +277,9 @@ final class StoreRig {
         }
 
         @Override
+        public void onGranted(long leaderTerm, long end) {}
+
+        @Override
         public void doubtRootLeader() {
             throw new UnsupportedOperationException();
         }
