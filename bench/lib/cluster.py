@@ -59,11 +59,14 @@ def scratch(parent):
 
 
 @contextlib.contextmanager
-def create(options, **changes):
-    """A cluster that has not been started yet. Afterwards its nodes, its commands and its data are gone."""
+def create(options, kind=None, **changes):
+    """A cluster that has not been started yet. Afterwards its nodes, its commands and its data are gone.
+
+    kind is a subclass of Cluster to make in its place.
+    """
     options = type(options)(**{**vars(options), **changes})
     with scratch(options.data) as folder:
-        cluster = Cluster(options, folder)
+        cluster = (kind or Cluster)(options, folder)
         try:
             yield cluster
         finally:

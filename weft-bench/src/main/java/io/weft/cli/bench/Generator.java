@@ -73,7 +73,9 @@ final class Generator {
         history = run.history.stream();
         ticker = new Tally.Ticker(run.timeline, window);
         for (int batch : crowd.batches()) {
-            slots.add(new Slot(batch));
+            Slot slot = new Slot(batch);
+            slots.add(slot);
+            tally.accounts.add(slot.account);
         }
     }
 
@@ -216,6 +218,8 @@ final class Generator {
 
     private void onDue(Slot slot, long dueNs) {
         tally.offered += window.contains(dueNs) ? slot.batch : 0;
+        slot.account.wanted += slot.batch;
+        slot.account.wantedEarly += dueNs - window.fromNs() < window.toNs() - dueNs ? slot.batch : 0;
         for (int left = slot.batch; left > 0; left -= mix.mostInBatch()) {
             int messages = Math.min(left, mix.mostInBatch());
             Identity identity = slot.identity;
@@ -314,6 +318,10 @@ final class Generator {
             if (window.contains(timeNs)) {
                 tally.acked += messages;
                 tally.ackedBytes += flight.bytes * messages / flight.messages;
+                slot.account.acked += messages;
+            } else if (timeNs < window.fromNs()) {
+                slot.account.wanted -= messages;
+                slot.account.wantedEarly -= messages;
             }
             return;
         }
@@ -399,6 +407,7 @@ final class Generator {
     /** A place in the workload, which a succession of publishers fills. */
     private static final class Slot {
         final Backlog backlog = new Backlog();
+        final Fairness.Account account = new Fairness.Account();
         final int batch;
 
         @Nullable

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * What a run measured and found. As JSON its names are in snake case. docs/benchmark.md defines each field.
  *
  * @param heldShare null for a system that has no shards
+ * @param leastShare null for a run with no publishers of the workload
  * @param serverCpuSecondsPerGb null unless the servers' processes were named
  */
 public record Result(
@@ -31,6 +32,7 @@ public record Result(
         Latency sendLagMs,
         double publisherStallMs,
         double readerStallMs,
+        @Nullable Double leastShare,
         Messages messages,
         long clientErrors,
         @Nullable Double serverCpuSecondsPerGb,

@@ -51,6 +51,7 @@ final class Results {
                 Result.Latency.of(tally.sendLag),
                 millis(tally.publisherStallNs),
                 millis(tally.readerStallNs),
+                tally.accounts.isEmpty() ? null : Fairness.leastShare(tally.accounts),
                 new Result.Messages(
                         verdict.acknowledged(),
                         verdict.acknowledgedAndRead(),
@@ -107,6 +108,11 @@ final class Results {
                 Result.Latency.of(sendLag),
                 most(parts, Result::publisherStallMs),
                 most(parts, Result::readerStallMs),
+                parts.stream()
+                        .map(Result::leastShare)
+                        .filter(Objects::nonNull)
+                        .min(Double::compare)
+                        .orElse(null),
                 mergeMessages(parts.stream().map(Result::messages).toList()),
                 count(parts, Result::clientErrors),
                 perGigabyte(serverCores, sum(parts, Result::ackedBytesPerS)),

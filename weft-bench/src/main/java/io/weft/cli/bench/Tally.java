@@ -1,5 +1,6 @@
 package io.weft.cli.bench;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
@@ -12,6 +13,7 @@ final class Tally {
     final Histogram ack = new Histogram(3);
     final Histogram delivery = new Histogram(3);
     final Histogram sendLag = new Histogram(3);
+    final List<Fairness.Account> accounts = new ArrayList<>();
     long offered;
     long acked;
     long ackedBytes;
@@ -32,6 +34,7 @@ final class Tally {
         ack.add(other.ack);
         delivery.add(other.delivery);
         sendLag.add(other.sendLag);
+        accounts.addAll(other.accounts);
         offered += other.offered;
         acked += other.acked;
         ackedBytes += other.ackedBytes;

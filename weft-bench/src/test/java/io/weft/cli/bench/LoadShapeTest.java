@@ -57,6 +57,24 @@ class LoadShapeTest {
     }
 
     @Test
+    void aFairShareIsAnEvenPartOfWhatTheModestPublishersLeave() {
+        assertThat(Fairness.leastShare(List.of(account(10, 10), account(500, 45), account(900, 45))))
+                .isEqualTo(1);
+        assertThat(Fairness.leastShare(List.of(account(10, 10), account(500, 9), account(900, 81))))
+                .isEqualTo(0.2);
+        assertThat(Fairness.leastShare(List.of(account(10, 1), account(500, 45), account(900, 45))))
+                .isEqualTo(0.1);
+    }
+
+    private static Fairness.Account account(long wanted, long acked) {
+        Fairness.Account account = new Fairness.Account();
+        account.wanted = wanted;
+        account.wantedEarly = wanted;
+        account.acked = acked;
+        return account;
+    }
+
+    @Test
     void drawsFollowZipfsLaw() {
         Weighted weighted = new Weighted(Weighted.zipf(1000, 1));
         SplittableRandom random = new SplittableRandom(1);
@@ -125,7 +143,7 @@ class LoadShapeTest {
         Result.Latency latency = new Result.Latency(1, p99, p99, p99);
         Result.Messages messages = new Result.Messages(1, 1, 1, 0, 0, 0, 0, undelivered);
         return new Result(
-                "none", rate, 0, latency, latency, 0, null, 0, rate, 0, 0, latency, 0, 0, messages, 0, null, null, 0, 0,
-                0, 0, List.of(), List.of(), Map.of(), List.of(), Map.of());
+                "none", rate, 0, latency, latency, 0, null, 0, rate, 0, 0, latency, 0, 0, null, messages, 0, null, null,
+                0, 0, 0, 0, List.of(), List.of(), Map.of(), List.of(), Map.of());
     }
 }

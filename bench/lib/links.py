@@ -1,0 +1,90 @@
+"""A local cluster whose nodes have thin links: each runs in a network namespace of its own, behind a token bucket."""
+import argparse
+import os
+import subprocess
+import sys
+import time
+import uuid
+from pathlib import Path
+
+from . import cluster
+
+SUBNET = "10.78.0"
+KAFKA_PORT = 9092
+QUEUE = "50ms"
+
+
+def enter_own_network() -> None:
+    """Runs this script again in a new network namespace, so that it changes nothing of the machine's. It needs root."""
+    if os.environ.get("WEFT_OUTER_NETWORK") in (None, os.readlink("/proc/self/ns/net")):
+        os.environ["WEFT_OUTER_NETWORK"] = os.readlink("/proc/self/ns/net")
+        os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv])
+    for command in ("link set lo up", "link add hub type bridge", f"address add {SUBNET}.254/24 dev hub", "link set hub up"):
+        subprocess.run(["ip", *command.split()], check=True)
+
+
+class ThinCluster(cluster.Cluster):
+    """One node for each of options.links, which are in Mbit/s each way. Clients run beside the bridge, with no limit."""
+
+    def __init__(self, options: argparse.Namespace, folder: Path) -> None:
+        super().__init__(options, folder)
+        self.ids = range(1, len(options.links) + 1)
+        self.server = ",".join(self.address(node) for node in self.ids)
+        self.kafka = ",".join(f"{SUBNET}.{node}:{KAFKA_PORT}" for node in self.ids)
+        self.namespaces: dict[int, list[str]] = {}
+        self.running: dict[int, subprocess.Popen[bytes]] = {}
+
+    def address(self, node: int) -> str:
+        return f"{SUBNET}.{node}:{self.options.port}"
+
+    def up(self) -> None:
+        self.home.mkdir()
+        voters = self.ids[:2 * self.options.faults + 1]
+        shared = [f"cluster.id={uuid.uuid4()}", f"faults={self.options.faults}", "insecure=true",
+                  "seeds=" + ",".join(map(self.address, voters)), f"kafka.port={KAFKA_PORT}",
+                  f"retention.bytes={self.options.retention}", *self.options.set]
+        for node, mbit in zip(self.ids, self.options.links):
+            self.connect(node, mbit)
+            own = [f"node.id={node}", f"listen={self.address(node)}", f"data.dir=data-{node}"]
+            (self.home / f"node-{node}.conf").write_text("\n".join([*own, *shared, ""]))
+        for init in [self.spawn("init", "--config", self.home / f"node-{node}.conf") for node in voters]:
+            init.communicate()
+        self.start()
+        deadline = time.monotonic() + 90
+        while self.run("status", check=False, stderr=subprocess.DEVNULL).returncode or not self.status()["ready"]:
+            if time.monotonic() > deadline:
+                raise TimeoutError("the cluster did not become ready: see the nodes' logs, with --logs")
+
+    def connect(self, node: int, mbit: int) -> None:
+        holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"],
+                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.processes.append(holder)
+        holder.stdout.readline()
+        inside = self.namespaces[node] = ["nsenter", "--target", str(holder.pid), "--net"]
+        bucket = f"root tbf rate {mbit}mbit burst 128kb latency {QUEUE}"
+        for where, command in (([], f"ip link add v{node} type veth peer name eth0 netns {holder.pid}"),
+                               ([], f"ip link set v{node} master hub up"),
+                               ([], f"tc qdisc add dev v{node} {bucket}"),
+                               (inside, "ip link set lo up"),
+                               (inside, f"ip address add {SUBNET}.{node}/24 dev eth0"),
+                               (inside, "ip link set eth0 up"),
+                               (inside, f"tc qdisc add dev eth0 {bucket}")):
+            subprocess.run([*where, *command.split()], check=True)
+
+    def start(self) -> None:
+        for node in self.ids:
+            with open(self.home / f"node-{node}.log", "a") as log:
+                self.running[node] = subprocess.Popen(
+                    [*self.namespaces[node], self.launcher, "node", "--config", self.home / f"node-{node}.conf"],
+                    stdin=subprocess.DEVNULL, stdout=log, stderr=log, env={**os.environ, "WEFT_JAVA_OPTS": self.options.jvm})
+
+    def down(self) -> None:
+        """Kills the nodes."""
+        for process in self.running.values():
+            process.kill()
+            process.wait()
+
+    def inbound_bytes(self) -> int:
+        """What has entered all nodes so far, with headers."""
+        lines = Path("/proc/self/net/dev").read_text().splitlines()
+        return sum(int(line.split(":")[1].split()[8]) for line in lines if line.strip().startswith("v"))
