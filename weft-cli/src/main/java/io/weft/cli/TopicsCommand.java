@@ -3,18 +3,14 @@ package io.weft.cli;
 import io.weft.cli.common.Output;
 import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.UsageException;
-import io.weft.client.KafkaGroups;
 import io.weft.client.TopicTotal;
 import io.weft.client.Weft;
-import io.weft.client.WeftException;
 import io.weft.protocol.batch.Topics;
-import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,7 +59,7 @@ final class TopicsCommand implements Callable<Integer> {
         try (Weft weft = server.connect()) {
             List<String> topics = weft.topics();
             if (deletes) {
-                delete(weft, withKafkas(weft, topics));
+                delete(weft, topics);
             } else if (rates) {
                 printRates(weft);
             } else {
@@ -90,22 +86,6 @@ final class TopicsCommand implements Callable<Integer> {
         } else {
             Output.table("TOPIC PER_SECOND TOTAL", all.stream().map(Rate::row).toList());
         }
-    }
-
-    /** A topic that a Kafka client has created is not listed until its first message. */
-    private static List<String> withKafkas(Weft weft, List<String> listed) {
-        Set<String> all = new TreeSet<>(listed);
-        try {
-            all.addAll(weft.groups()
-                    .describe(KafkaGroups.PARTITION_COUNTS)
-                    .offsets()
-                    .keySet());
-        } catch (WeftException e) {
-            if (e.code() != Failure.Code.NOT_FOUND) {
-                throw e;
-            }
-        }
-        return all.stream().filter(Topics::isValid).toList();
     }
 
     private void delete(Weft weft, List<String> listed) throws IOException {

@@ -15,7 +15,6 @@ import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.admin.ChangeMessages.ChangeCluster;
 import io.weft.protocol.admin.ChangeMessages.Ticket;
-import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
 import io.weft.protocol.admin.RecoveryMessages.Consent;
 import io.weft.protocol.admin.RecoveryMessages.PlanRecovery;
@@ -28,9 +27,12 @@ import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.protocol.admin.SettingsMessages.SettingsList;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.summary.Summary;
 import io.weft.protocol.summary.SummaryMessages.AskGivenUp;
 import io.weft.protocol.summary.SummaryMessages.GivenUpTopics;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.topic.TopicChange;
+import io.weft.protocol.topic.TopicMessages.Reason;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -40,7 +42,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,7 +55,6 @@ import java.util.stream.Stream;
  */
 public final class Admin {
     private static final long TIMEOUT_NS = 10_000_000_000L;
-    private static final int TOPICS_AT_ONCE = 1000;
     private static final long STATUS_TIMEOUT_NS = 5_000_000_000L;
 
     /** A node may take this long to find that the root has no leader. */
@@ -67,12 +67,12 @@ public final class Admin {
     private static final long POLL_NS = 200_000_000L;
 
     private final ClientContext context;
-    private final Supplier<Log> log;
+    private final Weft weft;
     private final Turns turns;
 
-    Admin(ClientContext context, Supplier<Log> log, Turns turns) {
+    Admin(ClientContext context, Weft weft, Turns turns) {
         this.turns = turns;
-        this.log = log;
+        this.weft = weft;
         this.context = context;
     }
 
@@ -107,38 +107,29 @@ public final class Admin {
                 .thenCompose(start -> start < position ? trim(position) : CompletableFuture.completedFuture(start));
     }
 
+    public TopicAdmin topics() {
+        return new TopicAdmin(weft, this);
+    }
+
     /**
-     * Deletes those of the topics of which the log holds no message, which makes room under {@code topics.max} and the Kafka
-     * listener's limits, and returns them. A topic's next message creates it again. If Kafka's clients have used any, this
-     * takes six seconds, and spares one that is asked for again meanwhile.
+     * Deletes those of the topics of which the log keeps no message, which makes room under {@code topics.max}, and returns them.
+     * A topic's next message creates it again, and one that was on its way brings it back.
      */
     public CompletableFuture<List<String>> deleteEmptyTopics(List<String> topics) {
         List<String> distinct = topics.stream().distinct().map(Topics::check).toList();
-        return CompletableFuture.supplyAsync(() -> context.loop().random().nextInt(), context.loop())
-                .thenCompose(ticket -> deleteIfEmpty(distinct, ticket, false).thenCompose(first -> {
-                    long waitNs = first.marked().isEmpty() ? 0 : DeleteTopics.LEASE_NS * 6 / 5;
-                    return after(waitNs)
-                            .thenCompose(due -> deleteIfEmpty(first.marked(), ticket, true))
-                            .thenApply(second -> Set.copyOf(concat(first.deleted(), second.deleted())));
-                }))
-                .thenApply(
-                        deleted -> distinct.stream().filter(deleted::contains).toList());
+        return emptyAmong(distinct)
+                .thenCompose(empty -> topics().change(empty, false).thenApply(refused -> {
+                    Set<String> deleted = empty.stream().map(TopicChange::topic).collect(Collectors.toSet());
+                    refused.stream()
+                            .filter(one -> one.reason() != Reason.NOT_FOUND)
+                            .forEach(one ->
+                                    deleted.remove(empty.get(one.change()).topic()));
+                    return distinct.stream().filter(deleted::contains).toList();
+                }));
     }
 
-    private CompletableFuture<DeleteTopics.Outcome> deleteIfEmpty(List<String> topics, int ticket, boolean second) {
-        if (topics.isEmpty()) {
-            return CompletableFuture.completedFuture(new DeleteTopics.Outcome(List.of(), List.of()));
-        }
-        List<String> some = topics.stream().limit(TOPICS_AT_ONCE).toList();
-        return emptyAmong(some)
-                .thenCompose(empty -> change(new DeleteTopics(empty, ticket, second)))
-                .thenCompose(head -> deleteIfEmpty(topics.subList(some.size(), topics.size()), ticket, second)
-                        .thenApply(tail -> new DeleteTopics.Outcome(
-                                concat(head.deleted(), tail.deleted()), concat(head.marked(), tail.marked()))));
-    }
-
-    private CompletableFuture<List<String>> emptyAmong(List<String> topics) {
-        return log.get()
+    private CompletableFuture<List<TopicChange>> emptyAmong(List<String> topics) {
+        return weft.log()
                 .summarizeAsync(
                         topics.stream().map(topic -> new Partitioned(topic, 1)).toList())
                 .thenCompose(summaries -> {
@@ -147,8 +138,12 @@ public final class Admin {
                             .collect(Collectors.partitioningBy(
                                     i -> summaries.get(i).contents(0).countFrom(0) == 0,
                                     Collectors.mapping(topics::get, Collectors.toList())));
+                    long end = summaries.stream().mapToLong(Summary::end).min().orElse(0);
                     return givenUp(byEmptiness.getOrDefault(false, List.of()))
-                            .thenApply(givenUp -> concat(byEmptiness.getOrDefault(true, List.of()), givenUp.topics()));
+                            .thenApply(givenUp ->
+                                    concat(byEmptiness.getOrDefault(true, List.of()), givenUp.topics()).stream()
+                                            .<TopicChange>map(topic -> new TopicChange.DeleteEmpty(topic, end))
+                                            .toList());
                 });
     }
 
@@ -158,7 +153,7 @@ public final class Admin {
     }
 
     private CompletableFuture<GivenUpTopics> givenUp(List<String> topics) {
-        return log.get()
+        return weft.log()
                 .askIfUpgraded(new AskGivenUp(topics))
                 .thenApply(answer -> answer.orElse(new GivenUpTopics(0, List.of())));
     }
@@ -272,6 +267,11 @@ public final class Admin {
                             .orIfTooNew(bare)
                             .start(onMade, onFailure);
                 }));
+    }
+
+    /** On this client's first loop. */
+    <R> void ask(Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
+        context.ask(request, TIMEOUT_NS, ATTEMPT_NS, onReply, onFailure);
     }
 
     private <R> CompletableFuture<R> ask(Request<R> request, long timeoutNs) {

@@ -128,7 +128,7 @@ public final class Weft implements AutoCloseable {
     }
 
     public Admin admin() {
-        return new Admin(contexts().get(0), this::log, adminTurns);
+        return new Admin(contexts().get(0), this, adminTurns);
     }
 
     public ReaderBuilder reader() {
@@ -144,7 +144,7 @@ public final class Weft implements AutoCloseable {
         return new Groups(this, firstReadLoop(), groupTurns);
     }
 
-    /** The topics that these credentials may read or publish to. A topic is listed shortly after its first message. */
+    /** The topics that these credentials may read or publish to. */
     public List<String> topics() {
         return await(ask(new ListTopics())).topics();
     }

@@ -6,7 +6,6 @@ import io.weft.core.access.NodeKeys;
 import io.weft.core.access.UserTable;
 import io.weft.core.broker.Broker;
 import io.weft.core.broker.BrokerSettings;
-import io.weft.core.broker.TopicRegistry;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.consensus.Consensus;
@@ -42,6 +41,8 @@ import io.weft.core.shard.ShardSettings;
 import io.weft.core.summary.SummaryService;
 import io.weft.core.summary.SummaryTable;
 import io.weft.core.timeline.Lineage;
+import io.weft.core.topic.TopicRegistry;
+import io.weft.core.topic.TopicRoutes;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.memory.MemoryUse;
@@ -104,6 +105,7 @@ public final class Node {
             Sequencer.start(host, agent, epochs, new Coordinator(agent::isUpgraded), root);
         }
         Broker.addFrontRoutes(front);
+        TopicRoutes.addTo(front, agent, host.settings());
         GroupRoutes.addTo(front, authenticator);
         summaries.addFrontRoutes(front);
         KeyReporter.addFrontRoutes(front);
@@ -202,9 +204,10 @@ public final class Node {
         root.add(new NodeKeys(root.state()));
         SettingsRegistry registry = root.add(new SettingsRegistry(root.state()));
         catalog.retention().setInterim(registry::interimRetentionNs);
-        SummaryTable table = root.add(
-                new SummaryTable(root.state(), summaries, topics, catalog.retention(), KafkaSettings.PARTITIONS));
-        topics.observe(table::onListing, table::forget);
+        SummaryTable table = root.add(new SummaryTable(
+                root.state(), summaries, topics.oldList(), catalog.retention(), KafkaSettings.PARTITIONS));
+        topics.oldList().observe(table::onListing, table::forget);
+        topics.awaitSettings(registry::admitSlice);
         root.add(new Recovery(host, agent, root, catalog, checkpoints, log, new Coordinator(agent::isUpgraded)));
         BackupSource.addTo(root, catalog);
     }

@@ -27,7 +27,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -326,13 +325,11 @@ final class Client extends ChannelInboundHandlerAdapter {
             return login.authenticate(authenticate.data()).thenApply(exchange::encode);
         }
         return login.principal().thenCompose(principal -> {
-            List<String> unresolved = Apis.topics(request.data())
-                    .filter(topic -> !lane.control().topics.isResolved(topic) && TopicTable.maySee(principal, topic))
-                    .toList();
-            return unresolved.isEmpty()
+            TopicTable topics = lane.control().topics;
+            return Apis.topics(request.data())
+                            .allMatch(topic -> topics.isResolved(topic) || !TopicTable.maySee(principal, topic))
                     ? handle(exchange, principal, request)
-                    : onLane(lane.control().resolve(unresolved))
-                            .thenCompose(done -> handle(exchange, principal, request));
+                    : onLane(topics.refresh()).thenCompose(done -> handle(exchange, principal, request));
         });
     }
 

@@ -11,19 +11,24 @@ import io.weft.kafka.group.GroupAdmin;
 import io.weft.kafka.group.Offsets;
 import io.weft.kafka.group.Sweeper;
 import io.weft.kafka.group.Takeovers;
+import io.weft.kafka.topic.ConfigRequests;
 import io.weft.kafka.topic.Discovery;
-import io.weft.kafka.topic.TopicAdmin;
+import io.weft.kafka.topic.TopicRequests;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
@@ -44,7 +49,8 @@ final class Control {
 
     private final Loop loop;
     private final Discovery discovery;
-    private final TopicAdmin topicAdmin;
+    private final TopicRequests topicRequests;
+    private final ConfigRequests configs;
     private final Coordinator coordinator;
     private final Offsets offsets;
     private final GroupAdmin groupAdmin;
@@ -55,9 +61,10 @@ final class Control {
         listeners = new Listeners(
                 loop, weft, options.nodeId(), () -> options.epochs().get().areInUse(), options.format());
         this.loop = loop;
-        topics = new TopicTable(loop, weft, options.nodeId(), options.shared());
+        topics = new TopicTable(loop, weft);
         discovery = new Discovery(options.clusterId(), options.epochs(), listeners, topics);
-        topicAdmin = new TopicAdmin(topics, options.shared());
+        topicRequests = new TopicRequests(topics, options.shared());
+        configs = new ConfigRequests(topics, options.shared());
         coordinator = new Coordinator(
                 loop,
                 weft.groups(),
@@ -71,11 +78,6 @@ final class Control {
     }
 
     /** From any thread. */
-    CompletableFuture<?> resolve(List<String> names) {
-        return Futures.on(loop, () -> topics.resolve(names));
-    }
-
-    /** From any thread. */
     CompletableFuture<ApiMessage> handle(Caller caller, AbstractRequest request) {
         return Futures.on(loop, () -> route(caller, request));
     }
@@ -86,8 +88,12 @@ final class Control {
             case METADATA -> discovery.metadata(caller, (MetadataRequest) request);
             case DESCRIBE_CLUSTER -> completedFuture(discovery.cluster());
             case FIND_COORDINATOR -> completedFuture(discovery.coordinator(caller, (FindCoordinatorRequestData) data));
-            case CREATE_TOPICS -> topicAdmin.create(caller, (CreateTopicsRequestData) data);
-            case DESCRIBE_CONFIGS -> topicAdmin.describe(caller, (DescribeConfigsRequestData) data);
+            case CREATE_TOPICS -> topicRequests.create(caller, (CreateTopicsRequestData) data);
+            case CREATE_PARTITIONS -> topicRequests.addPartitions(caller, (CreatePartitionsRequestData) data);
+            case DELETE_TOPICS -> topicRequests.delete(caller, (DeleteTopicsRequestData) data);
+            case ALTER_CONFIGS -> configs.replace(caller, (AlterConfigsRequestData) data);
+            case INCREMENTAL_ALTER_CONFIGS -> configs.alter(caller, (IncrementalAlterConfigsRequestData) data);
+            case DESCRIBE_CONFIGS -> configs.describe(caller, (DescribeConfigsRequestData) data);
             case JOIN_GROUP -> coordinator.join(caller, (JoinGroupRequestData) data);
             case SYNC_GROUP -> coordinator.sync(caller, (SyncGroupRequestData) data);
             case HEARTBEAT -> coordinator.heartbeat(caller, (HeartbeatRequestData) data);

@@ -59,7 +59,12 @@ final class RequestParser {
     private static int entryBytes(ApiKeys api) {
         return switch (api) {
             case FETCH -> 64;
-            case CREATE_TOPICS, DESCRIBE_CONFIGS -> 1024;
+            case CREATE_TOPICS,
+                    CREATE_PARTITIONS,
+                    DELETE_TOPICS,
+                    DESCRIBE_CONFIGS,
+                    ALTER_CONFIGS,
+                    INCREMENTAL_ALTER_CONFIGS -> 1024;
             default -> 256;
         };
     }

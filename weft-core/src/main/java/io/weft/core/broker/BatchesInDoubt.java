@@ -6,29 +6,25 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Batches that a lane can neither take nor refuse before the root has confirmed a limit. Their bytes are dropped, and their
+ * Batches that a lane can neither take nor refuse before the root has confirmed the size limit. Their bytes are dropped, and their
  * answers wait for the root's: another copy could take longer to arrive than that holds. At its bound it answers at once.
  */
 final class BatchesInDoubt {
     private static final int MOST = 1024;
 
-    /** {@code topic} is the number of the topic that is in doubt, or negative if the size is. */
-    private record Doubt(Client client, long publisher, long sequence, int bytes, int topic, String topicName) {}
+    private record Doubt(Client client, long publisher, long sequence, int bytes) {}
 
     private final SizeLimit size;
-    private final KnownTopics topics;
     private final LaneMetrics metrics;
     private final List<Doubt> doubts = new ArrayList<>();
 
-    BatchesInDoubt(SizeLimit size, KnownTopics topics, LaneMetrics metrics) {
+    BatchesInDoubt(SizeLimit size, LaneMetrics metrics) {
         this.size = size;
-        this.topics = topics;
         this.metrics = metrics;
     }
 
-    void add(Client client, BatchReader batch, int bytes, int topic) {
-        String name = topic < 0 ? "" : batch.topicName(topic);
-        Doubt doubt = new Doubt(client, batch.publisher(), batch.firstSequence(), bytes, topic, name);
+    void add(Client client, BatchReader batch, int bytes) {
+        Doubt doubt = new Doubt(client, batch.publisher(), batch.firstSequence(), bytes);
         if (doubts.size() < MOST) {
             doubts.add(doubt);
         } else {
@@ -46,9 +42,6 @@ final class BatchesInDoubt {
         if (size.refuses(doubt.bytes)) {
             metrics.refused++;
             doubt.client.report(BrokerOutcomes.TOO_LARGE, doubt.publisher, doubt.sequence, size.bytes());
-        } else if (doubt.topic >= 0 && topics.refuses(doubt.topicName)) {
-            metrics.refused++;
-            doubt.client.report(BrokerOutcomes.TOO_MANY_TOPICS, doubt.publisher, doubt.sequence, doubt.topic);
         } else {
             metrics.pushedBack++;
             doubt.client.report(BrokerOutcomes.BUSY, doubt.publisher, doubt.sequence, BrokerOutcomes.AWAITS_ROOT);

@@ -5,12 +5,10 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ShardRequests;
 import io.weft.core.cluster.ShardRouter;
 import io.weft.core.front.FrontRoutes;
-import io.weft.core.front.RequestLimiter;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.replica.Pusher;
 import io.weft.core.summary.RecentBatches;
-import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -21,7 +19,6 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.DeleteName;
-import io.weft.protocol.publish.ListTopics;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.Submissions;
@@ -66,7 +63,7 @@ public final class Broker {
         agent.onJoined(() -> host.serve(Service.BROKER, lanes));
     }
 
-    /** Has any node, broker or not, open and close publishers, and list and delete topics. */
+    /** Has any node, broker or not, open and close publishers. */
     public static void addFrontRoutes(FrontRoutes front) {
         Broker broker = new Broker();
         front.onRequest(OpenPublisher.class, broker::open);
@@ -74,8 +71,6 @@ public final class Broker {
         front.onRequest(DeleteName.class, broker::delete);
         front.onRequest(NameNote.class, broker::note);
         front.onRequest(NameNote.AskReach.class, broker::noteReach);
-        front.onChange(DeleteTopics.class, new TopicDeleter());
-        front.onRequest(ListTopics.class, new RequestLimiter<>(1, Broker::listTopics));
     }
 
     private void open(Cluster cluster, OpenPublisher request, Reply<OpenPublisher.Result> reply) {
@@ -131,16 +126,6 @@ public final class Broker {
         } else {
             reply.fail(Request.TOO_NEW);
         }
-    }
-
-    private static void listTopics(Cluster cluster, ListTopics request, Reply<ListTopics.Names> reply) {
-        Principal sender = sender(reply);
-        cluster.askRoot(
-                request,
-                all -> reply.send(new ListTopics.Names(all.topics().stream()
-                        .filter(topic -> sender.may(Right.READ, topic) || sender.may(Right.PUBLISH, topic))
-                        .toList())),
-                reply::fail);
     }
 
     private <R> void forward(Cluster cluster, int bucket, Request<R> request, Reply<R> reply) {

@@ -39,7 +39,7 @@ import java.util.function.Function;
  *
  * <ul>
  *   <li>Only a batch whose tables and bodies are sound, whose checksum holds and whose topics its sender may publish to is stored.
- *   <li>A descriptor leaves only after all copies of its batch are synced.
+ *   <li>A descriptor leaves only after all copies of its batch are synced, and the root has its topics.
  *   <li>It decides no outcome itself. It passes on the shard's, or says that this copy went no further.
  * </ul>
  *
@@ -105,10 +105,10 @@ final class BrokerLane {
             }
         });
         this.shards = new ShardLinks(cluster, ring, this::onAnswer);
-        this.topics = new KnownTopics(cluster, this::onRootAsked);
+        this.topics = new KnownTopics(cluster, this::onRegistered);
         this.size = new SizeLimit(cluster, this::onRootAsked);
         this.metrics = new LaneMetrics(host.metrics(), number, ring);
-        this.doubts = new BatchesInDoubt(size, topics, metrics);
+        this.doubts = new BatchesInDoubt(size, metrics);
         this.newClient = session -> new Client(loop, session.connection(), this::writeReportsHeader);
         SettingsInForce.follow(cluster, settings, inForce -> {
             size.set(inForce.get(BrokerSettings.BATCH_MAX_BYTES));
@@ -152,9 +152,8 @@ final class BrokerLane {
             metrics.refused++;
             return;
         }
-        int topicInDoubt = sizeInDoubt ? -1 : topics.firstAwaitingRoot(batch);
-        if (sizeInDoubt || topicInDoubt >= 0) {
-            doubts.add(client, batch, batchBytes, topicInDoubt);
+        if (sizeInDoubt) {
+            doubts.add(client, batch, batchBytes);
             return;
         }
         if (!growth.admits(publisher, batchBytes, nowNs)
@@ -176,6 +175,7 @@ final class BrokerLane {
         slot.tag = Tags.of(batch);
         slot.note = recent.note(batch);
         slot.admittedNs = nowNs;
+        slot.awaitsRoot = topics.holds(batch, slot);
         growth.onAdmitted(slot.messages);
         consolidation.onBatch(batchBytes);
         if (nowNs >= nextSampleNs) {
@@ -212,7 +212,7 @@ final class BrokerLane {
             }
         }
         for (int topic = 0; topic < batch.topicCount(); topic++) {
-            if (!topics.use(batch.topicName(topic))) {
+            if (topics.refuses(batch.topicName(topic))) {
                 return refuse(client, BrokerOutcomes.TOO_MANY_TOPICS, topic);
             }
         }
@@ -242,7 +242,7 @@ final class BrokerLane {
     }
 
     private void onStored(long token, long segment, int offset, int length) {
-        Slot slot = ring.stored(token);
+        Slot slot = ring.writing(token);
         slot.segment = segment;
         slot.offset = offset;
         slot.length = length;
@@ -250,11 +250,33 @@ final class BrokerLane {
             long nowNs = loop.nowNs();
             metrics.endStage(slot, Slot.State.WRITING, nowNs);
             delay.onStored(nowNs - slot.admittedNs, nowNs);
-            share.onStored(nowNs - slot.admittedNs, slot.storedUnits + 1);
+            share.onStored(nowNs - slot.admittedNs, slot.units);
             consolidation.onStored(nowNs - slot.admittedNs);
         }
-        slot.client().onStored(share.leastWindowUnits());
-        slot.shard().send(slot);
+        if (!slot.awaitsRoot) {
+            order(slot);
+        }
+    }
+
+    private void onRegistered(Slot slot, int refusedTopic) {
+        slot.awaitsRoot = false;
+        slot.refusedTopic = refusedTopic;
+        if (slot.length > 0) {
+            order(slot);
+        }
+    }
+
+    /** A batch is synced, and the root has answered for its topics. */
+    private void order(Slot slot) {
+        ring.stored(slot.token);
+        if (slot.refusedTopic == KnownTopics.ALL_KNOWN) {
+            slot.client().onStored(share.leastWindowUnits());
+            slot.shard().send(slot);
+        } else {
+            metrics.refused++;
+            slot.released = false;
+            onAnswer(slot, BrokerOutcomes.TOO_MANY_TOPICS, slot.refusedTopic);
+        }
     }
 
     private void onAnswer(Slot slot, byte code, long value) {

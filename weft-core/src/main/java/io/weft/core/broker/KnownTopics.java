@@ -1,9 +1,10 @@
 package io.weft.core.broker;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.host.NodeSettings;
 import io.weft.protocol.batch.BatchReader;
-import io.weft.protocol.publish.ListTopics;
+import io.weft.protocol.net.Backoff;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,40 +13,49 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The topics that one lane has seen. A new one is registered with the root while its batch goes ahead, so no
- * acknowledgement waits for that. But if the quota could run out meanwhile, the batch waits for the root's answer, so that
- * no topic holds messages without being listed. Once the root has said that the quota is used up, new topics are refused.
- * That answer is good only for a moment, since a node that is paused or cut off misses changes. Then the root is asked again.
+ * The topics that the root has confirmed to one lane. A batch with any other is stored as usual, but its descriptor waits for
+ * the root's answer. So the root has a topic before its first message has a position.
+ *
+ * <p>Once the root has said that the quota is used up, new topics are refused before they are stored. That answer is good only
+ * for a moment, since a node that is paused or cut off misses changes. Batches that wait keep their slots, which bounds them.
  */
 final class KnownTopics {
-    /** Beyond this many unregistered topics, another is left to be noticed at its next use. */
-    private static final int MAX_PENDING = 4096;
+    static final int ALL_KNOWN = -1;
 
-    private static final int MOST_AHEAD = 128;
+    /** A request has the topics of whole batches, until it has this many. */
+    private static final int TOPICS_AT_ONCE = 4096;
 
-    private static final long RETRY_NS = 500_000_000L;
     private static final long FULL_FOR_NS = 1_000_000_000L;
 
+    /** Hears the root's answer for a batch that waited. */
+    interface Listener {
+        /** {@code refusedTopic} is the number in the batch of a topic that did not fit, or {@link #ALL_KNOWN}. */
+        void onRegistered(Slot slot, int refusedTopic);
+    }
+
+    private record Waiting(Slot slot, List<String> topics) {}
+
     private final Cluster cluster;
-    private final Runnable onAsked;
+    private final Listener listener;
     private final Set<String> registered = new HashSet<>();
-    private final Set<String> pending = new LinkedHashSet<>();
+    private final Deque<Waiting> waiting = new ArrayDeque<>();
+    private final Backoff backoff = new Backoff(FULL_FOR_NS / 128, FULL_FOR_NS / 2);
     private Object facts = List.of();
-    private TopicRegistry.@Nullable TopicsDeleted deleted;
-    /** Counts deletions and changes of the quota, each of which voids the answer that is on its way. */
+    private TopicRegistration.@Nullable TopicsDeleted deleted;
+
+    /** Counts deletions and changes of the quota. An answer that was on its way during one is not remembered. */
     private long changes;
 
     private int quota;
-    private int listedAtMost;
     private boolean registering;
     private boolean full;
+
     /** When the question was asked that the root answered last. */
     private long askedNs;
 
-    /** @param onAsked runs when the root has answered, or failed to */
-    KnownTopics(Cluster cluster, Runnable onAsked) {
+    KnownTopics(Cluster cluster, Listener listener) {
         this.cluster = cluster;
-        this.onAsked = onAsked;
+        this.listener = listener;
         cluster.onChange(this::onView);
         onView();
     }
@@ -63,8 +73,7 @@ final class KnownTopics {
             return;
         }
         facts = cluster.view().facts();
-        listedAtMost = TopicRegistry.TopicCount.in(cluster.view()).atMost();
-        TopicRegistry.TopicsDeleted latest = cluster.view().fact(TopicRegistry.TopicsDeleted.class);
+        TopicRegistration.TopicsDeleted latest = cluster.view().fact(TopicRegistration.TopicsDeleted.class);
         if (latest != null && !latest.equals(deleted)) {
             deleted = latest;
             registered.clear();
@@ -73,66 +82,74 @@ final class KnownTopics {
         }
     }
 
-    /** Notes a use of a topic, and returns whether it is allowed. */
-    boolean use(String topic) {
-        if (registered.contains(topic)) {
-            return true;
-        }
-        boolean refused = refuses(topic);
-        if (!refused && pending.size() < MAX_PENDING && pending.add(topic) && !registering) {
-            registering = true;
-            cluster.loop().afterTurn(this::register);
-        }
-        return !refused;
-    }
-
     boolean refuses(String topic) {
         return full && cluster.loop().nowNs() - askedNs < FULL_FOR_NS && !registered.contains(topic);
     }
 
-    /** Of a batch whose topics are all allowed, the number of the first that must wait for the root's answer, or -1. */
-    int firstAwaitingRoot(BatchReader batch) {
-        return pending.isEmpty() || (!full && pending.size() <= mayGoAhead())
-                ? -1
-                : IntStream.range(0, batch.topicCount())
-                        .filter(topic -> !registered.contains(batch.topicName(topic)))
-                        .findFirst()
-                        .orElse(-1);
-    }
-
-    /** Every other lane may be letting as many go ahead. Half the quota is left as slack, since the view's count lags. */
-    private int mayGoAhead() {
-        int lanes =
-                NodeSettings.MAX_LANES * Math.max(1, cluster.view().members().size());
-        return Math.min(MOST_AHEAD, (quota / 2 - listedAtMost) / lanes);
+    /** Returns whether a batch's descriptor must wait. If so, the listener hears of its slot once, later. */
+    boolean holds(BatchReader batch, Slot slot) {
+        for (int topic = 0; topic < batch.topicCount(); topic++) {
+            if (!registered.contains(batch.topicName(topic))) {
+                waiting.add(new Waiting(
+                        slot,
+                        IntStream.range(0, batch.topicCount())
+                                .mapToObj(batch::topicName)
+                                .toList()));
+                if (!registering) {
+                    registering = true;
+                    cluster.loop().afterTurn(this::register);
+                }
+                return true;
+            }
+        }
+        return false;
     }
 
     private void register() {
-        List<String> topics = List.copyOf(pending);
+        Set<String> asked = new LinkedHashSet<>();
+        int batches = 0;
+        for (Waiting batch : waiting) {
+            if (asked.size() >= TOPICS_AT_ONCE) {
+                break;
+            }
+            asked.addAll(batch.topics);
+            batches++;
+        }
+        int covered = batches;
         long changesBefore = changes;
         long nowNs = cluster.loop().nowNs();
         cluster.askRoot(
-                new TopicRegistry.RegisterTopics(topics, quota),
+                new TopicRegistration.RegisterTopics(List.copyOf(asked), quota),
                 all -> {
-                    if (changes == changesBefore) {
+                    backoff.reset();
+                    boolean isCurrent = changes == changesBefore;
+                    Set<String> listed = all.topics().isEmpty() ? asked : Set.copyOf(all.topics());
+                    if (isCurrent) {
                         askedNs = nowNs;
-                        onRegistered(topics, all);
-                        onAsked.run();
-                    } else {
-                        register();
+                        full = !all.topics().isEmpty();
+                        registered.addAll(listed);
                     }
+                    release(covered, listed, isCurrent);
                 },
-                failure -> {
-                    cluster.loop().schedule(RETRY_NS, this::register);
-                    onAsked.run();
-                });
+                failure -> cluster.loop().schedule(backoff.nextNs(), this::register));
     }
 
-    private void onRegistered(List<String> topics, ListTopics.Names all) {
-        full = !all.topics().isEmpty();
-        registered.addAll(full ? all.topics() : topics);
-        pending.removeIf(topic -> full || registered.contains(topic));
-        registering = !pending.isEmpty();
+    /** The first {@code covered} batches were asked about. Later ones go too, if their topics are known by now. */
+    private void release(int covered, Set<String> listed, boolean mayRefuse) {
+        for (int i = 0, count = waiting.size(); i < count; i++) {
+            Waiting batch = waiting.remove();
+            Set<String> known = i < covered ? listed : registered;
+            int missing = IntStream.range(0, batch.topics.size())
+                    .filter(topic -> !known.contains(batch.topics.get(topic)))
+                    .findFirst()
+                    .orElse(ALL_KNOWN);
+            if (missing == ALL_KNOWN || (i < covered && mayRefuse)) {
+                listener.onRegistered(batch.slot, missing);
+            } else {
+                waiting.add(batch);
+            }
+        }
+        registering = !waiting.isEmpty();
         if (registering) {
             register();
         }

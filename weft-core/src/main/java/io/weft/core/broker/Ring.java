@@ -116,12 +116,18 @@ final class Ring {
         return index < slots.size() ? slots.get(index).touch() : 0;
     }
 
-    /** The slot of a batch that has just been synced, whose bytes no longer count. */
-    Slot stored(long token) {
+    /** The slot of a batch that has yet to go to its shard. */
+    Slot writing(long token) {
         Slot slot = find(token);
         if (slot == null || slot.state != State.WRITING) {
             throw new IllegalStateException("a batch lost its ring slot while it was being stored");
         }
+        return slot;
+    }
+
+    /** The slot of a batch that has been synced, whose bytes no longer count. */
+    Slot stored(long token) {
+        Slot slot = writing(token);
         change(slot, State.ORDERING, 1);
         return slot;
     }

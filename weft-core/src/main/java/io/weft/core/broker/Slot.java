@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Slot {
     enum State {
         FREE,
-        /** In the ring, while its batch is copied and synced. */
+        /** In the ring, while its batch is copied and synced, and its topics are registered. */
         WRITING,
         /** In the ring, until its shard answers. */
         ORDERING,
@@ -46,6 +46,11 @@ final class Slot {
     /** Whether the last answer gave a position to this copy of the batch, and not to an earlier one. */
     boolean released;
 
+    /** Whether the root has yet to answer for its topics. */
+    boolean awaitsRoot;
+
+    int refusedTopic;
+
     long admittedNs;
 
     /** When its current stage began, if it is one of those that are timed. */
@@ -72,6 +77,7 @@ final class Slot {
         tag = Tags.ANY;
         digest.clear();
         timed = false;
+        refusedTopic = KnownTopics.ALL_KNOWN;
         note = RecentBatches.NONE;
     }
 

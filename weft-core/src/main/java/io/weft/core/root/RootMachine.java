@@ -58,7 +58,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     private Stamp stamp = new Stamp(0, 0);
     private int faults;
     private long viewConfirmedByShards;
-    private boolean generationBegan;
+    private boolean marksEpoch;
 
     /** What a leader has put on an entry: an id from a run that it drew at random, and its own time of day. */
     record Stamp(long id, long wallMs) {}
@@ -142,8 +142,8 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         }
         for (int left = entry.readInt(); left > 0; left--) {
             outcomes.add(execute(Wire.read(entry, Entry.Command.class)));
-            if (generationBegan) {
-                generationBegan = false;
+            if (marksEpoch) {
+                marksEpoch = false;
                 beginEpoch();
                 finishEpoch();
             }
@@ -217,9 +217,14 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         if (change instanceof ViewChange.ShardsSet set) {
             checkBucketsCovered();
             ledger.follow(view);
-            generationBegan |= set.changed().stream().anyMatch(shard -> shard.firstEpoch() == nextEpoch);
+            marksEpoch |= set.changed().stream().anyMatch(shard -> shard.firstEpoch() == nextEpoch);
         }
         return view.version();
+    }
+
+    @Override
+    public void markEpoch() {
+        marksEpoch = true;
     }
 
     private void checkBucketsCovered() {

@@ -61,7 +61,7 @@ public interface RootPart {
     /** Runs once for each slice, never for a repeat. */
     default void onSliceGranted(ShardInfo shard, Proposal slice, Propose.Grant grant) {}
 
-    /** Runs for each epoch, after its slices. A change of generation makes an epoch with no slices. It is borrowed. */
+    /** Runs for each epoch, after its slices. A change of generation or of a topic makes an epoch with no slices. It is borrowed. */
     default void onEpoch(Epoch epoch) {}
 
     /** Runs once for each incarnation, when it has been declared dead, replaced by a new one, or removed. */

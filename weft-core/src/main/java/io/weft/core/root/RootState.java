@@ -11,6 +11,9 @@ public interface RootState {
     /** Changes the view, from a command or a hook only, and returns the version that first shows the change. */
     long change(ViewChange change);
 
+    /** From a command: has an epoch with no slices follow it, which tells those who follow the epochs to look at the root. */
+    void markEpoch();
+
     /** The number that the next epoch will have. */
     long nextEpoch();
 

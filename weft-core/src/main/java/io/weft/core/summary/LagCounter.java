@@ -9,12 +9,14 @@ import io.weft.core.cluster.ShardRouter;
 import io.weft.core.group.Coordinator.DescribeReading;
 import io.weft.core.view.DeferredTrim;
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.summary.Summary;
 import io.weft.protocol.summary.SummaryMessages.Lags;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.topic.TopicFollower;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -82,9 +84,23 @@ final class LagCounter {
         }
 
         void start() {
-            describe(
+            TopicFollower topics = new TopicFollower(cluster::askRoot);
+            Runnable readGroup = () -> describe(
                     KafkaGroups.PARTITION_COUNTS,
                     (state, readable) -> partitionCounts = KafkaGroups.byName(state.offsets()));
+            if (!cluster.view().hasFormat(4)) {
+                readGroup.run();
+                return;
+            }
+            describing++;
+            topics.sync(
+                    () -> {
+                        partitionCounts = KafkaGroups.byName(topics.all().stream()
+                                .map(topic -> new GroupMessages.Offset(topic.name(), topic.partitions(), ""))
+                                .toList());
+                        onDescribed();
+                    },
+                    this::fail);
         }
 
         private void describe(String group, BiConsumer<GroupState, ReadableTopics.@Nullable Found> onState) {

@@ -14,7 +14,10 @@ public final class Operations {
     public static int onTopic(Principal principal, String topic) {
         int publish = bits(AclOperation.WRITE, AclOperation.CREATE, AclOperation.DESCRIBE);
         int read = bits(AclOperation.READ, AclOperation.DESCRIBE);
-        return (principal.may(Right.PUBLISH, topic) ? publish : 0) | (principal.may(Right.READ, topic) ? read : 0);
+        int change = bits(AclOperation.ALTER, AclOperation.ALTER_CONFIGS, AclOperation.DELETE);
+        return (principal.mayAll(Right.ADMIN) ? change : 0)
+                | (principal.may(Right.PUBLISH, topic) ? publish : 0)
+                | (principal.may(Right.READ, topic) ? read : 0);
     }
 
     public static int onGroup(Principal principal, String group) {

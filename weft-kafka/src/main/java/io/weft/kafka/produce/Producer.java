@@ -7,8 +7,8 @@ import io.weft.kafka.common.KafkaJs;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.common.Software;
-import io.weft.kafka.topic.DeletionFence;
 import io.weft.kafka.topic.Discovery;
+import io.weft.kafka.topic.Recreation;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
@@ -109,13 +109,8 @@ public final class Producer {
 
     /** The request's bytes are in use until the result is complete, which it always becomes. */
     public CompletableFuture<ProduceResponseData> produce(Caller caller, ProduceRequestData request) {
-        DeletionFence fence =
-                new DeletionFence(context.topics(), request.topicData().stream().map(TopicProduceData::name));
-        boolean isAwaited = request.acks() != 0;
-        return storeOrRedirect(caller, request)
-                .thenCompose(response -> !isAwaited || fence.holds()
-                        ? CompletableFuture.completedFuture(response)
-                        : fence.mend(response).whenCompleteAsync((mended, thrown) -> {}, context.loop()::execute));
+        Recreation recreation = new Recreation(context.topics(), request);
+        return storeOrRedirect(caller, request).thenApply(recreation::check);
     }
 
     private CompletableFuture<ProduceResponseData> storeOrRedirect(Caller caller, ProduceRequestData request) {

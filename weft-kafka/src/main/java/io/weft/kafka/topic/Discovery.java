@@ -10,11 +10,11 @@ import io.weft.kafka.common.Operations;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.topic.Topic;
 import io.weft.protocol.wire.MalformedException;
 import java.util.AbstractList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -54,23 +54,27 @@ public final class Discovery {
     public CompletableFuture<MetadataResponseData> metadata(Caller caller, MetadataRequest request) {
         Principal principal = caller.principal();
         if (request.isAllTopics()) {
-            return table.lookAtAll(principal)
-                    .thenApply(found -> describe(caller, request.data(), found.keySet(), found, Errors.NONE));
+            return table.refresh()
+                    .thenApply(fresh -> describe(
+                            caller, request.data(), table.names(principal), Errors.UNKNOWN_TOPIC_OR_PARTITION));
         }
         List<String> topics = request.topics().stream().distinct().toList();
         MalformedException.require(
                 topics.stream().allMatch(Objects::nonNull), "Weft finds topics by name, and not by id");
-        return table.look(
-                        topics.stream()
-                                .filter(topic -> TopicTable.maySee(principal, topic))
-                                .toList(),
-                        topic -> request.allowAutoTopicCreation() && principal.may(Right.PUBLISH, topic))
-                .handle((found, thrown) -> describe(
-                        caller,
-                        request.data(),
-                        topics,
-                        thrown == null ? found : table.shapes(topics, Map.of()),
-                        thrown == null ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.LEADER_NOT_AVAILABLE));
+        List<String> creatable = topics.stream()
+                .filter(topic -> request.allowAutoTopicCreation()
+                        && principal.may(Right.PUBLISH, topic)
+                        && !TopicRequests.isKafkasOwn(topic))
+                .toList();
+        // Clients that are looking for a new leader must not wait for the root, which may be electing one.
+        CompletableFuture<Void> known = topics.stream().allMatch(table::isResolved)
+                ? table.refreshIfQuick()
+                : table.refresh().thenCompose(fresh -> table.use(creatable));
+        return known.handle((done, thrown) -> describe(
+                caller,
+                request.data(),
+                topics,
+                thrown == null ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.LEADER_NOT_AVAILABLE));
     }
 
     public DescribeClusterResponseData cluster() {
@@ -133,8 +137,10 @@ public final class Discovery {
     }
 
     /** Only with a new id does Java's client take a lower epoch, and librdkafka fewer partitions. */
-    private static Uuid topicId(int epoch, String topic, int partitions) {
-        UUID id = UUID.nameUUIDFromBytes((epoch + "/" + topic + "/" + partitions).getBytes(UTF_8));
+    private static Uuid topicId(int epoch, Topic topic) {
+        String identity = epoch + "/" + topic.name() + "/"
+                + topic.spans().get(0).partitions() + (topic.created() > 0 ? "/" + topic.created() : "");
+        UUID id = UUID.nameUUIDFromBytes(identity.getBytes(UTF_8));
         return new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
     }
 
@@ -146,11 +152,7 @@ public final class Discovery {
     }
 
     private MetadataResponseData describe(
-            Caller caller,
-            MetadataRequestData request,
-            Collection<String> topics,
-            Map<String, TopicTable.Shape> found,
-            Errors ifUnknown) {
+            Caller caller, MetadataRequestData request, Collection<String> topics, Errors ifUnknown) {
         Principal principal = caller.principal();
         List<Node> nodes = listeners.all();
         Node home = KafkaJs.asksForMetadata(caller) && listeners.knowKafkaJs() && !nodes.isEmpty()
@@ -177,7 +179,8 @@ public final class Discovery {
             response.brokers().add(broker(home));
         }
         for (String topic : topics) {
-            int partitions = found.getOrDefault(topic, TopicTable.Shape.ABSENT).partitions();
+            Topic found = table.topic(topic);
+            int partitions = found == null ? 0 : found.partitions();
             Errors error = Errors.NONE;
             if (!Topics.isValid(topic)) {
                 error = Errors.INVALID_TOPIC_EXCEPTION;
@@ -192,8 +195,8 @@ public final class Discovery {
                     .setName(topic)
                     .setErrorCode(error.code())
                     .setIsInternal(topic.equals(TopicTable.WHOLE_LOG));
-            if (error == Errors.NONE && epoch >= 0) {
-                described.setTopicId(topicId(epoch, topic, partitions));
+            if (error == Errors.NONE && found != null && epoch >= 0) {
+                described.setTopicId(topicId(epoch, found));
             }
             if (request.includeTopicAuthorizedOperations()) {
                 described.setTopicAuthorizedOperations(Operations.onTopic(principal, topic));

@@ -3,14 +3,14 @@ package io.weft.kafka.topic;
 import io.weft.client.Log;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topic.TopicMessages;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Has the cluster summarize the partitions of every topic that this listener learns of. It keeps trying, on one loop. */
 final class PartitionRegistrar {
@@ -18,7 +18,6 @@ final class PartitionRegistrar {
 
     private final Loop loop;
     private final Log log;
-    private final Map<String, Integer> seen = new HashMap<>();
     private final Set<Partitioned> pending = new HashSet<>();
     private boolean sending;
 
@@ -27,17 +26,13 @@ final class PartitionRegistrar {
         this.log = log;
     }
 
-    /** Takes all the topics that there are. A deletion drops a topic's summaries, so one that returns is sent again. */
-    void set(Map<String, TopicTable.Shape> topics) {
-        seen.keySet().retainAll(topics.keySet());
-        topics.forEach((topic, shape) -> {
-            if (!Objects.equals(seen.put(topic, shape.partitions()), shape.partitions())) {
-                pending.add(new Partitioned(topic, shape.partitions()));
+    void onChange(@Nullable Topic before, @Nullable Topic after) {
+        if (after != null && !after.isDeleted() && (before == null || before.partitions() != after.partitions())) {
+            pending.add(new Partitioned(after.name(), after.partitions()));
+            if (!sending) {
+                sending = true;
+                loop.execute(this::send);
             }
-        });
-        pending.removeIf(topic -> !Objects.equals(seen.get(topic.topic()), topic.partitions()));
-        if (!sending) {
-            send();
         }
     }
 
@@ -51,7 +46,7 @@ final class PartitionRegistrar {
     /** A refusal holds up no other piece: topics for which the root has no memory are refused every time. */
     private void send(Iterator<Partitioned> round, boolean refused) {
         List<Partitioned> piece = new ArrayList<>();
-        while (round.hasNext() && piece.size() < TopicTable.TOPICS_AT_ONCE) {
+        while (round.hasNext() && piece.size() < TopicMessages.TOPICS_AT_ONCE) {
             Partitioned topic = round.next();
             if (pending.contains(topic)) {
                 piece.add(topic);

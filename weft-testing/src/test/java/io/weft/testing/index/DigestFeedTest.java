@@ -102,6 +102,11 @@ class DigestFeedTest {
     void rowsComeInBulkAndEachFeedFetchesOnlyItsOwn() {
         start(Compression.NONE);
         topicOfBatch = batch -> "topic-" + batch % 40;
+        // Creating a topic makes an epoch at which feeds stop.
+        cluster.await(cluster.client("operator")
+                .admin()
+                .topics()
+                .use(IntStream.range(0, 40).mapToObj(topicOfBatch::apply).toList()));
         List<FeedProbe> probes = IntStream.range(0, 4)
                 .mapToObj(part -> new FeedProbe(cluster, 0, bucket -> bucket * 4 / Topics.BUCKETS == part, any -> true))
                 .toList();

@@ -22,6 +22,7 @@ import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -56,6 +57,7 @@ class DeferredTrimTest {
         VOTERS.forEach(id -> cluster.set(id, "roles", "root,sequencer"));
         BROKERS.forEach(id -> cluster.addNode("broker"));
         weft = cluster.start().client("client");
+        cluster.await(weft.admin().topics().create(TOPIC, 2, Map.of()));
         cluster.await(weft.log().setPartitionsAsync(List.of(new Partitioned(TOPIC, 2))));
         publisher = cluster.await(weft.publisher().openAsync());
         List<CompletableFuture<Long>> own = new ArrayList<>();
@@ -115,7 +117,7 @@ class DeferredTrimTest {
         VOTERS.forEach(cluster::start);
         startBrokersButLetNoVoterRead();
         Fetcher.Context listener = SimFetching.on(cluster);
-        cluster.await(Futures.on(listener.loop(), () -> listener.topics().resolve(List.of(TOPIC))));
+        cluster.await(listener.topics().refresh());
 
         assertThat(earliest(listener)).containsExactly(Errors.LEADER_NOT_AVAILABLE, 0L);
         assertThat(fetchError(listener, lastLost)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);

@@ -46,7 +46,7 @@ class GroupExpiryTest {
                 host.historyGate(),
                 host.memory().share(MemoryUse.KAFKA_GROUPS));
         loop.execute(new Sweeper(loop, weft.groups(), coordinator, this::settings)::sweepLater);
-        TopicTable topics = new TopicTable(loop, weft, 1, this::settings);
+        TopicTable topics = new TopicTable(loop, weft);
         Offsets offsets = new Offsets(weft.groups(), coordinator, topics, () -> LeaderEpochs.NONE);
         return commit -> Futures.on(loop, () -> offsets.commit(Caller.SELF, commit));
     }

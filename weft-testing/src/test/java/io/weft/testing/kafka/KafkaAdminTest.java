@@ -42,10 +42,10 @@ class KafkaAdminTest extends OnThreeListeners {
                 "min.insync.replicas=many",
                 "max.message.bytes=100000000",
                 "max.message.bytes=-1",
-                "retention.ms=60000",
-                "retention.bytes=1000000",
-                "compression.type=zstd",
-                "unclean.leader.election.enable=true",
+                "retention.ms=soon",
+                "compression.type=rar",
+                "message.timestamp.type=LogAppendTime",
+                "remote.storage.enable=true",
                 "message.timestamp.after.max.ms=1000",
                 "segment.bytes=large",
                 "segment.colour=1"
@@ -77,7 +77,7 @@ class KafkaAdminTest extends OnThreeListeners {
             Config shown = admin.describeConfigs(List.of(topic)).all().get().get(topic);
             assertThat(Stream.of("retention.ms", "min.insync.replicas", "max.message.bytes"))
                     .extracting(key -> shown.get(key).value())
-                    .containsExactly("-1", "2", "5000");
+                    .containsExactly("-1", "1", "5000");
             assertThatThrownBy(() -> create(admin, "five", 5))
                     .hasCauseInstanceOf(InvalidReplicationFactorException.class);
         }
@@ -141,28 +141,13 @@ class KafkaAdminTest extends OnThreeListeners {
     }
 
     @Test
-    void lookingAtATopicLeavesItsPartitionsOpenAndReadingItFixesThem() throws Exception {
-        try (Publisher publisher = cluster.weft.publisher().open();
-                Admin admin = cluster.admin()) {
-            List<String> topics = List.of("seen", "read");
-            topics.forEach(topic -> publisher.publish(topic, new byte[1]).join());
-            while (!admin.listTopics().names().get().containsAll(topics)) {
-                Thread.sleep(20);
-            }
-            assertThat(admin.describeTopics(topics)
-                            .allTopicNames()
-                            .get()
-                            .get("seen")
-                            .partitions())
-                    .hasSize(1);
-            admin.describeConfigs(List.of(new ConfigResource(ConfigResource.Type.TOPIC, "seen")))
-                    .all()
-                    .get();
+    void aTopicHasItsPartitionsFromItsFirstMessageOn() throws Exception {
+        try (Publisher publisher = cluster.weft.publisher().open()) {
+            publisher.publish("seen", new byte[1]).join();
         }
-        assertThat(cluster.fetchAll(List.of(new TopicPartition("read", 0)))).hasSize(1);
 
-        assertThat(cluster.fetchAll(cluster.create("seen", 4))).hasSize(1);
-        assertThatThrownBy(() -> cluster.create("read", 4)).hasCauseInstanceOf(TopicExistsException.class);
+        assertThatThrownBy(() -> cluster.create("seen", 4)).hasCauseInstanceOf(TopicExistsException.class);
+        assertThat(cluster.fetchAll(List.of(new TopicPartition("seen", 0)))).hasSize(1);
     }
 
     @Test

@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Lag;
 import io.weft.client.Publisher;
-import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.testing.process.Cli;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,9 +23,7 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
-import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -108,8 +104,7 @@ class KafkaBoundsTest extends OnThreeListeners {
         weft.run("topics delete returns").expect(1);
         trim(publishOthers());
         assertThat(weft.run("topics delete returns unused").expect(0).lines()).containsExactly("returns", "unused");
-        assertThat(cluster.weft.groups().describe("__weft_partitions").offsets())
-                .doesNotContainKeys("returns", "unused");
+        assertThat(cluster.weft.topics()).doesNotContain("returns", "unused");
         assertThat(cluster.weft.log().topicTotalsAsync().join()).doesNotContainKeys("returns", "unused");
 
         cluster.create("returns", 2);
@@ -156,47 +151,6 @@ class KafkaBoundsTest extends OnThreeListeners {
             strict.seek(partition, unread);
             assertThatThrownBy(() -> drain(strict, partition)).isInstanceOf(OffsetOutOfRangeException.class);
         }
-    }
-
-    @Test
-    void aTopicThatIsUsedWhileItIsDeletedKeepsItsPartitions() throws Exception {
-        TopicPartition partition = cluster.create("spared", 5).get(4);
-        CompletableFuture<List<String>> deleted = cluster.weft.admin().deleteEmptyTopics(List.of("spared"));
-        while (!deleted.isDone()
-                && cluster.weft
-                        .groups()
-                        .describe("__weft_partitions")
-                        .offsets()
-                        .get("spared")
-                        .note()
-                        .isEmpty()) {
-            Thread.sleep(10);
-        }
-        publish(partition, "just in time");
-        assertThat(deleted.join()).isEmpty();
-        assertThat(cluster.fetchAll(List.of(partition)))
-                .extracting(record -> record.value())
-                .containsExactly("just in time");
-    }
-
-    /** As after a recovery that gave up the listeners' table, which the root's summaries outlive. */
-    @Test
-    void aTopicThatHasLostItsEntryGetsItsPartitionsBack() throws Exception {
-        TopicPartition partition = new TopicPartition("orphan", 16);
-        cluster.weft
-                .log()
-                .setPartitionsAsync(List.of(new Partitioned("orphan", 17)))
-                .join();
-        long offset = publish(partition, "last");
-        try (Line line = line(1)) {
-            for (List<MetadataRequestTopic> asked :
-                    Arrays.asList(List.of(new MetadataRequestTopic().setName("orphan")), null)) {
-                MetadataResponseData metadata =
-                        line.call(new MetadataRequestData().setTopics(asked), 9, MetadataResponseData.class);
-                assertThat(metadata.topics().find("orphan").partitions()).hasSize(17);
-            }
-        }
-        assertThat(fetch(partition, offset).highWatermark()).isEqualTo(offset + 1);
     }
 
     @Test

@@ -2,9 +2,7 @@ package io.weft.testing.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.client.GroupInfo.Offset;
 import io.weft.kafka.common.Software;
-import io.weft.kafka.topic.TopicTable;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.kafka.SimListener.Connection;
 import java.util.Map;
@@ -24,9 +22,7 @@ class KafkaJsHomeTest {
 
     @BeforeEach
     void startListeners() {
-        Offset two = new Offset(2, "");
-        cluster.await(
-                cluster.client("operator").groups().commitOffsetsAsync(TopicTable.GROUP, 1, Map.of("orders", two)));
+        cluster.await(cluster.client("operator").admin().topics().create("orders", 2, Map.of()));
         SimListener first = new SimListener(cluster, 1);
         SimListener second = new SimListener(cluster, 2);
         home = first.listeners.isHome() ? first : second;

@@ -6,9 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.apache.kafka.common.protocol.Errors.DUPLICATE_SEQUENCE_NUMBER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.client.GroupInfo.Offset;
 import io.weft.kafka.common.Software;
-import io.weft.kafka.topic.TopicTable;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.kafka.SimListener.Connection;
 import java.util.List;
@@ -33,9 +31,7 @@ class KafkaJsPauseTest {
 
     @BeforeEach
     void move() {
-        cluster.await(cluster.client("operator")
-                .groups()
-                .commitOffsetsAsync(TopicTable.GROUP, 1, Map.of("t", new Offset(2, ""))));
+        cluster.await(cluster.client("operator").admin().topics().create("t", 2, Map.of()));
         listener = new SimListener(cluster, 3);
         listener.listeners.firstVisits().add(7);
         listener.connect(Software.PERHAPS_KAFKAJS).append("t", 0, KafkaJsTest.batchOf(7, 0, "a"));

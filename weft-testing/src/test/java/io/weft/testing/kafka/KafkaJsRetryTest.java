@@ -5,9 +5,7 @@ import static org.apache.kafka.common.protocol.Errors.DUPLICATE_SEQUENCE_NUMBER;
 import static org.apache.kafka.common.protocol.Errors.NOT_LEADER_OR_FOLLOWER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.client.GroupInfo.Offset;
 import io.weft.kafka.common.Software;
-import io.weft.kafka.topic.TopicTable;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.kafka.SimListener.Connection;
 import java.time.Duration;
@@ -31,9 +29,7 @@ class KafkaJsRetryTest {
 
     @BeforeEach
     void loseAnAnswer() {
-        cluster.await(cluster.client("operator")
-                .groups()
-                .commitOffsetsAsync(TopicTable.GROUP, 1, Map.of("t", new Offset(2, ""))));
+        cluster.await(cluster.client("operator").admin().topics().create("t", 2, Map.of()));
         listener = new SimListener(cluster, 1);
         connection = listener.connect(Software.PERHAPS_KAFKAJS);
         first = send(0, "a");

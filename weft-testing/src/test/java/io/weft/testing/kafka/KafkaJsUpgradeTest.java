@@ -5,9 +5,7 @@ import static org.apache.kafka.common.protocol.ApiKeys.METADATA;
 import static org.apache.kafka.common.protocol.ApiKeys.PRODUCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.client.GroupInfo.Offset;
 import io.weft.kafka.common.Software;
-import io.weft.kafka.topic.TopicTable;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.kafka.SimListener.Connection;
 import java.time.Duration;
@@ -34,9 +32,7 @@ class KafkaJsUpgradeTest {
 
     @BeforeEach
     void startListeners() {
-        cluster.await(cluster.client("operator")
-                .groups()
-                .commitOffsetsAsync(TopicTable.GROUP, 1, Map.of("t", new Offset(2, ""))));
+        cluster.await(cluster.client("operator").admin().topics().create("t", 2, Map.of()));
         SimListener one = new SimListener(cluster, 1);
         SimListener two = new SimListener(cluster, 2);
         home = one.listeners.isHome() ? one : two;

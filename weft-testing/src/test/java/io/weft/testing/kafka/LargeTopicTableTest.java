@@ -1,21 +1,15 @@
 package io.weft.testing.kafka;
 
-import static io.weft.client.KafkaGroups.PARTITION_COUNTS;
-import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.client.GroupInfo.Offset;
-import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.SharedSettings;
-import io.weft.kafka.topic.TopicAdmin;
+import io.weft.kafka.topic.TopicRequests;
 import io.weft.kafka.topic.TopicTable;
-import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.summary.Summary;
-import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.topic.Topic;
 import io.weft.testing.cluster.SimCluster;
 import java.util.List;
 import java.util.Map;
@@ -34,48 +28,12 @@ class LargeTopicTableTest {
     private static final SharedSettings SETTINGS = new SharedSettings(1, 1, NONE, NONE, NONE, NONE, NONE);
 
     private final SimCluster cluster = new SimCluster(1, 1);
-    private Weft client;
     private Loop loop;
-
-    @Test
-    void aListenerThatStartsHasEveryTopicSummarized() {
-        start();
-        fillTable(MOST);
-
-        startListener();
-        cluster.world().run(ofSeconds(3));
-
-        assertThat(countByPartitionsSet(names(0, MOST))).isEqualTo(Map.of(2, (long) MOST));
-    }
-
-    @Test
-    void aTrimIsToldForEveryTopicThoughTheRootRefusesEachPieceForLackOfMemory() {
-        cluster.machines().forEach(machine -> machine.limitMemory(MemoryUse.SUMMARIES, 1 << 16));
-        start();
-        fillTable(3000);
-        startListener();
-        cluster.world().run(ofSeconds(3));
-        List<Partitioned> some = IntStream.range(0, 30)
-                .mapToObj(i -> new Partitioned(name(100 * i), 2))
-                .toList();
-        Publisher publisher = cluster.await(client.publisher().openAsync());
-        List<Long> ends = some.stream()
-                .map(topic -> cluster.await(publisher.publish(topic.topic(), 1, 0, null, List.of(), null)) + 1)
-                .toList();
-
-        cluster.await(client.admin().trim(ends.get(ends.size() - 1)));
-
-        List<Summary> summaries = cluster.await(client.log().summarizeAsync(some));
-        assertThat(summaries)
-                .extracting(summary -> summary.contents(1).earliest())
-                .isEqualTo(ends);
-        assertThat(summaries).allMatch(summary -> summary.contents(0).earliest() == 0);
-    }
 
     @Test
     void oneRequestCreatesTopicsUpToTheLimit() {
         start();
-        TopicAdmin admin = startListener();
+        TopicRequests admin = new TopicRequests(startListener(), () -> SETTINGS);
         CreateTopicsRequestData request = new CreateTopicsRequestData();
         names(0, MOST + 7)
                 .forEach(name -> request.topics()
@@ -90,45 +48,19 @@ class LargeTopicTableTest {
                                 topic -> Errors.forCode(topic.errorCode()), Collectors.counting()));
 
         assertThat(outcomes).isEqualTo(Map.of(Errors.NONE, (long) MOST, Errors.POLICY_VIOLATION, 7L));
-    }
-
-    /** A refusal of its size would be taken for that of a cluster which keeps no summaries. */
-    @Test
-    void aQuestionAboutManyLongNamesIsAnswered() {
-        start();
-        List<String> names = names(0, 20_000);
-        cluster.await(client.log().setPartitionsAsync(List.of(new Partitioned(names.get(0), 2))));
-
-        assertThat(countByPartitionsSet(names)).isEqualTo(Map.of(2, 1L, 0, 19_999L));
+        TopicTable another = startListener();
+        cluster.await(another.refresh());
+        assertThat(another.all()).extracting(Topic::name).isEqualTo(names(0, MOST));
     }
 
     private void start() {
-        client = cluster.start().client("operator");
+        cluster.start();
         loop = Objects.requireNonNull(cluster.machine(1).host()).newLoop("kafka");
     }
 
-    private void fillTable(int topics) {
-        for (int from = 0; from < topics; from += 1000) {
-            Map<String, Offset> entries = names(from, from + 1000).stream()
-                    .collect(Collectors.toMap(name -> name, name -> new Offset(2, "")));
-            cluster.await(client.groups().commitOffsetsAsync(PARTITION_COUNTS, 1, entries));
-        }
-    }
-
-    private TopicAdmin startListener() {
-        Weft weft = Weft.on(List.of(loop), List.of(cluster.machine(1).address()));
-        return new TopicAdmin(new TopicTable(loop, weft, 1, () -> SETTINGS), () -> SETTINGS);
-    }
-
-    /** Those without a summary count under -1. */
-    private Map<Integer, Long> countByPartitionsSet(List<String> names) {
-        List<Partitioned> asked =
-                names.stream().map(name -> new Partitioned(name, 1)).toList();
-        return cluster.await(client.log().summarizeAsync(asked)).stream()
-                .collect(Collectors.groupingBy(
-                        summary ->
-                                summary.topic() == null ? -1 : summary.topic().partitionsSet(),
-                        Collectors.counting()));
+    private TopicTable startListener() {
+        return new TopicTable(
+                loop, Weft.on(List.of(loop), List.of(cluster.machine(1).address())));
     }
 
     private static List<String> names(int from, int to) {

@@ -27,7 +27,7 @@ final class SimFetching {
         Weft weft = Weft.on(List.of(loop), List.of(address));
         long none = Long.MAX_VALUE;
         SharedSettings settings = new SharedSettings(1, 2, none, none, none, none, 1 << 20);
-        TopicTable topics = new TopicTable(loop, weft, 1, () -> settings);
+        TopicTable topics = new TopicTable(loop, weft);
         MemoryShare share = host.memory().share(MemoryUse.KAFKA_NOTES);
         return new Fetcher.Context(
                 loop,

@@ -63,7 +63,7 @@ final class SimListener {
                 weft,
                 IssuedIds.of(weft, host.historyGate()),
                 listeners,
-                new TopicTable(loop, weft, node, () -> settings),
+                new TopicTable(loop, weft),
                 new Unpacker(() -> format),
                 new Budget(loop, share, 1),
                 new OpenQueues(share, 1 << 20),

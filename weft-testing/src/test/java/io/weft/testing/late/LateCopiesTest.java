@@ -4,7 +4,6 @@ import static io.weft.testing.late.Operator.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.GroupInfo.Offset;
-import io.weft.client.KafkaGroups;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
@@ -21,7 +20,6 @@ import io.weft.protocol.admin.AdminMessages.MoveShard;
 import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.AdminMessages.Trim;
-import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.admin.SettingsMessages.ChangeSettings;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.group.GroupMessages;
@@ -39,8 +37,8 @@ import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.OpenPublisher.Conflict;
-import io.weft.protocol.summary.SummaryMessages.Partitioned;
-import io.weft.protocol.summary.SummaryMessages.SetPartitions;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topic.TopicMessages.ChangeTopics;
 import io.weft.protocol.wire.Request;
 import io.weft.testing.formats.WireTypes;
 import java.time.Duration;
@@ -70,6 +68,8 @@ class LateCopiesTest {
             "AskRetention",
             "AskRootRemains",
             "AskSummaries",
+            "AskTopics",
+            "DescribeTopics",
             "AskTopicLosses",
             "AskGivenUp",
             "AskTopicCounts",
@@ -94,9 +94,10 @@ class LateCopiesTest {
 
     /**
      * The first only wraps others. A recovery ends the history, and with it every client: see {@code LossRecoveryTest}. Consent to a
-     * cold start is in {@link LateConsentTest}.
+     * cold start is in {@link LateConsentTest}. {@code UseTopics} does what a late message would, and {@code DeleteTopics} is in {@code TopicDeletionTest}.
      */
-    private static final Set<String> WITHOUT_A_CASE = Set.of("ChangeCluster", "PlanRecovery", "Recover", "RecoverAt");
+    private static final Set<String> WITHOUT_A_CASE = Set.of(
+            "ChangeCluster", "UseTopics", "DeleteTopics", "SetPartitions", "PlanRecovery", "Recover", "RecoverAt");
 
     /** {@code call} sends the requests, and {@code later} does what they must not undo. */
     record Case(String name, List<Class<?>> requests, Consumer<Operator> call, Consumer<Operator> later) {
@@ -158,7 +159,7 @@ class LateCopiesTest {
                         o -> addUser(o, "new")),
                 new Case(
                         "a deletion of a Kafka topic that is created again",
-                        List.of(DeleteTopics.class, SetPartitions.class),
+                        List.of(ChangeTopics.class),
                         o -> {
                             createKafkaTopic(o, 4);
                             assertThat(o.await(o.admin.deleteEmptyTopics(List.of("clicks"))))
@@ -242,23 +243,6 @@ class LateCopiesTest {
         check(late, Connection.RELEASE, JoinGroup.class);
     }
 
-    @ParameterizedTest
-    @MethodSource("cases")
-    void neitherDoThoseOfAClientOfRelease2(Case late) {
-        check(late, 2, JoinAt.class);
-    }
-
-    @Test
-    void aListenerThatKnowsOnlyATopicsEarlierPartitionsChangesNothing() {
-        Operator operator = new Operator(Connection.RELEASE);
-        createKafkaTopic(operator, 8);
-        List<Object> before = seen(operator);
-
-        operator.await(operator.weft.log().setPartitionsAsync(List.of(new Partitioned("clicks", 4))));
-
-        assertThat(seen(operator)).isEqualTo(before);
-    }
-
     @Test
     void everyKindOfRequestHasACase() {
         List<Class<?>> replayed =
@@ -301,10 +285,9 @@ class LateCopiesTest {
                 o.ask(new OpenPublisher(NAME, 1, -1, true)) instanceof Conflict conflict
                         ? Math.max(0, conflict.current())
                         : "opened",
-                o.await(o.weft.log().summarizeAsync(List.of(new Partitioned("clicks", 1))))
-                        .get(0)
-                        .topic()
-                        .partitionsSet()));
+                o.await(o.admin.topics().records(List.of("clicks"))).stream()
+                        .map(Topic::version)
+                        .toList()));
         o.await(o.groups.listAsync()).forEach(group -> seen.add(o.await(o.groups.describeAsync(group))));
         return seen;
     }
@@ -322,12 +305,8 @@ class LateCopiesTest {
         o.await(o.admin.change(new RevokeUser("shop")));
     }
 
-    /** Does what a Kafka listener does. */
     private static void createKafkaTopic(Operator o, int partitions) {
-        long fence = o.await(o.groups.fenceAsync(KafkaGroups.PARTITION_COUNTS)) + 1;
-        o.await(o.groups.commitOffsetsAsync(
-                KafkaGroups.PARTITION_COUNTS, fence, Map.of("clicks", new Offset(partitions, ""))));
-        o.await(o.weft.log().setPartitionsAsync(List.of(new Partitioned("clicks", partitions))));
+        o.await(o.admin.topics().create("clicks", partitions, Map.of()));
     }
 
     private static void shareAndLeave(Operator o) {

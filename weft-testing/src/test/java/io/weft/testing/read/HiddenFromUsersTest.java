@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** What a user must not learn by way of raw segments, or of a group's lag. */
@@ -81,22 +82,21 @@ class HiddenFromUsersTest {
 
     /** Some place in a segment that holds this text. */
     private Place find(String text) throws IOException {
-        return find(text, "");
+        return find(text, place -> true);
     }
 
-    private Place find(String text, String endOfName) throws IOException {
+    private Place find(String text, Predicate<Place> suits) throws IOException {
         for (SimMachine node : cluster.machines()) {
             Disk folder = node.disk().folder("data/segments");
-            for (String name : folder.list().stream()
-                    .filter(each -> each.endsWith(endOfName))
-                    .toList()) {
+            for (String name : folder.list()) {
                 try (Disk.File file = folder.open(name)) {
                     ByteBuf bytes = Unpooled.buffer();
                     file.read(0, bytes, (int) file.size());
                     int at = bytes.toString(StandardCharsets.ISO_8859_1).indexOf(text);
                     long segment = at < 0 || name.startsWith("journal") ? 0 : SegmentFiles.readHeader(file);
-                    if (segment != 0) {
-                        return new Place(node, segment, at - SegmentFiles.HEADER_BYTES, text.length());
+                    Place place = new Place(node, segment, at - SegmentFiles.HEADER_BYTES, text.length());
+                    if (segment != 0 && suits.test(place)) {
+                        return place;
                     }
                 }
             }
@@ -137,11 +137,11 @@ class HiddenFromUsersTest {
     void theRightToReadEveryTopicGivesMessagesAndNothingElse() throws IOException {
         restartAll();
         Principal reader = new Only(Principal.Right.READ);
-        // A copy that has just been discarded has the name of an open file, and its header still.
-        Place ofName = find(NAME, ".segment");
+        // A copy that has just been discarded has its header still, and serves nobody.
+        Place ofName =
+                find(NAME, place -> fetchAs("node", Principal.TRUSTED, place).equals(NAME));
 
         assertThat(fetchAs("reader", reader, ofName)).isEmpty();
-        assertThat(fetchAs("node", Principal.TRUSTED, ofName)).isEqualTo(NAME);
         assertThat(fetchAs("reader", reader, find("a message"))).isEqualTo("a message");
     }
 

@@ -13,9 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Several brokers meet many new topics in the same moment, and each lets some go ahead of the root's answer. */
+/** Several brokers meet many new topics in the same moment. */
 class TopicFloodTest {
     private static final int REGISTER_TOPICS = 0xA907F9C7;
     private static final int QUOTA = 1000;
@@ -49,7 +48,6 @@ class TopicFloodTest {
 
     /** One lane's question to the root gets no answer, and the others use up the quota meanwhile. */
     @Test
-    @ExpectedToFail("overtaken-topic-passes-quota")
     void norDoesOneWhoseLaneIsOvertaken() {
         SimCluster cluster = new SimCluster(1, 2)
                 .set("topics.max", "" + QUOTA)

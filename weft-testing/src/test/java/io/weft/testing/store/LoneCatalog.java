@@ -145,6 +145,9 @@ final class LoneCatalog implements RootState, Requests {
     }
 
     @Override
+    public void markEpoch() {}
+
+    @Override
     public long nextEpoch() {
         return 0;
     }

@@ -1,0 +1,130 @@
+package io.weft.client;
+
+import static io.weft.protocol.topic.TopicMessages.TOPICS_AT_ONCE;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.weft.protocol.admin.SettingsMessages.SettingText;
+import io.weft.protocol.batch.Topics;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topic.TopicChange;
+import io.weft.protocol.topic.TopicFollower;
+import io.weft.protocol.topic.TopicMessages.ChangeTopics;
+import io.weft.protocol.topic.TopicMessages.DescribeTopics;
+import io.weft.protocol.topic.TopicMessages.Described;
+import io.weft.protocol.topic.TopicMessages.Refused;
+import io.weft.protocol.topic.TopicMessages.UseTopics;
+import io.weft.protocol.topic.TopicSettings;
+import io.weft.protocol.wire.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/**
+ * Shows and changes topics. Get it from {@link Admin#topics()}, whose rules for changes hold here too. Describing a topic takes the
+ * right to read it or publish to it, and a change the admin right. Settings are written as in a settings file.
+ */
+public final class TopicAdmin {
+    private final Weft weft;
+    private final Admin admin;
+
+    TopicAdmin(Weft weft, Admin admin) {
+        this.weft = weft;
+        this.admin = admin;
+    }
+
+    /** Fails as {@code NOT_FOUND} if there is no such topic, or these credentials may not know of it. */
+    public CompletableFuture<TopicInfo> describe(String topic) {
+        return records(List.of(Topics.check(topic)))
+                .thenApply(found -> found.stream()
+                        .filter(record -> !record.isDeleted())
+                        .map(TopicInfo::of)
+                        .findAny()
+                        .orElseThrow(() -> new WeftException(Failure.Code.NOT_FOUND, "there is no topic " + topic)));
+    }
+
+    /** Creates a topic with the cluster's {@code kafka.partitions}. It fails as {@code INVALID} if the topic exists. */
+    public CompletableFuture<Void> create(String topic, Map<String, String> settings) {
+        return create(topic, TopicChange.DEFAULT_PARTITIONS, settings);
+    }
+
+    public CompletableFuture<Void> create(String topic, int partitions, Map<String, String> settings) {
+        return change(new TopicChange.Create(topic, partitions, texts(settings)));
+    }
+
+    /** Changes all of these settings, or none. The value {@code default} takes one off the topic. */
+    public CompletableFuture<Void> set(String topic, Map<String, String> settings) {
+        return change(new TopicChange.Configure(topic, texts(settings), false));
+    }
+
+    /** Raises the number of partitions. Messages stay where they are, so a key's later ones may be in another partition. */
+    public CompletableFuture<Void> setPartitions(String topic, int partitions) {
+        return change(new TopicChange.AddPartitions(topic, partitions));
+    }
+
+    /**
+     * Deletes a topic, and hides its messages from Kafka's clients and from readers that name it. Readers of the whole log see them
+     * until it is trimmed. The topic's next message creates it again.
+     */
+    public CompletableFuture<Void> delete(String topic) {
+        return change(new TopicChange.Delete(topic));
+    }
+
+    /** For Weft's own use: makes each change that is not refused, or with {@code checkOnly} none. */
+    public CompletableFuture<List<Refused>> change(List<TopicChange> changes, boolean checkOnly) {
+        return inPieces(
+                changes,
+                (first, piece) -> admin.change(new ChangeTopics(piece, checkOnly))
+                        .thenApply(outcome -> outcome.refused().stream()
+                                .map(one -> new Refused(first + one.change(), one.reason(), one.message()))
+                                .toList()));
+    }
+
+    /** For Weft's own use: the root's records of some topics, also of deleted ones. */
+    public CompletableFuture<List<Topic>> records(List<String> topics) {
+        return inPieces(
+                topics, (first, piece) -> weft.ask(new DescribeTopics(piece)).thenApply(Described::topics));
+    }
+
+    /** For the Kafka listener: creates those of the topics that are missing and fit, as their first messages would. */
+    public CompletableFuture<?> use(List<String> topics) {
+        return inPieces(topics, (first, piece) -> weft.ask(new UseTopics(piece)).thenApply(done -> List.of()));
+    }
+
+    /** For the Kafka listener: a follower that syncs on this client's first loop. It needs the admin right. */
+    public TopicFollower follower() {
+        return new TopicFollower(admin::ask);
+    }
+
+    private CompletableFuture<Void> change(TopicChange change) {
+        Topics.check(change.topic());
+        return change(List.of(change), false)
+                .thenAccept(refused -> refused.forEach(one -> {
+                    throw new WeftException(
+                            switch (one.reason()) {
+                                case NOT_FOUND -> Failure.Code.NOT_FOUND;
+                                case FULL -> Failure.Code.FULL;
+                                default -> Failure.Code.INVALID;
+                            },
+                            one.message());
+                }));
+    }
+
+    private static List<SettingText> texts(Map<String, String> settings) {
+        return TopicSettings.of(settings).values();
+    }
+
+    /** Asks about one piece after another. The function gets the index of a piece's first element, and the piece. */
+    private static <T, R> CompletableFuture<List<R>> inPieces(
+            List<T> all, BiFunction<Integer, List<T>, CompletableFuture<List<R>>> ask) {
+        List<R> answers = new ArrayList<>();
+        CompletableFuture<?> last = completedFuture(null);
+        for (int from = 0; from < all.size(); from += TOPICS_AT_ONCE) {
+            int first = from;
+            List<T> piece = List.copyOf(all.subList(first, Math.min(all.size(), first + TOPICS_AT_ONCE)));
+            last = last.thenCompose(done -> ask.apply(first, piece)).thenAccept(answers::addAll);
+        }
+        return last.thenApply(done -> answers);
+    }
+}

@@ -1,0 +1,198 @@
+package io.weft.core.topic;
+
+import static io.weft.core.topic.Objection.unless;
+
+import io.weft.client.KafkaGroups;
+import io.weft.core.broker.BrokerSettings;
+import io.weft.core.broker.TopicRegistration.TopicsDeleted;
+import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.host.Settings;
+import io.weft.core.root.RootState;
+import io.weft.core.settings.KafkaSettings;
+import io.weft.core.view.ViewChange;
+import io.weft.protocol.batch.Topics;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topic.TopicChange;
+import io.weft.protocol.topic.TopicMessages.Reason;
+import io.weft.protocol.topic.TopicMessages.Refusals;
+import io.weft.protocol.topic.TopicMessages.Refused;
+import io.weft.protocol.topic.TopicSettings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Carries out one command of the root on the table of topics. Every change takes effect at the log's end, so it moves no message.
+ *
+ * <p>It keeps true that floors and bases only rise, and that an empty epoch follows each change on which the counting of messages depends.
+ */
+final class TopicEditor {
+    private static final int MOST_PARTITIONS_IN_ALL = 200_000;
+    private static final int MOST_DELETED_TOPICS = 20_000;
+
+    /** Topics that a first message creates may pass it, since {@code topics.max} bounds those. */
+    private static final long MOST_BYTES = 32 << 20;
+
+    private final RootState root;
+    private final TopicStore store;
+    private final Settings settings;
+
+    TopicEditor(RootState root, TopicStore store) {
+        this.root = root;
+        this.store = store;
+        this.settings = SettingsInForce.of(root.view());
+    }
+
+    Refusals change(List<TopicChange> changes, boolean checkOnly) {
+        List<Refused> refused = new ArrayList<>();
+        boolean deletes = false;
+        for (int i = 0; i < changes.size(); i++) {
+            try {
+                Topic changed = changed(changes.get(i));
+                if (!checkOnly) {
+                    put(changed);
+                    deletes |= changed.isDeleted();
+                }
+            } catch (Objection objection) {
+                refused.add(new Refused(i, objection.reason, String.valueOf(objection.getMessage())));
+            }
+        }
+        if (deletes) {
+            root.change(ViewChange.FactSet.of(new TopicsDeleted(root.view().version())));
+        }
+        return new Refusals(refused);
+    }
+
+    /** Creates topics for their first messages. Returns whether all exist then, and room is left. */
+    boolean use(List<String> names, int quota) {
+        for (String name : names) {
+            if (!store.isLive(name) && store.liveTopics() < quota && !store.hasIdOfAnother(name)) {
+                put(created(
+                        name,
+                        presumedPartitions(settings.get(KafkaSettings.PARTITIONS), store.livePartitions()),
+                        TopicSettings.NONE));
+            }
+        }
+        return store.liveTopics() < quota && names.stream().allMatch(store::isLive);
+    }
+
+    /** A topic that was not created with a number gets one partition if no more fit, since a publisher may need none. */
+    static int presumedPartitions(int partitions, long inUse) {
+        return inUse + partitions <= MOST_PARTITIONS_IN_ALL ? partitions : 1;
+    }
+
+    void put(Topic topic) {
+        Topic before = store.find(topic.name());
+        store.put(topic);
+        if (before == null
+                || before.base() != topic.base()
+                || before.partitions() != topic.partitions()
+                || before.deleted() != topic.deleted()) {
+            root.markEpoch();
+        }
+    }
+
+    private Topic changed(TopicChange change) {
+        unless(Topics.isValid(change.topic()), Reason.NAME, "a name has 1 to 249 letters, digits, '.', '_' and '-'");
+        if (change instanceof TopicChange.Create create) {
+            return create(create);
+        }
+        Topic topic = store.find(change.topic());
+        if (topic == null || topic.isDeleted()) {
+            throw new Objection(Reason.NOT_FOUND, "there is no topic " + change.topic());
+        } else if (change instanceof TopicChange.AddPartitions add) {
+            return fitted(addPartitions(topic, add.partitions()));
+        } else if (change instanceof TopicChange.Configure configure) {
+            TopicSettings kept = configure.replace() ? TopicSettings.NONE : topic.settings();
+            return fitted(topic.withSettings(new SettingRules(settings).apply(kept, configure.settings())));
+        } else if (change instanceof TopicChange.RaiseFloors raise) {
+            return raiseFloors(topic, raise);
+        }
+        makeRoomForDeleted(topic);
+        return change instanceof TopicChange.DeleteEmpty empty
+                ? topic.withDeleted(Math.max(root.view().start(), Math.min(root.end(), empty.emptyBelow())))
+                : topic.withFloors(root.end(), new long[0]).withDeleted(root.end());
+    }
+
+    private Topic create(TopicChange.Create create) {
+        String name = create.topic();
+        unless(!store.isLive(name), Reason.EXISTS, "the topic " + name + " already exists");
+        unless(
+                !name.equals(KafkaGroups.WHOLE_LOG) && !store.hasIdOfAnother(name),
+                Reason.NAME,
+                "the name " + name + " is reserved: use another");
+        int partitions = create.partitions() == TopicChange.DEFAULT_PARTITIONS
+                ? settings.get(KafkaSettings.PARTITIONS)
+                : create.partitions();
+        checkPartitions(partitions, partitions);
+        TopicSettings own = new SettingRules(settings).apply(TopicSettings.NONE, create.settings());
+        unless(
+                store.liveTopics() < settings.get(BrokerSettings.TOPICS_MAX),
+                Reason.FULL,
+                "the cluster has as many topics as topics.max allows: delete some, or raise it");
+        return fitted(created(name, partitions, own));
+    }
+
+    /** Offsets of an earlier topic of this name may still be stored, and none of those exceeds the log's end. */
+    private Topic created(String name, int partitions, TopicSettings own) {
+        Topic earlier = store.find(name);
+        return Topic.of(name, root.end(), store.mayHaveBeenUsed(name) ? root.end() : 0, partitions, own)
+                .withFloors(earlier == null ? 0 : earlier.highestFloor(), new long[0]);
+    }
+
+    private Topic addPartitions(Topic topic, int partitions) {
+        unless(
+                partitions > topic.partitions(),
+                Reason.PARTITIONS,
+                "the topic has " + topic.partitions() + " partitions, and their number can only rise");
+        checkPartitions(partitions, partitions - topic.partitions());
+        return topic.withSpans(Stream.concat(topic.spans().stream(), Stream.of(new Topic.Span(root.end(), partitions)))
+                .toList());
+    }
+
+    private void checkPartitions(int partitions, int added) {
+        unless(
+                partitions >= 1 && partitions <= Topic.MAX_PARTITIONS,
+                Reason.PARTITIONS,
+                "a topic has from 1 to " + Topic.MAX_PARTITIONS + " partitions");
+        unless(
+                store.livePartitions() + added <= MOST_PARTITIONS_IN_ALL,
+                Reason.FULL,
+                "all topics together may have " + MOST_PARTITIONS_IN_ALL
+                        + " partitions: ask for fewer, or delete topics");
+    }
+
+    private Topic raiseFloors(Topic topic, TopicChange.RaiseFloors raise) {
+        unless(raise.created() == topic.created(), Reason.NOT_FOUND, "the topic was deleted meanwhile");
+        unless(raise.floors().length <= topic.partitions(), Reason.PARTITIONS, "the topic has fewer partitions");
+        long floor = Math.max(topic.floor(), Math.min(root.end(), raise.floor()));
+        long[] floors = Arrays.copyOf(topic.floors(), Math.max(topic.floors().length, raise.floors().length));
+        for (int i = 0; i < raise.floors().length; i++) {
+            floors[i] = Math.max(floors[i], Math.min(root.end(), raise.floors()[i]));
+        }
+        return topic.withFloors(floor, Arrays.stream(floors).allMatch(own -> own <= floor) ? new long[0] : floors);
+    }
+
+    private Topic fitted(Topic topic) {
+        Topic before = store.find(topic.name());
+        long added = TopicStore.bytes(topic) - (before == null ? 0 : TopicStore.bytes(before));
+        while (added > 0 && store.bytes() + added > MOST_BYTES) {
+            unless(
+                    store.dropOldest(root.view().start()),
+                    Reason.FULL,
+                    "the table of topics is full: delete topics or their settings, and trim the log");
+        }
+        return topic;
+    }
+
+    private void makeRoomForDeleted(Topic topic) {
+        while (store.deletedTopics() >= MOST_DELETED_TOPICS
+                || store.deletedPartitions() + topic.partitions() > MOST_PARTITIONS_IN_ALL) {
+            unless(
+                    store.dropOldest(root.view().start()),
+                    Reason.FULL,
+                    "too many deleted topics still have messages in the log: wait for retention, or run `weft admin trim`");
+        }
+    }
+}

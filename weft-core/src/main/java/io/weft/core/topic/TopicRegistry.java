@@ -1,0 +1,230 @@
+package io.weft.core.topic;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.broker.TopicRegistration.RegisterTopics;
+import io.weft.core.root.Refusal;
+import io.weft.core.root.Requests;
+import io.weft.core.root.RootPart;
+import io.weft.core.root.RootState;
+import io.weft.core.topic.OldTopicList.UnlistTopics;
+import io.weft.core.topic.TopicStore.SavedTopics;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Upgrade;
+import io.weft.core.view.ViewChange;
+import io.weft.protocol.admin.DeleteTopics;
+import io.weft.protocol.group.GroupMessages.Offset;
+import io.weft.protocol.publish.ListTopics;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topic.TopicChange;
+import io.weft.protocol.topic.TopicMessages.AskTopics;
+import io.weft.protocol.topic.TopicMessages.ChangeTopics;
+import io.weft.protocol.topic.TopicMessages.Refusals;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.MalformedException;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
+import io.weft.protocol.wire.Wire;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The root's topics. Ordering does not depend on them, but the topic index is a function of the log and of them.
+ *
+ * <p>Earlier releases kept only names here, and partitions in a group. Once the cluster has format 4, one command <i>adopts</i> both,
+ * and gives every topic the log's end as its base. Until then topics are listed as before, and cannot be changed.
+ */
+public final class TopicRegistry implements RootPart {
+    static final Failure ADOPTED = new Failure(Failure.Code.FENCED, "the root has adopted the topics");
+
+    private static final Failure NOT_ADOPTED =
+            new Failure(Failure.Code.UNAVAILABLE, "the root has yet to read its table of topics: try again");
+    private static final int NAMES_ONLY = 1;
+    private static final int WITH_RECORDS = 2;
+
+    private final RootState root;
+    private final OldTopicList old;
+    private Supplier<@Nullable Failure> unsettled = () -> null;
+    private BiFunction<String, Integer, long[]> earlierLosses = (topic, partitions) -> new long[0];
+    private @Nullable TopicStore store;
+
+    /** Takes over the names, and the entries of the listeners' group. Only the first counts. An old cluster may have stored no settings yet. */
+    @Tag(0x70C1A020)
+    record AdoptTopics(List<Offset> entries, int defaultPartitions) implements Request<Done>, Upgrade.Format4 {}
+
+    /** The fact that the root has done so, when this was the log's end. */
+    @Tag(0x70C1A021)
+    record TopicsAdopted(long position) {}
+
+    /** The root's command for a {@link ChangeTopics}. */
+    @Tag(0x70C1A022)
+    public record EditTopics(List<TopicChange> changes, boolean checkOnly)
+            implements Request<Refusals>, Upgrade.Format4 {}
+
+    /** The root's command for a {@link DeleteTopics}. */
+    @Tag(0x70C1A023)
+    record DeleteEmptyTopics(List<String> topics) implements Request<DeleteTopics.Outcome>, Upgrade.Format4 {}
+
+    /** A deleted topic has a message that its deletion did not know. It comes back as it was, unless its record has changed. */
+    @Tag(0x70C1A024)
+    public record ReviveTopic(String name, long version) implements Request<Done>, Upgrade.Format4 {}
+
+    public TopicRegistry(RootState root) {
+        this.root = root;
+        this.old = new OldTopicList(root, this::relist);
+    }
+
+    public static boolean isAdopted(ClusterView view) {
+        return view.facts().containsKey(Wire.tag(TopicsAdopted.class));
+    }
+
+    public boolean isAdopted() {
+        return store != null;
+    }
+
+    public OldTopicList oldList() {
+        return old;
+    }
+
+    /** {@code cause} says why a new cluster's settings, which give a topic its partitions, may still change. */
+    public void awaitSettings(Supplier<@Nullable Failure> cause) {
+        unsettled = cause;
+    }
+
+    /** {@code ends} gives, for a topic and its number of partitions, one past the last message that each has lost before the adoption. */
+    public void inheritLosses(BiFunction<String, Integer, long[]> ends) {
+        earlierLosses = ends;
+    }
+
+    /** By name, with the deleted ones. There are none before the adoption. */
+    public Collection<Topic> all() {
+        return store == null ? List.of() : store.all();
+    }
+
+    public ListTopics.Names names() {
+        return new ListTopics.Names(
+                store == null
+                        ? old.all()
+                        : all().stream()
+                                .filter(topic -> !topic.isDeleted())
+                                .map(Topic::name)
+                                .toList());
+    }
+
+    @Override
+    public String name() {
+        return "topics";
+    }
+
+    @Override
+    public void register(Requests requests) {
+        requests.command(RegisterTopics.class, this::use);
+        requests.command(UnlistTopics.class, old::delete);
+        requests.command(AdoptTopics.class, this::adopt);
+        requests.command(EditTopics.class, edit -> {
+            Refusals refusals = editor().change(edit.changes, edit.checkOnly);
+            old.onChanges(edit.changes);
+            return refusals;
+        });
+        requests.command(DeleteEmptyTopics.class, this::deleteEmpty);
+        requests.command(ReviveTopic.class, this::revive);
+        requests.query(ListTopics.class, this::list);
+        requests.query(AskTopics.class, ask -> store().page(ask, root.end(), root.nextEpoch()));
+    }
+
+    /** A new cluster's first topics wait for the adoption, so that their offsets begin at 0, and for its settings. */
+    @Override
+    public @Nullable Failure admit(Request<?> command) {
+        boolean creates = command instanceof RegisterTopics || command instanceof EditTopics;
+        if (!creates || root.end() > 0 || !root.view().hasFormat(4)) {
+            return null;
+        }
+        return store == null ? NOT_ADOPTED : unsettled.get();
+    }
+
+    @Override
+    public void save(ByteBuf out) {
+        if (store == null) {
+            Wire.write(out.writeByte(NAMES_ONLY), ListTopics.Names.class, names());
+        } else {
+            Wire.write(out.writeByte(WITH_RECORDS), SavedTopics.class, store.save());
+        }
+    }
+
+    @Override
+    public void load(ByteBuf in) {
+        int version = in.readByte();
+        MalformedException.require(version == NAMES_ONLY || version == WITH_RECORDS, "unknown version of the topics");
+        old.set(version == NAMES_ONLY ? Wire.read(in, ListTopics.Names.class).topics() : List.of());
+        store = version == NAMES_ONLY ? null : new TopicStore(Wire.read(in, SavedTopics.class));
+    }
+
+    private ListTopics.Names list(ListTopics query) {
+        if (query.beforeAdoption() && store != null) {
+            throw new Refusal(ADOPTED.code(), ADOPTED.message());
+        }
+        return names();
+    }
+
+    private ListTopics.Names use(RegisterTopics request) {
+        boolean hasRoom = store == null ? old.add(request) : editor().use(request.topics(), request.quota());
+        if (store != null && hasRoom) {
+            old.onUse(request.topics());
+        }
+        return hasRoom ? new ListTopics.Names(List.of()) : names();
+    }
+
+    private Done adopt(AdoptTopics command) {
+        if (store == null) {
+            TopicStore adopted = new TopicStore();
+            OldTopics.deletedHashes(command.entries).forEach(adopted::markUsed);
+            for (Topic topic : OldTopics.of(old.all(), command.entries, command.defaultPartitions, root.end())) {
+                adopted.put(topic.withFloors(0, earlierLosses.apply(topic.name(), topic.partitions())));
+            }
+            store = adopted;
+            old.set(List.of());
+            root.change(ViewChange.FactSet.of(new TopicsAdopted(root.end())));
+            root.markEpoch();
+        }
+        return new Done();
+    }
+
+    private DeleteTopics.Outcome deleteEmpty(DeleteEmptyTopics command) {
+        editor().change(
+                        command.topics.stream()
+                                .<TopicChange>map(topic -> new TopicChange.DeleteEmpty(topic, 0))
+                                .toList(),
+                        false);
+        return new DeleteTopics.Outcome(
+                command.topics.stream().filter(topic -> !store().isLive(topic)).toList(), List.of());
+    }
+
+    private Done revive(ReviveTopic command) {
+        Topic topic = store().find(command.name);
+        if (topic != null && topic.isDeleted() && topic.version() == command.version) {
+            editor().put(topic.withDeleted(Topic.NOT_DELETED));
+        }
+        return new Done();
+    }
+
+    private void relist(String name) {
+        Topic topic = store().find(name);
+        if (topic != null && topic.highestFloor() <= root.view().start()) {
+            revive(new ReviveTopic(name, topic.version()));
+        }
+    }
+
+    private TopicEditor editor() {
+        return new TopicEditor(root, store());
+    }
+
+    private TopicStore store() {
+        if (store == null) {
+            throw new Refusal(NOT_ADOPTED.code(), NOT_ADOPTED.message());
+        }
+        return store;
+    }
+}

@@ -1,0 +1,200 @@
+package io.weft.core.topic;
+
+import static io.weft.protocol.topic.TopicMessages.TOPICS_AT_ONCE;
+
+import io.weft.core.broker.BrokerSettings;
+import io.weft.core.broker.TopicRegistration.RegisterTopics;
+import io.weft.core.cluster.Agent;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.cluster.ShardRouter;
+import io.weft.core.front.FrontRoutes;
+import io.weft.core.front.PendingChange;
+import io.weft.core.front.RequestLimiter;
+import io.weft.core.host.Settings;
+import io.weft.core.settings.KafkaSettings;
+import io.weft.core.topic.TopicRegistry.AdoptTopics;
+import io.weft.core.topic.TopicRegistry.DeleteEmptyTopics;
+import io.weft.core.topic.TopicRegistry.EditTopics;
+import io.weft.core.view.Upgrade;
+import io.weft.protocol.admin.DeleteTopics;
+import io.weft.protocol.batch.Topics;
+import io.weft.protocol.net.Backoff;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.publish.ListTopics;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topic.TopicFollower;
+import io.weft.protocol.topic.TopicMessages.AskTopics;
+import io.weft.protocol.topic.TopicMessages.ChangeTopics;
+import io.weft.protocol.topic.TopicMessages.DescribeTopics;
+import io.weft.protocol.topic.TopicMessages.Described;
+import io.weft.protocol.topic.TopicMessages.Page;
+import io.weft.protocol.topic.TopicMessages.Refusals;
+import io.weft.protocol.topic.TopicMessages.UseTopics;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.MalformedException;
+import io.weft.protocol.wire.Request;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Has any node show and change topics, on its front's loop. The node that leads the root also has it adopt them. */
+public final class TopicRoutes {
+    private static final int DESCRIBED_AT_ONCE = 64;
+    private static final long LONGEST_PAUSE_NS = 1_000_000_000L;
+
+    private final Settings own;
+    private final Backoff backoff = new Backoff(LONGEST_PAUSE_NS / 256, LONGEST_PAUSE_NS);
+    private @Nullable ShardRouter router;
+    private @Nullable TopicFollower follower;
+    private boolean adopting;
+
+    private TopicRoutes(Settings own) {
+        this.own = own;
+    }
+
+    public static void addTo(FrontRoutes front, Agent agent, Settings own) {
+        TopicRoutes routes = new TopicRoutes(own);
+        front.onRequest(ListTopics.class, new RequestLimiter<>(1, TopicRoutes::list));
+        front.onRequest(DescribeTopics.class, new RequestLimiter<>(DESCRIBED_AT_ONCE, routes::describe));
+        front.onRequest(AskTopics.class, new RequestLimiter<>(4, routes::page));
+        front.onRequest(UseTopics.class, new RequestLimiter<>(4, routes::use));
+        front.onChange(ChangeTopics.class, TopicRoutes::change);
+        front.onChange(
+                DeleteTopics.class,
+                (Cluster cluster, DeleteTopics request, PendingChange<DeleteTopics.Outcome> change) ->
+                        submit(cluster, request.topics(), new DeleteEmptyTopics(request.topics()), change));
+        agent.onJoined(front.loop(), cluster -> {
+            cluster.onChange(() -> routes.adopt(cluster));
+            routes.adopt(cluster);
+        });
+    }
+
+    private static void list(Cluster cluster, ListTopics request, Reply<ListTopics.Names> reply) {
+        cluster.askRoot(
+                new ListTopics(),
+                all -> reply.send(new ListTopics.Names(all.topics().stream()
+                        .filter(topic -> maySee(reply, topic))
+                        .toList())),
+                reply::fail);
+    }
+
+    private void describe(Cluster cluster, DescribeTopics request, Reply<Described> reply) {
+        MalformedException.require(request.topics().size() <= TOPICS_AT_ONCE, "too many topics");
+        TopicFollower table = follower = follower == null
+                ? new TopicFollower((ask, onPage, onFailure) -> page(cluster, ask, onPage, onFailure))
+                : follower;
+        table.sync(
+                () -> reply.send(new Described(request.topics().stream()
+                        .distinct()
+                        .filter(topic -> maySee(reply, topic))
+                        .map(table::topic)
+                        .filter(Objects::nonNull)
+                        .toList())),
+                reply::fail);
+    }
+
+    private void page(Cluster cluster, AskTopics ask, Reply<Page> reply) {
+        if (FrontRoutes.isAdmin(reply)) {
+            page(cluster, ask, reply::send, reply::fail);
+        }
+    }
+
+    /** Before the adoption the root is asked last, so every position that was given out before the question lies below the base. */
+    private void page(Cluster cluster, AskTopics ask, Consumer<Page> onPage, Consumer<Failure> onFailure) {
+        if (ask.version() > 0 || TopicRegistry.isAdopted(cluster.view())) {
+            cluster.askRoot(ask, onPage, onFailure);
+            return;
+        }
+        OldTopics.readEntries(
+                router(cluster),
+                entries -> cluster.askRoot(
+                        new ListTopics(true),
+                        listed -> onPage.accept(new Page(
+                                true,
+                                OldTopics.of(listed.topics(), entries, defaultPartitions(cluster), Topic.NO_BASE),
+                                false,
+                                0,
+                                0,
+                                0,
+                                0)),
+                        failure -> {
+                            if (failure.equals(TopicRegistry.ADOPTED)) {
+                                cluster.askRoot(ask, onPage, onFailure);
+                            } else {
+                                onFailure.accept(failure);
+                            }
+                        }),
+                onFailure);
+    }
+
+    private void use(Cluster cluster, UseTopics request, Reply<Done> reply) {
+        List<String> topics = request.topics();
+        MalformedException.require(
+                topics.size() <= TOPICS_AT_ONCE && topics.stream().allMatch(Topics::isValid), "bad topics");
+        if (topics.stream().allMatch(topic -> sender(reply).may(Right.PUBLISH, topic))) {
+            int quota = SettingsInForce.over(own, cluster.view()).get(BrokerSettings.TOPICS_MAX);
+            cluster.askRoot(new RegisterTopics(topics, quota), listed -> reply.send(new Done()), reply::fail);
+        } else {
+            reply.fail(Failure.Code.DENIED, "creating a topic takes the right to publish to it");
+        }
+    }
+
+    private static void change(Cluster cluster, ChangeTopics request, PendingChange<Refusals> change) {
+        submit(cluster, request.changes(), new EditTopics(request.changes(), request.checkOnly()), change);
+    }
+
+    /** A leader of release 0.3 knows no such command. */
+    private static <R> void submit(Cluster cluster, List<?> topics, Request<R> command, PendingChange<R> change) {
+        if (topics.size() > TOPICS_AT_ONCE) {
+            change.fail(new Failure(Failure.Code.INVALID, "change " + TOPICS_AT_ONCE + " topics at a time at most"));
+        } else if (cluster.view().hasFormat(4)) {
+            change.submit(command);
+        } else {
+            change.fail(Upgrade.UNFINISHED);
+        }
+    }
+
+    /** No listener writes to its group once the cluster has format 4. */
+    private void adopt(Cluster cluster) {
+        if (adopting
+                || TopicRegistry.isAdopted(cluster.view())
+                || cluster.view().leader() != cluster.self().id()
+                || !cluster.view().hasFormat(4)) {
+            return;
+        }
+        adopting = true;
+        Runnable later = () -> cluster.loop().schedule(backoff.nextNs(), () -> {
+            adopting = false;
+            adopt(cluster);
+        });
+        OldTopics.readEntries(
+                router(cluster),
+                entries -> cluster.askRoot(
+                        new AdoptTopics(entries, defaultPartitions(cluster)),
+                        done -> later.run(),
+                        failure -> later.run()),
+                failure -> later.run());
+    }
+
+    private int defaultPartitions(Cluster cluster) {
+        return SettingsInForce.over(own, cluster.view()).get(KafkaSettings.PARTITIONS);
+    }
+
+    private ShardRouter router(Cluster cluster) {
+        router = router == null ? new ShardRouter(cluster) : router;
+        return router;
+    }
+
+    private static boolean maySee(Reply<?> reply, String topic) {
+        return sender(reply).may(Right.READ, topic) || sender(reply).may(Right.PUBLISH, topic);
+    }
+
+    private static Principal sender(Reply<?> reply) {
+        return reply.session().connection().principal();
+    }
+}

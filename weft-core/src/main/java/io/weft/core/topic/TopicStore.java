@@ -1,0 +1,194 @@
+package io.weft.core.topic;
+
+import io.weft.protocol.batch.Topics;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topic.TopicMessages.AskTopics;
+import io.weft.protocol.topic.TopicMessages.Page;
+import io.weft.protocol.wire.Sized;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The topics' records, by name and by version, and what they add up to.
+ *
+ * <p>A deleted topic's record stays, since its floor hides its messages and a late message may bring it back. Such records are dropped
+ * oldest first, and only for room. All that is left of one then is a bit under a hash of its name, so a name may be taken for
+ * one that has been used, but never the reverse.
+ */
+final class TopicStore {
+    /** Release 0.3 remembered deletions under this many hashes of names. */
+    static final int OLD_HASHES = 1021;
+
+    /** A multiple of {@link #OLD_HASHES}, so that each of those stands for whole bits. */
+    private static final int HASHES = 256 * OLD_HASHES;
+
+    private static final int PAGE_BYTES = 1 << 20;
+    private static final int RECORD_BYTES = 256;
+    private static final int SETTING_BYTES = 128;
+    private static final int SPAN_BYTES = 32;
+
+    private final SortedMap<String, Topic> byName = new TreeMap<>();
+    private final NavigableMap<Long, Topic> byVersion = new TreeMap<>();
+    private final NavigableMap<Long, Topic> deletedByVersion = new TreeMap<>();
+    private final LongSet ids = new LongOpenHashSet();
+    private final BitSet usedNames = new BitSet();
+    private long version = 1;
+    private long dropped;
+    private long partitions;
+    private long deletedPartitions;
+    private long bytes;
+
+    @Sized
+    record SavedTopics(long version, long dropped, long[] usedNames, List<Topic> topics) {}
+
+    TopicStore() {}
+
+    TopicStore(SavedTopics saved) {
+        version = saved.version;
+        dropped = saved.dropped;
+        usedNames.or(BitSet.valueOf(saved.usedNames));
+        saved.topics.forEach(this::add);
+    }
+
+    SavedTopics save() {
+        return new SavedTopics(version, dropped, usedNames.toLongArray(), List.copyOf(byName.values()));
+    }
+
+    /** It may be deleted. */
+    @Nullable
+    Topic find(String name) {
+        return byName.get(name);
+    }
+
+    boolean isLive(String name) {
+        Topic topic = find(name);
+        return topic != null && !topic.isDeleted();
+    }
+
+    /** By name, with the deleted ones. */
+    Collection<Topic> all() {
+        return Collections.unmodifiableCollection(byName.values());
+    }
+
+    int liveTopics() {
+        return byName.size() - deletedTopics();
+    }
+
+    long livePartitions() {
+        return partitions - deletedPartitions;
+    }
+
+    int deletedTopics() {
+        return deletedByVersion.size();
+    }
+
+    long deletedPartitions() {
+        return deletedPartitions;
+    }
+
+    /** About what the records take in memory. */
+    long bytes() {
+        return bytes;
+    }
+
+    boolean hasIdOfAnother(String name) {
+        return !byName.containsKey(name) && ids.contains(Topics.id(name));
+    }
+
+    boolean mayHaveBeenUsed(String name) {
+        return byName.containsKey(name) || usedNames.get(hash(name));
+    }
+
+    void markUsed(String name) {
+        usedNames.set(hash(name));
+    }
+
+    void markUsed(int oldHash) {
+        for (int bit = oldHash; bit < HASHES; bit += OLD_HASHES) {
+            usedNames.set(bit);
+        }
+    }
+
+    /** Stores a record under the next version. */
+    void put(Topic topic) {
+        Topic before = find(topic.name());
+        if (before != null) {
+            remove(before);
+        }
+        add(topic.withVersion(++version));
+    }
+
+    /** Drops the oldest deleted topic, unless it hides messages at or above {@code start}. Returns whether it did. */
+    boolean dropOldest(long start) {
+        if (deletedByVersion.isEmpty()
+                || deletedByVersion.firstEntry().getValue().highestFloor() > start) {
+            return false;
+        }
+        Topic oldest = deletedByVersion.firstEntry().getValue();
+        remove(oldest);
+        markUsed(oldest.name());
+        dropped = oldest.version();
+        return true;
+    }
+
+    /** A follower starts again if a record has been dropped before it saw that topic's deletion. */
+    Page page(AskTopics ask, long end, long nextEpoch) {
+        boolean restart =
+                ask.version() == 0 || ask.version() > version || (ask.version() < dropped && ask.dropped() != dropped);
+        Iterator<Topic> changed =
+                byVersion.tailMap(restart ? 0 : ask.version(), false).values().iterator();
+        List<Topic> topics = new ArrayList<>();
+        for (long size = 0; size < PAGE_BYTES && changed.hasNext(); ) {
+            topics.add(changed.next());
+            size += bytes(topics.get(topics.size() - 1));
+        }
+        long reached = changed.hasNext() ? topics.get(topics.size() - 1).version() : version;
+        return new Page(restart, topics, changed.hasNext(), reached, dropped, end, nextEpoch);
+    }
+
+    private void add(Topic topic) {
+        byName.put(topic.name(), topic);
+        byVersion.put(topic.version(), topic);
+        ids.add(topic.id());
+        if (topic.isDeleted()) {
+            deletedByVersion.put(topic.version(), topic);
+        }
+        count(topic, 1);
+    }
+
+    private void remove(Topic topic) {
+        byName.remove(topic.name());
+        byVersion.remove(topic.version());
+        ids.remove(topic.id());
+        deletedByVersion.remove(topic.version());
+        count(topic, -1);
+    }
+
+    private void count(Topic topic, long sign) {
+        partitions += sign * topic.partitions();
+        deletedPartitions += topic.isDeleted() ? sign * topic.partitions() : 0;
+        bytes += sign * bytes(topic);
+    }
+
+    static long bytes(Topic topic) {
+        return RECORD_BYTES
+                + topic.name().length()
+                + (long) SETTING_BYTES * topic.settings().values().size()
+                + (long) SPAN_BYTES * topic.spans().size()
+                + (long) Long.BYTES * topic.floors().length;
+    }
+
+    private static int hash(String name) {
+        return Math.floorMod(name.hashCode(), HASHES);
+    }
+}

@@ -1,0 +1,2 @@
+/** The root's table of topics, and the requests that show and change it. */
+package io.weft.core.topic;

@@ -1,0 +1,170 @@
+package io.weft.kafka.topic;
+
+import static io.weft.kafka.topic.Changes.check;
+
+import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.SharedSettings;
+import io.weft.protocol.admin.SettingsMessages.SettingText;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.topic.TopicChange;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Creates and deletes topics and adds partitions for Kafka's clients, on the control loop. */
+public final class TopicRequests {
+    private static final String OWN_PLACEMENT = "Weft places copies itself: give only a number of partitions";
+
+    private final TopicTable table;
+    private final Supplier<SharedSettings> shared;
+
+    public TopicRequests(TopicTable table, Supplier<SharedSettings> shared) {
+        this.table = table;
+        this.shared = shared;
+    }
+
+    /** Kafka fills these itself. An empty one would tell a monitor that there are no groups. */
+    static boolean isKafkasOwn(String topic) {
+        return Topic.isInternal(topic);
+    }
+
+    public CompletableFuture<CreateTopicsResponseData> create(Caller caller, CreateTopicsRequestData request) {
+        CreateTopicsResponseData response = new CreateTopicsResponseData();
+        return table.refresh()
+                .thenCompose(fresh -> {
+                    Changes changes = new Changes(table);
+                    byName(request.topics(), CreatableTopic::name).forEach((name, topics) -> {
+                        CreatableTopicResult result = new CreatableTopicResult().setName(name);
+                        response.topics().add(result);
+                        changes.add(() -> creation(caller.principal(), only(topics)), outcome -> {
+                            result.setErrorCode(outcome.error().code()).setErrorMessage(outcome.message());
+                            if (outcome.isSuccess()) {
+                                describe(topics.get(0), result);
+                            }
+                        });
+                    });
+                    return changes.submit(request.validateOnly());
+                })
+                .thenApply(done -> response);
+    }
+
+    public CompletableFuture<CreatePartitionsResponseData> addPartitions(
+            Caller caller, CreatePartitionsRequestData request) {
+        CreatePartitionsResponseData response = new CreatePartitionsResponseData();
+        Changes changes = new Changes(table);
+        byName(request.topics(), CreatePartitionsTopic::name)
+                .forEach((name, topics) -> changes.add(
+                        () -> {
+                            Changes.checkAdmin(caller.principal(), name);
+                            check(
+                                    only(topics).assignments() == null
+                                            || only(topics).assignments().isEmpty(),
+                                    Errors.INVALID_REPLICA_ASSIGNMENT,
+                                    OWN_PLACEMENT);
+                            return new TopicChange.AddPartitions(
+                                    name, only(topics).count());
+                        },
+                        outcome -> response.results()
+                                .add(new CreatePartitionsTopicResult()
+                                        .setName(name)
+                                        .setErrorCode(outcome.error().code())
+                                        .setErrorMessage(outcome.message()))));
+        return changes.submit(request.validateOnly()).thenApply(done -> response);
+    }
+
+    public CompletableFuture<DeleteTopicsResponseData> delete(Caller caller, DeleteTopicsRequestData request) {
+        DeleteTopicsResponseData response = new DeleteTopicsResponseData();
+        Changes changes = new Changes(table);
+        byName(request.topicNames(), Function.identity())
+                .forEach((name, topics) -> changes.add(
+                        () -> {
+                            Changes.checkAdmin(caller.principal(), name);
+                            return new TopicChange.Delete(only(topics));
+                        },
+                        outcome -> response.responses()
+                                .add(new DeletableTopicResult()
+                                        .setName(name)
+                                        .setErrorCode(outcome.error().code())
+                                        .setErrorMessage(outcome.message()))));
+        return changes.submit(false).thenApply(done -> response);
+    }
+
+    /** As in Kafka, a topic that exists is reported before anything else that is wrong with it. */
+    private TopicChange creation(Principal principal, CreatableTopic topic) {
+        String name = topic.name();
+        Changes.checkName(name);
+        check(
+                principal.may(Right.PUBLISH, name),
+                Errors.TOPIC_AUTHORIZATION_FAILED,
+                "creating a topic takes the right to publish to it");
+        check(table.topic(name) == null, Errors.TOPIC_ALREADY_EXISTS, "Topic '" + name + "' already exists.");
+        check(
+                !isKafkasOwn(name),
+                Errors.INVALID_TOPIC_EXCEPTION,
+                "Weft keeps groups and producers in no topic: ask for a group's offsets, or see `weft groups`");
+        check(topic.assignments().isEmpty(), Errors.INVALID_REPLICA_ASSIGNMENT, OWN_PLACEMENT);
+        // Kafka needs 2f+1 replicas to lose nothing and carry on after f failures, as Weft does with f+1 and a spare.
+        SharedSettings cluster = shared.get();
+        int replicas = 2 * cluster.faults() + 1;
+        check(
+                topic.replicationFactor() == -1
+                        || (topic.replicationFactor() > 0 && topic.replicationFactor() <= replicas),
+                Errors.INVALID_REPLICATION_FACTOR,
+                "this cluster has faults=" + cluster.faults() + ": give a replication factor from 1 to " + replicas
+                        + ", or -1");
+        List<SettingText> settings = new ArrayList<>();
+        for (CreatableTopicConfig config : topic.configs()) {
+            check(config.value() != null, Errors.INVALID_CONFIG, "give a value for " + config.name());
+            settings.addAll(TopicConfigs.toWeft(cluster, config.name(), config.value()));
+        }
+        return new TopicChange.Create(name, topic.numPartitions(), settings);
+    }
+
+    /** It goes by the request, since a topic that was only checked has no record. */
+    private void describe(CreatableTopic topic, CreatableTopicResult result) {
+        SharedSettings cluster = shared.get();
+        Map<String, String> own = new TreeMap<>();
+        topic.configs().forEach(config -> own.put(config.name(), config.value()));
+        result.setNumPartitions(topic.numPartitions() == -1 ? cluster.defaultPartitions() : topic.numPartitions())
+                .setReplicationFactor((short) 1)
+                .setConfigs(ConfigRequests.entries(TopicConfigs.defaults(cluster), own)
+                        .map(entry -> new CreatableTopicConfigs()
+                                .setName(entry.name())
+                                .setValue(entry.value())
+                                .setConfigSource(entry.configSource()))
+                        .toList());
+    }
+
+    /** In the order of their names' first appearances. */
+    static <T, K> Map<K, List<T>> byName(Collection<T> entries, Function<T, K> name) {
+        return entries.stream().collect(Collectors.groupingBy(name, LinkedHashMap::new, Collectors.toList()));
+    }
+
+    static <T> T only(List<T> entries) {
+        check(entries.size() == 1, Errors.INVALID_REQUEST, "it is named twice");
+        return entries.get(0);
+    }
+}

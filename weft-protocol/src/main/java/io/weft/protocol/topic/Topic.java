@@ -1,0 +1,114 @@
+package io.weft.protocol.topic;
+
+import io.weft.protocol.batch.Topics;
+import io.weft.protocol.wire.Sized;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The root's record of a topic.
+ *
+ * @param version the table's, at this topic's last change. No two records share one
+ * @param created the log's end when the topic was created, or 0 if an earlier release did that. It tells a topic from a deleted one of its name
+ * @param base a record at or above this position has this offset, plus the number of its partition's records from here up to it. Below,
+ *     offsets are positions. It is 0 for a name that is new, and {@link #NO_BASE} until the root has taken over an earlier release's topics
+ * @param spans the numbers of partitions that it has had, oldest first. The first is from position 0
+ * @param floor its messages below this position are hidden. It never falls, even if the name is deleted and used again
+ * @param floors the same for single partitions. It may be shorter than their number
+ * @param deleted {@link #NOT_DELETED}, or the position below which its deletion knew every message. A later one brings it back
+ */
+@Sized
+public record Topic(
+        String name,
+        long version,
+        long created,
+        long base,
+        List<Span> spans,
+        long floor,
+        long[] floors,
+        TopicSettings settings,
+        long deleted) {
+    public static final int MAX_PARTITIONS = 4096;
+    public static final long NO_BASE = Long.MAX_VALUE;
+    public static final long NOT_DELETED = -1;
+
+    /** Messages from a position on fall into this many partitions. */
+    @Sized
+    public record Span(long from, int partitions) {}
+
+    public static Topic of(String name, long created, long base, int partitions, TopicSettings settings) {
+        return new Topic(
+                name, 0, created, base, List.of(new Span(0, partitions)), 0, new long[0], settings, NOT_DELETED);
+    }
+
+    /** What stands for its name in descriptors and digests. The root refuses a name whose id is another's. */
+    public long id() {
+        return Topics.id(name);
+    }
+
+    public int partitions() {
+        return spans.get(spans.size() - 1).partitions;
+    }
+
+    public int partitionsAt(long position) {
+        int span = spans.size() - 1;
+        while (span > 0 && spans.get(span).from > position) {
+            span--;
+        }
+        return spans.get(span).partitions;
+    }
+
+    /** {@code partitioning} is a message's routing number, or the partition that it is pinned to. */
+    public int partitionOf(long position, int partitioning) {
+        return partitioning % partitionsAt(position);
+    }
+
+    /** A partition's messages below this position are hidden. */
+    public long floor(int partition) {
+        return partition < floors.length ? Math.max(floor, floors[partition]) : floor;
+    }
+
+    /** No message at or above this position is hidden. */
+    public long highestFloor() {
+        return Arrays.stream(floors).reduce(floor, Math::max);
+    }
+
+    public boolean hides(long position, int partitioning) {
+        return position < floor(partitionOf(position, partitioning));
+    }
+
+    /** Whether this is a later record of the same topic. Two of one name differ in nothing else if no message lies between their creations. */
+    public boolean continues(Topic earlier) {
+        return created == earlier.created
+                && spans.size() >= earlier.spans.size()
+                && spans.subList(0, earlier.spans.size()).equals(earlier.spans);
+    }
+
+    public boolean isDeleted() {
+        return deleted != NOT_DELETED;
+    }
+
+    public Topic withVersion(long newVersion) {
+        return new Topic(name, newVersion, created, base, spans, floor, floors, settings, deleted);
+    }
+
+    public Topic withBase(long newBase) {
+        return new Topic(name, version, created, newBase, spans, floor, floors, settings, deleted);
+    }
+
+    public Topic withSpans(List<Span> newSpans) {
+        return new Topic(name, version, created, base, newSpans, floor, floors, settings, deleted);
+    }
+
+    public Topic withFloors(long newFloor, long[] newFloors) {
+        return new Topic(name, version, created, base, spans, newFloor, newFloors, settings, deleted);
+    }
+
+    public Topic withSettings(TopicSettings newSettings) {
+        return new Topic(name, version, created, base, spans, floor, floors, newSettings, deleted);
+    }
+
+    public Topic withDeleted(long position) {
+        return new Topic(name, version, created, base, spans, floor, floors, settings, position);
+    }
+}

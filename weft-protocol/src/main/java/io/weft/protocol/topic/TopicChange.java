@@ -1,0 +1,50 @@
+package io.weft.protocol.topic;
+
+import io.weft.protocol.admin.SettingsMessages.SettingText;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Tag;
+import java.util.List;
+
+/** One change of one topic. It is made whole or not at all. Settings are written as in a settings file. */
+public sealed interface TopicChange {
+    /** For a number of partitions: the cluster's {@code kafka.partitions}. */
+    int DEFAULT_PARTITIONS = -1;
+
+    /** For a setting's value: takes the setting off the topic. */
+    String DEFAULT_VALUE = "default";
+
+    String topic();
+
+    @Sized
+    @Tag(0x70C1A001)
+    record Create(String topic, int partitions, List<SettingText> settings) implements TopicChange {}
+
+    /** Raises the number of partitions to {@code partitions}. Only later messages fall into the new ones. */
+    @Sized
+    @Tag(0x70C1A002)
+    record AddPartitions(String topic, int partitions) implements TopicChange {}
+
+    /** With {@code replace}, the topic loses the settings that are not given. */
+    @Sized
+    @Tag(0x70C1A003)
+    record Configure(String topic, List<SettingText> settings, boolean replace) implements TopicChange {}
+
+    /** Deletes a topic and hides all its messages. */
+    @Sized
+    @Tag(0x70C1A004)
+    record Delete(String topic) implements TopicChange {}
+
+    /** Deletes a topic that the sender has found to keep no message below a position. It hides none: a later one brings the topic back. */
+    @Sized
+    @Tag(0x70C1A005)
+    record DeleteEmpty(String topic, long emptyBelow) implements TopicChange {}
+
+    /**
+     * Raises the floor of the whole topic, and those of single partitions. A lower position changes nothing.
+     *
+     * @param created that of the topic for which the positions were worked out
+     */
+    @Sized
+    @Tag(0x70C1A006)
+    record RaiseFloors(String topic, long created, long floor, long[] floors) implements TopicChange {}
+}

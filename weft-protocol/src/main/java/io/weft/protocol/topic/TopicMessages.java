@@ -1,0 +1,88 @@
+package io.weft.protocol.topic;
+
+import io.weft.protocol.admin.AdminChange;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Tag;
+import java.util.List;
+
+/** How any node's {@code FRONT} service shows and changes topics. */
+public final class TopicMessages {
+    /** The most topics or changes in one request. So many fit, whatever their names. */
+    public static final int TOPICS_AT_ONCE = 1000;
+
+    private static final int FIRST_RELEASE = 4;
+
+    private TopicMessages() {}
+
+    /** Makes each change that is not refused, in order, or with {@code checkOnly} none. It needs the admin right, and format 4. */
+    @Tag(0x70C1A010)
+    public record ChangeTopics(List<TopicChange> changes, boolean checkOnly) implements AdminChange<Refusals> {
+        @Override
+        public int release() {
+            return FIRST_RELEASE;
+        }
+    }
+
+    public record Refusals(List<Refused> refused) {}
+
+    /** {@code change} is its index in the request. */
+    @Sized
+    public record Refused(int change, Reason reason, String message) {}
+
+    /** The ordinal is on the wire, so new reasons go last. */
+    public enum Reason {
+        NAME,
+        EXISTS,
+        NOT_FOUND,
+        PARTITIONS,
+        SETTING,
+        FULL
+    }
+
+    /** Creates those of the topics that are missing and fit, as a first message would. It needs the right to publish to them. */
+    @Tag(0x70C1A011)
+    public record UseTopics(List<String> topics) implements Request<Done> {
+        @Override
+        public int release() {
+            return FIRST_RELEASE;
+        }
+    }
+
+    /**
+     * Asks for the records of those of the topics that the sender may read or publish to, deleted ones too. The answer has every
+     * change that was answered before this was sent.
+     */
+    @Tag(0x70C1A012)
+    public record DescribeTopics(List<String> topics) implements Request<Described> {
+        @Override
+        public int release() {
+            return FIRST_RELEASE;
+        }
+    }
+
+    public record Described(List<Topic> topics) {}
+
+    /** A {@link TopicFollower}'s question, with the {@code version} and {@code dropped} of its last page. It needs the admin right. */
+    @Tag(0x70C1A013)
+    public record AskTopics(long version, long dropped) implements Request<Page> {
+        @Override
+        public int release() {
+            return FIRST_RELEASE;
+        }
+    }
+
+    /**
+     * The records that have changed, in the order of their versions.
+     *
+     * @param restart whether they are from the table's beginning, and replace all that the follower has
+     * @param more whether another page follows
+     * @param version the follower's after this page. It is 0 until the root has taken over an earlier release's topics
+     * @param dropped the records of deleted topics up to this version are gone
+     * @param end the log's. Every later change is made at or above this position
+     * @param nextEpoch every later change is followed by an epoch of at least this number
+     */
+    public record Page(
+            boolean restart, List<Topic> topics, boolean more, long version, long dropped, long end, long nextEpoch) {}
+}
