@@ -8,7 +8,6 @@ import io.weft.client.Weft;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.admin.AccessMessages.RevokeKey;
 import io.weft.protocol.front.AskPin;
-import io.weft.protocol.front.Describe;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.front.Survival;
 import io.weft.protocol.net.netty.Addresses;
@@ -217,10 +216,9 @@ final class AdminCommand {
     /** False if that cannot be learned now. */
     private static boolean isCalledOff(ServerOptions server, int shard, int node) {
         try (Caller caller = server.caller()) {
-            AskPin request = new AskPin(shard);
-            caller.askAny(server.servers(), new Describe(), ASK_TIMEOUT);
-            return caller.isKnown(request)
-                    && caller.askAny(server.servers(), request, ASK_TIMEOUT).node() != node;
+            return caller.askAny(server.servers(), new AskPin(shard), ASK_TIMEOUT)
+                            .node()
+                    != node;
         } catch (IOException e) {
             return false;
         }

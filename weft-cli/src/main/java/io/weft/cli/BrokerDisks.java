@@ -13,27 +13,15 @@ final class BrokerDisks {
 
     private BrokerDisks() {}
 
-    /** Empty if that is not known, and then the user is told why. The caller must have had an answer from the servers. */
+    /** Empty if that is not known, and then the user is told why. */
     static Optional<UnfitBrokers> findUnfit(Caller caller, String servers) {
-        ListUnfitBrokers request = new ListUnfitBrokers();
-        if (!caller.isKnown(request)) {
-            return unknown("the node runs an earlier release. Give --server an upgraded one");
-        }
         try {
-            UnfitBrokers unfit = caller.askAny(servers, request, TIMEOUT);
-            if (!unfit.nodesKnown()) {
-                System.err.println("weft: which disks have failed is not known until every node is upgraded");
-            }
-            return Optional.of(unfit);
+            return Optional.of(caller.askAny(servers, new ListUnfitBrokers(), TIMEOUT));
         } catch (IOException e) {
-            return unknown(String.valueOf(e.getMessage()));
+            System.err.println(
+                    "weft: the state of the brokers' disks is not known, nor how many failures the cluster survives: "
+                            + e.getMessage());
+            return Optional.empty();
         }
-    }
-
-    private static Optional<UnfitBrokers> unknown(String reason) {
-        System.err.println(
-                "weft: the state of the brokers' disks is not known, nor how many failures the cluster survives: "
-                        + reason);
-        return Optional.empty();
     }
 }

@@ -11,7 +11,6 @@ import io.weft.protocol.front.AskRetention;
 import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.front.Survival;
-import io.weft.protocol.net.History;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -55,14 +54,12 @@ final class StatusCommand implements Callable<Integer> {
         Optional<Boolean> behind;
         try (Caller caller = server.caller()) {
             report = caller.askAny(server.servers(), new Status(), TIMEOUT).corrected();
-            history =
-                    caller.history().isKnown() ? named(caller.history(), report).toString() : "";
-            settings =
-                    report.rootLeader() == 0 || caller.history().equals(History.UNNAMED) ? List.of() : settings(caller);
+            history = caller.history().isKnown() ? caller.history().toString() : "";
+            settings = report.rootLeader() == 0 ? List.of() : settings(caller);
             disks = report.rootLeader() == 0 ? Optional.empty() : BrokerDisks.findUnfit(caller, server.servers());
             behind = report.rootLeader() == 0 ? Optional.empty() : isRetentionBehind(caller);
         }
-        Optional<List<Integer>> unfit = disks.filter(UnfitBrokers::nodesKnown).map(UnfitBrokers::nodes);
+        Optional<List<Integer>> unfit = disks.map(UnfitBrokers::nodes);
         Optional<Survival> survival = disks.map(known -> Survival.of(report, known));
         if (json) {
             Map<String, String> values = new TreeMap<>();
@@ -90,11 +87,7 @@ final class StatusCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static History named(History history, Status.Report report) {
-        return history.equals(History.UNNAMED) ? History.inherited(report.clusterId()) : history;
-    }
-
-    /** A cluster that has not finished its upgrade has none, and the rest of the status must still be shown. */
+    /** The rest of the status must be shown without them too. */
     private List<ClusterSetting> settings(Caller caller) {
         try {
             return caller.askAny(server.servers(), new ListSettings(), TIMEOUT).settings();
@@ -107,8 +100,7 @@ final class StatusCommand implements Callable<Integer> {
     private Optional<Boolean> isRetentionBehind(Caller caller) {
         AskRetention request = new AskRetention();
         try {
-            return Optional.of(caller.isKnown(request)
-                    && caller.askAny(server.servers(), request, TIMEOUT).behind());
+            return Optional.of(caller.askAny(server.servers(), request, TIMEOUT).behind());
         } catch (IOException e) {
             System.err.println("weft: whether retention keeps up is not known: " + e.getMessage());
             return Optional.empty();

@@ -7,7 +7,6 @@ import io.weft.protocol.admin.AccessMessages.ListUsers;
 import io.weft.protocol.admin.AdminChange;
 import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
-import io.weft.protocol.admin.AdminMessages.Recover;
 import io.weft.protocol.admin.AdminMessages.RecoverAt;
 import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.AdminMessages.Reshard;
@@ -192,10 +191,9 @@ public final class Admin {
      * the latest entries, <b>acknowledged messages are lost</b> and their positions are given out again.
      */
     public CompletableFuture<Done> recover() {
-        Call<Done> guarded = Change.of(context, RecoverAt::new, RECOVER_TIMEOUT_NS, RECOVER_ATTEMPT_NS)
+        Call<Done> call = Change.of(context, RecoverAt::new, RECOVER_TIMEOUT_NS, RECOVER_ATTEMPT_NS)
                 .map(consented -> new Done());
-        return Weft.start(
-                context.loop(), guarded.orIfTooNew(Change.unguarded(context, new Recover(), TIMEOUT_NS, ATTEMPT_NS)));
+        return Weft.start(context.loop(), call);
     }
 
     /** While the root waits for an operator: how far the best log of the running voters goes, which {@link #recover} keeps. */

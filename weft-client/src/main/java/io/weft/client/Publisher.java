@@ -91,7 +91,7 @@ public final class Publisher implements AutoCloseable {
 
     /**
      * The name's count when the earlier publisher that kept the {@link #note} ended. If {@link #orderedBefore} is higher, the
-     * rest are from publishers that kept none. It is empty if there is no such note, or an older release cannot tell.
+     * rest are from publishers that kept none. It is empty if there is no such note, or release 0.2 ended that publisher.
      */
     public Optional<Long> noteReach() {
         return weft.await(noteReachAsync());
@@ -103,7 +103,7 @@ public final class Publisher implements AutoCloseable {
 
     /**
      * Keeps up to {@link #MAX_NOTE_BYTES} with the name, for as long as its count, such as which input it is publishing.
-     * Returns false if the cluster keeps no notes, as while some node runs release 0.1.
+     * Returns true.
      *
      * @throws WeftException as {@code FENCED} if another publisher has opened the name
      */
@@ -266,13 +266,7 @@ public final class Publisher implements AutoCloseable {
                         request,
                         options.deliveryTimeoutNs(),
                         reply -> onReply.accept(Optional.ofNullable(answer.apply(reply))),
-                        failure -> {
-                            if (failure.equals(Request.TOO_NEW)) {
-                                onReply.accept(Optional.empty());
-                            } else {
-                                onFailure.accept(failure);
-                            }
-                        }));
+                        onFailure));
     }
 
     private boolean offer(MessageBatch batch, BatchCallback callback, boolean wait) {

@@ -102,7 +102,7 @@ public final class Node {
             Broker.start(host, agent, pusher, summaries::newLane);
         }
         if (roles.contains(Role.SEQUENCER)) {
-            Sequencer.start(host, agent, epochs, new Coordinator(agent::isUpgraded), root);
+            Sequencer.start(host, agent, epochs, new Coordinator(), root);
         }
         Broker.addFrontRoutes(front);
         TopicRoutes.addTo(front, agent, host.settings());
@@ -208,7 +208,7 @@ public final class Node {
                 root.state(), summaries, topics.oldList(), catalog.retention(), KafkaSettings.PARTITIONS));
         topics.oldList().observe(table::onListing, table::forget);
         topics.awaitSettings(registry::admitSlice);
-        root.add(new Recovery(host, agent, root, catalog, checkpoints, log, new Coordinator(agent::isUpgraded)));
+        root.add(new Recovery(host, agent, root, catalog, checkpoints, log, new Coordinator()));
         BackupSource.addTo(root, catalog);
     }
 }

@@ -26,7 +26,7 @@ public final class Binding {
     /** Returns whether a node's history may be this client's, and learns from it what was left open. */
     public boolean meet(History met) {
         History own = history.updateAndGet(known -> {
-            boolean open = known.equals(History.FIRST_MET) || known.equals(History.UNNAMED);
+            boolean open = known.equals(History.FIRST_MET);
             return open && met.isKnown() && !known.excludes(met) ? met : known;
         });
         return !own.excludes(met);

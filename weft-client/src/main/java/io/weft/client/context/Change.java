@@ -55,7 +55,7 @@ public final class Change<A extends Guarded.Answer> {
                 new Change<>(context, atRevision, timeoutNs, attemptNs, onMade, onFailure).ask(Guarded.NO_REVISION);
     }
 
-    /** Sends a request that has no guarded form, or none that the nodes know. Its refusals are passed on by the same rule. */
+    /** Sends a request that has no guarded form. Its refusals are passed on by the same rule. */
     public static <R> Call<R> unguarded(ClientContext context, Request<R> request, long timeoutNs) {
         return unguarded(context, request, timeoutNs, ClientContext.FIRST_ATTEMPT_NS);
     }

@@ -118,27 +118,9 @@ public final class ClientContext {
         calls.start(request, timeoutNs, attemptNs, onDoubt, onReply, onFailure);
     }
 
-    /**
-     * The same for the {@code SUMMARY} service. While a node runs release 0.1 the cluster has none, and that node's refusal of the
-     * connection would look like a passing fault.
-     */
+    /** The same for the {@code SUMMARY} service. */
     public <R> void askSummaries(Request<R> request, long timeoutNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
-        Runnable start =
-                () -> summaryCalls.start(request, timeoutNs, 4 * FIRST_ATTEMPT_NS, () -> {}, onReply, onFailure);
-        if (calls.lastRelease() != 1) {
-            start.run();
-            return;
-        }
-        describe(
-                timeoutNs,
-                described -> {
-                    if (calls.lastRelease() == 1) {
-                        onFailure.accept(Request.TOO_NEW);
-                    } else {
-                        start.run();
-                    }
-                },
-                onFailure);
+        summaryCalls.start(request, timeoutNs, 4 * FIRST_ATTEMPT_NS, () -> {}, onReply, onFailure);
     }
 
     /** Fails the open requests, and all later ones. */

@@ -1,6 +1,7 @@
 package io.weft.client.context;
 
 import io.weft.protocol.net.Backoff;
+import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
@@ -56,9 +57,6 @@ final class FrontCalls {
     /** A connection that is never idle for long would stay with the first seed, which is a voter and has every client. */
     private long leaveSeedNs = Long.MAX_VALUE;
 
-    /** That of the node which last answered, or 0. */
-    private int lastRelease;
-
     private Loop.@Nullable Timer idleTimer;
     private @Nullable Failure closedBy;
 
@@ -78,10 +76,6 @@ final class FrontCalls {
         }
         addresses = Stream.concat(servers.stream(), seeds.stream()).distinct().toList();
         current = loop.random().nextInt(Math.max(1, servers.size()));
-    }
-
-    int lastRelease() {
-        return lastRelease;
     }
 
     <R> void start(
@@ -213,8 +207,8 @@ final class FrontCalls {
             int release = used.connection().peerRelease();
             // A change waits until the node has been heard from, so that one which is down leaves no doubt about its
             // outcome.
-            if (request.release() <= Math.max(request.leavesDoubt() ? 0 : 1, release)) {
-                used.call(request, attemptNs, reply -> succeed(used, reply), failure -> {
+            if (request.release() <= Math.max(request.leavesDoubt() ? 0 : Connection.OLDEST_RELEASE, release)) {
+                used.call(request, attemptNs, reply -> succeed(reply), failure -> {
                     if (failure.isPassing()) {
                         onDoubt.run();
                     }
@@ -228,8 +222,7 @@ final class FrontCalls {
             }
         }
 
-        private void succeed(Session used, R reply) {
-            lastRelease = used.connection().peerRelease();
+        private void succeed(R reply) {
             lastHeardNs = loop.nowNs();
             lastSuccessNs = lastHeardNs;
             left.clear();

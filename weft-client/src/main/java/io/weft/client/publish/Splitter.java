@@ -18,7 +18,7 @@ import java.util.List;
  * other boundaries as invalid. A part that hears so is asked about, and gets its own outcome or its place in the whole.
  */
 final class Splitter {
-    /** Each copy of a part, and of the whole, can bring one such answer. A shard of release 0.1 gives no other. */
+    /** Each copy of a part, and of the whole, can bring one such answer. */
     private static final int MOST_OVERLAPS = 64;
 
     private final ByteBufAllocator allocator;

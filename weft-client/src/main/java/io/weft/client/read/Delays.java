@@ -90,7 +90,7 @@ final class Delays {
         }
         server.sentNs = nowNs;
         server.state = release == 0 ? State.CONNECTING : State.IDLE;
-        if (release >= new Echo().release()) {
+        if (release != 0) {
             server.state = State.ASKING;
             session.call(
                     new Echo(),

@@ -7,6 +7,7 @@ import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.GroupState;
+import io.weft.protocol.group.GroupMessages.JoinAt;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.Joined;
 import io.weft.protocol.group.GroupMessages.KeepMember;
@@ -196,7 +197,8 @@ public final class Membership {
             hear(sentNs, new News(Objects.requireNonNull(joined.assignment())));
             onJoined.run();
         };
-        Join.ask(home.client(), join, onReply, onFailure);
+        Change.of(home.client(), revision -> new JoinAt(join, revision), ReadLoop.TIMEOUT_NS)
+                .start(onReply, onFailure);
     }
 
     private void beat() {

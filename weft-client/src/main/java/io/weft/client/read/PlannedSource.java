@@ -1,7 +1,6 @@
 package io.weft.client.read;
 
 import io.weft.protocol.feed.FeedMessages.Advice;
-import io.weft.protocol.feed.FeedMessages.PlanRead;
 import io.weft.protocol.feed.FeedMessages.PlanSelectedRead;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
@@ -9,7 +8,6 @@ import io.weft.protocol.index.IndexMessages.AskBounds;
 import io.weft.protocol.index.IndexMessages.Bounds;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
-import io.weft.protocol.wire.Request;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -46,7 +44,6 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     private final Loop.Timer watcher;
     private long nextPosition;
     private @Nullable ReadPlan plan;
-    private boolean upgraded;
     private @Nullable Path path;
     private @Nullable ChunkSource source;
 
@@ -85,7 +82,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         boolean maySubscribe = to == Long.MAX_VALUE && !home.isMetered();
         this.interest = new InterestReporter(home.subscriptions(), wish.filter, maySubscribe, this::onAdvice);
         this.watcher = home.loop().every(WATCH_NS, this::watch);
-        plan(new PlanSelectedRead(reader));
+        plan();
     }
 
     /** Whether the latest plan says that the client may read every topic. False before the first. */
@@ -137,34 +134,30 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     private void watch() {
         if (!planning && (--watchesLeft <= 0 || interest.hasSurged() || stalledTicks() > STALLED_TICKS)) {
             watchesLeft = REPLAN_WATCHES;
-            plan(new PlanSelectedRead(reader));
+            plan();
         }
     }
 
-    private void plan(Request<ReadPlan> request) {
-        boolean selecting = request instanceof PlanSelectedRead;
+    private void plan() {
         planning = true;
-        home.client().ask(request, ReadLoop.TIMEOUT_NS, answer -> follow(answer, selecting), failure -> {
+        home.client().ask(new PlanSelectedRead(reader), ReadLoop.TIMEOUT_NS, this::follow, failure -> {
             planning = false;
-            if (selecting && failure.equals(Request.TOO_NEW)) {
-                plan(new PlanRead(reader));
-            } else if (!failure.isPassing()) {
+            if (!failure.isPassing()) {
                 onFailure(failure);
             }
         });
     }
 
-    private void follow(ReadPlan latest, boolean selecting) {
+    private void follow(ReadPlan latest) {
         planning = false;
         plan = latest;
-        upgraded = selecting;
         if (source instanceof FeedFollower follower) {
             follower.replan(latest);
         } else if (source instanceof FeedSubscriber subscriber) {
             subscriber.replan(latest);
         }
         boolean counts = wish.relays != RelayUse.NEVER && (!wish.filter.isAll() || latest.relayed());
-        if (upgraded && !closed && (counts || !latest.mayFetch())) {
+        if (!closed && (counts || !latest.mayFetch())) {
             interest.report(latest.ring());
         }
         choose();
@@ -190,12 +183,10 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         Advice advice = interest.advice();
         boolean relayed = latest.relayed() && wish.relays != RelayUse.NEVER;
         if (!latest.mayFetch()) {
-            boolean subscribe = upgraded && !wish.filter.topics().isEmpty() && (advice == null || advice.subscribe());
+            boolean subscribe = !wish.filter.topics().isEmpty() && (advice == null || advice.subscribe());
             return subscribe ? Path.SUBSCRIBED : Path.STRIPED;
         } else if (wish.filter.isAll()) {
             return relayed ? Path.STRIPED : Path.DIRECT;
-        } else if (!upgraded) {
-            return Path.STRIPED;
         } else if (advice != null && advice.subscribe() && (path == Path.SUBSCRIBED || nextPosition >= tailPosition)) {
             return Path.SUBSCRIBED;
         }

@@ -49,7 +49,7 @@ public final class KeyReporter {
             onRevoked.accept(NodeKeys.revoked(cluster.view()));
         }
         Member self = cluster.self();
-        if (!reported && self.up() && cluster.view().upgraded()) {
+        if (!reported && self.up()) {
             reported = true;
             cluster.askRoot(new NodeKeys.UseKey(self.id(), self.incarnation(), own), done -> {}, this::onFailure);
         }

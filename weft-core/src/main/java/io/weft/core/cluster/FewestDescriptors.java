@@ -52,7 +52,7 @@ public record FewestDescriptors(int node, long limit) {
         }
 
         void check() {
-            if (!busy && cluster.view().hasFormat(3) && own.corrects(in(cluster.view()))) {
+            if (!busy && own.corrects(in(cluster.view()))) {
                 busy = true;
                 cluster.askRoot(new Report(own), done -> rest(), failure -> rest());
             }

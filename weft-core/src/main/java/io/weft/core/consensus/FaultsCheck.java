@@ -14,15 +14,13 @@ import java.util.TreeMap;
  * takes no seat until the others have shown the same. The first leader's f is then the highest in any first voter's file.
  */
 final class FaultsCheck {
-    private static final int FIRST_RELEASE = 3;
-
     @Tag(0x6E3B90D5)
     record AskFaults() implements Request<Faults> {}
 
     record Faults(int faults) {}
 
     /** One process of a node, and the session on which it last answered. */
-    private record Peer(long boot, Session session, boolean canTell) {}
+    private record Peer(long boot, Session session) {}
 
     private final int self;
     private final int faults;
@@ -37,8 +35,7 @@ final class FaultsCheck {
     }
 
     void onAnswer(Session session, Standing standing) {
-        boolean canTell = session.connection().peerRelease() >= FIRST_RELEASE;
-        Peer before = peers.put(standing.node(), new Peer(standing.boot(), session, canTell));
+        Peer before = peers.put(standing.node(), new Peer(standing.boot(), session));
         if (before != null && before.boot != standing.boot()) {
             faultsByBoot.remove(before.boot);
         }
@@ -53,7 +50,7 @@ final class FaultsCheck {
         boolean isComplete = true;
         for (int node : first.voters()) {
             Peer peer = peers.get(node);
-            if (node == self || peer == null || !peer.canTell || !heard.contains(node)) {
+            if (node == self || peer == null || !heard.contains(node)) {
                 continue;
             }
             Integer told = faultsByBoot.get(peer.boot);

@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * own cluster has given up. Otherwise it stops, with its log untouched. A {@link Roster} counts as a log.
  */
 final class OriginCheck {
-    private static final int FIRST_RELEASE = 3;
-
     /** The peer may have to replay its log. */
     private static final long ANSWER_NS = TimeUnit.SECONDS.toNanos(3);
 
@@ -85,9 +83,7 @@ final class OriginCheck {
     /** Compares this node's log with that of the process which has just answered on a session, and passes on the latter's descent. */
     void check(Session session, String address, Standing peer, BiConsumer<Verdict, @Nullable Descent> onVerdict) {
         strangers.remove(peer.node());
-        if ((own() == null && !peer.leads())
-                || peer.log() == null
-                || session.connection().peerRelease() < FIRST_RELEASE) {
+        if ((own() == null && !peer.leads()) || peer.log() == null) {
             onVerdict.accept(Verdict.COMPARABLE, null);
             return;
         }

@@ -24,9 +24,6 @@ import java.util.function.Consumer;
  * connected after that, since a client hangs up before it asks another node.
  */
 public final class AdminChanges {
-    /** Stands for the revision until the cluster has format 3. The root's own begin above it. */
-    public static final long UNGUARDED = 0;
-
     /** What an old client is told in place of a new revision. It asks again if it is still waiting. */
     public static final Failure OVERTAKEN =
             new Failure(Failure.Code.UNAVAILABLE, "another change came first: try again");
@@ -124,11 +121,7 @@ public final class AdminChanges {
     }
 
     private static void readRevision(Cluster cluster, Consumer<Long> onRead, Consumer<Failure> onFailure) {
-        if (cluster.view().hasFormat(3)) {
-            cluster.askRoot(new AskRevision(), read -> onRead.accept(read.revision), onFailure);
-        } else {
-            onRead.accept(UNGUARDED);
-        }
+        cluster.askRoot(new AskRevision(), read -> onRead.accept(read.revision), onFailure);
     }
 
     private record Pending<R>(
@@ -168,11 +161,7 @@ public final class AdminChanges {
         }
 
         private <T> void decide(Request<T> command, Consumer<Verdict> onDecided) {
-            if (ticket.revision() == UNGUARDED && !cluster.view().hasFormat(3)) {
-                cluster.askRoot(command, reply -> onDecided.accept(made(Wire.replyType(command), reply)), onFailure);
-            } else {
-                cluster.askRoot(ChangeCluster.of(ticket, command), onDecided, onFailure);
-            }
+            cluster.askRoot(ChangeCluster.of(ticket, command), onDecided, onFailure);
         }
 
         private static <T> Verdict made(Class<T> type, T reply) {

@@ -1,7 +1,6 @@
 package io.weft.core.front;
 
 import io.weft.protocol.admin.AdminMessages.Consented;
-import io.weft.protocol.admin.AdminMessages.Recover;
 import io.weft.protocol.admin.AdminMessages.RecoverAt;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OneCall;
@@ -54,30 +53,20 @@ public final class ColdStarts {
         });
     }
 
-    /** For an old client, which hangs up before it asks another node. */
-    void takeBare(Reply<Done> reply) {
-        askWaits(waits -> {
-            if (reply.session().isOpen()) {
-                tell(waits, () -> reply.send(new Done()), reply::fail);
-            } else {
-                reply.fail(AdminChanges.OVERTAKEN);
-            }
-        });
-    }
-
     private void askWaits(Consumer<Map<String, Wait>> onWaits) {
         OneCall.sendToAll(loop, voters, Service.ROOT, new AskWait(), TIMEOUT_NS, onWaits);
     }
 
-    /** One voter that waits is enough. If none has named its wait, they may be of an earlier release, which alone heeds a bare request. */
+    /** One voter that waits is enough. */
     private void tell(Map<String, Wait> waits, Runnable onTold, Consumer<Failure> onFailure) {
-        Request<Done> request = waits.isEmpty() ? new Recover() : new EndWaits(List.copyOf(waits.values()));
-        List<String> told = waits.isEmpty() ? voters : List.copyOf(waits.keySet());
-        OneCall.sendToAll(loop, told, Service.ROOT, request, TIMEOUT_NS, consenting -> {
+        if (waits.isEmpty()) {
+            onFailure.accept(NOBODY_WAITS);
+            return;
+        }
+        EndWaits request = new EndWaits(List.copyOf(waits.values()));
+        OneCall.sendToAll(loop, List.copyOf(waits.keySet()), Service.ROOT, request, TIMEOUT_NS, consenting -> {
             if (!consenting.isEmpty()) {
                 onTold.run();
-            } else if (waits.isEmpty()) {
-                onFailure.accept(NOBODY_WAITS);
             } else {
                 onFailure.accept(new Failure(Failure.Code.UNAVAILABLE, "the waiting voters did not answer: try again"));
             }

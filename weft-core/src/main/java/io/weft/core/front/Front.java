@@ -6,7 +6,6 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.membership.BrokerRoom;
 import io.weft.core.membership.ClusterHandle;
-import io.weft.core.membership.MemberMessages.AskWaiting;
 import io.weft.core.membership.MemberMessages.DrainBeside;
 import io.weft.core.membership.NodeAgent;
 import io.weft.core.membership.StatusService;
@@ -17,7 +16,6 @@ import io.weft.protocol.admin.AdminChange;
 import io.weft.protocol.admin.AdminMessages.Consented;
 import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
-import io.weft.protocol.admin.AdminMessages.Recover;
 import io.weft.protocol.admin.AdminMessages.RecoverAt;
 import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
@@ -47,7 +45,6 @@ import java.util.function.Predicate;
 /** The {@code FRONT} service, which every node runs from its start: a client's first stop, and the operator's. */
 public final class Front implements FrontRoutes {
     private static final long RECOVER_NS = 1_000_000_000L;
-    private static final int FIRST_RECOVERING_RELEASE = 3;
     private static final long PREVIEW_NS = 5_000_000_000L;
     /** Far below a frame, since a request grows when it is passed on: threefold if its text is not valid UTF-8. */
     private static final int MAX_REQUEST_BYTES = 2 << 20;
@@ -70,10 +67,6 @@ public final class Front implements FrontRoutes {
                 RecoverAt.class,
                 (RecoverAt request, Reply<Consented> reply) ->
                         whenRestarted(reply, voters -> new ColdStarts(loop(), voters).take(request, reply)));
-        routes.onRequest(
-                Recover.class,
-                (Recover bare, Reply<Done> reply) ->
-                        whenRestarted(reply, voters -> new ColdStarts(loop(), voters).takeBare(reply)));
         routes.onRequest(
                 AskRootRemains.class,
                 (AskRootRemains ask, Reply<RootRemains> reply) ->
@@ -131,19 +124,11 @@ public final class Front implements FrontRoutes {
     }
 
     private static void askPin(Cluster cluster, AskPin request, Reply<AskPin.Pin> reply) {
-        if (cluster.view().hasFormat(3)) {
-            cluster.askRoot(request, reply::send, reply::fail);
-        } else {
-            reply.fail(Request.TOO_NEW);
-        }
+        cluster.askRoot(request, reply::send, reply::fail);
     }
 
     private void listUnfit(Cluster joined, ListUnfitBrokers request, Reply<UnfitBrokers> reply) {
-        if (joined.view().hasFormat(3)) {
-            joined.askRoot(request, unfit -> addBarred(joined, unfit, reply), reply::fail);
-        } else {
-            addBarred(joined, new UnfitBrokers(List.of(), List.of(), false), reply);
-        }
+        joined.askRoot(request, unfit -> addBarred(joined, unfit, reply), reply::fail);
     }
 
     /** It takes 2f+1 brokers with room to go on after f failures. */
@@ -159,7 +144,7 @@ public final class Front implements FrontRoutes {
                         reply.send(new UnfitBrokers(unfit.nodes(), List.copyOf(barred.keySet()), unfit.nodesKnown())));
     }
 
-    /** The root decides, so that a refusal uses the ticket up. Before format 3 there are no tickets. */
+    /** The root decides, so that a refusal uses the ticket up. */
     private void drain(Cluster joined, Drain drain, PendingChange<Done> change) {
         Member member = joined.view().members().get(drain.node());
         if (!drain.draining() || member == null || !member.has(Role.BROKER)) {
@@ -170,18 +155,7 @@ public final class Front implements FrontRoutes {
                 .filter(other -> other.id() != member.id())
                 .toList();
         BrokerRoom.findShortage(loop(), left, host.settings().get(NodeSettings.FAULTS) + 1, barred -> {
-            if (barred.isEmpty()) {
-                change.submit(drain);
-            } else if (joined.view().hasFormat(3)) {
-                change.submit(new DrainBeside(member.id(), List.copyOf(barred.keySet())));
-            } else if (member.draining() && !member.departing()) {
-                change.submit(drain);
-            } else {
-                change.fail(new Failure(
-                        Failure.Code.INVALID,
-                        "without node " + member.id() + " there are too few brokers, since " + barred.keySet()
-                                + " are full or have a failed disk: add a broker first"));
-            }
+            change.submit(barred.isEmpty() ? drain : new DrainBeside(member.id(), List.copyOf(barred.keySet())));
         });
     }
 
@@ -218,26 +192,12 @@ public final class Front implements FrontRoutes {
     private void whenRestarted(List<String> voters, Reply<?> reply, Consumer<List<String>> task) {
         OneCall.sendToAll(loop(), voters, Service.FRONT, new Describe(), RECOVER_NS, joined -> {
             if (joined.isEmpty()) {
-                whenUpgraded(voters, reply, task);
+                task.accept(voters);
             } else {
                 reply.fail(
                         Failure.Code.INVALID,
                         "the voters at " + joined.keySet() + " have run since the root last had a leader."
                                 + " If `weft status` shows that it waits, restart them, so that they forget what a recovery gives up");
-            }
-        });
-    }
-
-    /** A leader of an earlier release might keep the history, and tell no client that positions are given out again. */
-    private void whenUpgraded(List<String> voters, Reply<?> reply, Consumer<List<String>> task) {
-        OneCall.findReleases(loop(), voters, Service.ROOT, new AskWaiting(), RECOVER_NS, releases -> {
-            releases.values().removeIf(release -> release >= FIRST_RECOVERING_RELEASE);
-            if (releases.isEmpty()) {
-                task.accept(voters);
-            } else {
-                reply.fail(
-                        Failure.Code.INVALID,
-                        "the voters at " + releases.keySet() + " run an older release of Weft: upgrade them first");
             }
         });
     }

@@ -37,9 +37,7 @@ import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,18 +63,11 @@ public final class Coordinator implements Tenant<GroupTable> {
     /** Once a bucket keeps this many deleted groups' fences, Kafka's groups share that of the forgotten ones. */
     private static final int OWN_FENCES = 8;
 
-    private final BooleanSupplier upgraded;
-
-    /** {@code upgraded} says, on any loop, whether checkpoints may be in the newest format. */
-    public Coordinator(BooleanSupplier upgraded) {
-        this.upgraded = upgraded;
-    }
-
     /** Asks one shard for the groups in its buckets, or in the first of those. */
     @Tag(0x8372352B)
     record ListBuckets(int firstBucket, int endBucket) implements Request<GroupNames> {}
 
-    /** A member's heartbeat, with what it may read now. Nodes send it from format 3 on. */
+    /** A member's heartbeat, with what it may read now. */
     @Tag(0x3B9E51D7)
     public record KeepLimited(KeepMember keep, long readScope) implements GroupRequest<News> {
         @Override
@@ -108,7 +99,7 @@ public final class Coordinator implements Tenant<GroupTable> {
 
     @Override
     public GroupTable newState() {
-        return new GroupTable(upgraded);
+        return new GroupTable();
     }
 
     @Override
@@ -119,20 +110,12 @@ public final class Coordinator implements Tenant<GroupTable> {
 
     @Override
     public void addRoutes(Routes routes, Lane<GroupTable> lane) {
-        // Only nodes of a cluster that does not have format 3 yet send it bare.
-        route(
-                routes,
-                lane,
-                JoinGroup.class,
-                (bucket, join) -> Objects.requireNonNull(join(bucket, join, Long.MAX_VALUE)));
         route(routes, lane, JoinAt.class, (bucket, at) -> {
             Assignment assignment = join(bucket, at.join(), at.revision());
             // An earlier copy of the join may have come through a node that gave it other rights.
             long readScope = existingOrNew(bucket, at.group()).readScope();
             return new Joined(assignment, bucket.state().revision(), readScope);
         });
-        route(routes, lane, KeepMember.class, Coordinator::keep);
-        route(routes, lane, CommitSlots.class, Coordinator::commit);
         route(routes, lane, KeepLimited.class, (bucket, limited) -> {
             checkRights(bucket, limited.group(), limited.keep().member(), limited.readScope());
             return keep(bucket, limited.keep());
@@ -293,7 +276,6 @@ public final class Coordinator implements Tenant<GroupTable> {
                 delete.group(), group.fence(), List.of(new Offset(GroupMessages.FORGET, 0, "")), delete.revision());
         boolean forgets = group.has(KafkaGroups.IDLE)
                 && bucket.state().deletedGroups() >= OWN_FENCES
-                && upgraded.getAsBoolean()
                 && bucket.state().mayShareFence(forget, group);
         return recordIf(group.changedAt() <= delete.revision(), bucket, forgets ? forget : delete);
     }

@@ -109,8 +109,7 @@ final class Group {
         reshape(members.isEmpty() ? Group::packed : Group::whole);
     }
 
-    Saved save(String name, boolean mayPack) {
-        UnaryOperator<long[]> shape = mayPack ? Group::packed : Group::whole;
+    Saved save(String name) {
         int[] timeoutsMs =
                 members().stream().mapToInt(member -> member.timeoutMs).toArray();
         long[] sequences =
@@ -118,9 +117,9 @@ final class Group {
         long[] revisions = storedAt.values().stream().mapToLong(at -> at).toArray();
         return new Saved(
                 name,
-                state(List.copyOf(offsets.values()), shape),
-                shape.apply(targets),
-                shape.apply(since),
+                state(List.copyOf(offsets.values()), Group::packed),
+                packed(targets),
+                packed(since),
                 timeoutsMs,
                 sequences,
                 readScope,

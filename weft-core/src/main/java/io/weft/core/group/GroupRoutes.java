@@ -3,13 +3,11 @@ package io.weft.core.group;
 import io.weft.core.access.Authenticator;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ShardRouter;
-import io.weft.core.front.AdminChanges;
 import io.weft.core.front.FrontRoutes;
 import io.weft.core.front.RequestLimiter;
 import io.weft.core.view.ShardInfo;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.group.GroupMessages;
-import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
@@ -18,7 +16,6 @@ import io.weft.protocol.group.GroupMessages.GroupNames;
 import io.weft.protocol.group.GroupMessages.GroupRequest;
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.GroupMessages.JoinAt;
-import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.Joined;
 import io.weft.protocol.group.GroupMessages.KeepMember;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
@@ -32,7 +29,6 @@ import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
-import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
@@ -64,7 +60,6 @@ public final class GroupRoutes {
     public static void addTo(FrontRoutes front, Authenticator users) {
         GroupRoutes routes = new GroupRoutes(front, users);
         front.onRequest(JoinAt.class, routes::join);
-        front.onRequest(JoinGroup.class, routes::joinBare);
         front.onRequest(KeepMember.class, routes::keep);
         front.onRequest(CommitSlots.class, routes::commit);
         routes.forward(ReleaseSlots.class);
@@ -84,32 +79,9 @@ public final class GroupRoutes {
                 (Cluster cluster, Q request, Reply<R> reply) -> ask(cluster, Right.GROUP, request, reply, reply::send));
     }
 
-    private void join(Cluster cluster, JoinAt at, Reply<Joined> reply) {
-        join(cluster, at, reply, reply::send);
-    }
-
-    /** Learns a revision for an old client, and uses it only if the client is still connected after that. */
-    private void joinBare(Cluster cluster, JoinGroup join, Reply<Assignment> reply) {
-        Consumer<Joined> answer = joined -> {
-            Assignment assignment = joined.assignment();
-            if (assignment == null) {
-                reply.fail(AdminChanges.OVERTAKEN);
-            } else {
-                reply.send(assignment);
-            }
-        };
-        join(cluster, new JoinAt(join, Guarded.NO_REVISION), reply, first -> {
-            if (first.made() || !reply.session().isOpen()) {
-                answer.accept(first);
-            } else {
-                join(cluster, new JoinAt(join, first.revision()), reply, answer);
-            }
-        });
-    }
-
     /** With no topics named, rights that have since been widened would have the group pass over the new topics. */
-    private void join(Cluster cluster, JoinAt at, Reply<?> reply, Consumer<Joined> onAnswer) {
-        Runnable pass = () -> passJoin(cluster, at, reply, onAnswer);
+    private void join(Cluster cluster, JoinAt at, Reply<Joined> reply) {
+        Runnable pass = () -> passJoin(cluster, at, reply);
         if (at.join().topics().isEmpty()) {
             users.confirmReadRights(reply.session().connection().principal(), pass, reply::fail);
         } else {
@@ -117,8 +89,7 @@ public final class GroupRoutes {
         }
     }
 
-    private void passJoin(Cluster cluster, JoinAt at, Reply<?> reply, Consumer<Joined> onAnswer) {
-        HistoryMark mark = HistoryMark.of(cluster, reply);
+    private void passJoin(Cluster cluster, JoinAt at, Reply<Joined> reply) {
         Principal sender = reply.session().connection().principal();
         for (String topic : at.join().topics()) {
             if (!sender.may(Right.READ, topic)) {
@@ -126,60 +97,15 @@ public final class GroupRoutes {
                 return;
             }
         }
-        JoinGroup completed = at.join().from(sender);
-        Consumer<Joined> marking = joined -> {
-            Assignment assignment = joined.assignment();
-            onAnswer.accept(
-                    assignment == null
-                            ? joined
-                            : new Joined(mark.marked(assignment), joined.revision(), joined.readScope()));
-        };
-        if (cluster.view().hasFormat(3)) {
-            ask(cluster, Right.GROUP, new JoinAt(completed, at.revision()), reply, marking);
-        } else {
-            ask(
-                    cluster,
-                    Right.GROUP,
-                    completed,
-                    reply,
-                    assignment -> marking.accept(new Joined(assignment, Guarded.NO_REVISION, Principal.UNKNOWN_SCOPE)));
-        }
+        ask(cluster, Right.GROUP, new JoinAt(at.join().from(sender), at.revision()), reply, reply::send);
     }
 
     private void keep(Cluster cluster, KeepMember keep, Reply<News> reply) {
-        HistoryMark mark = HistoryMark.of(cluster, reply);
-        if (mark.admits(keep.generation(), reply)) {
-            KeepMember plain = new KeepMember(keep.group(), keep.member(), mark.unmarked(keep.generation()));
-            ask(
-                    cluster,
-                    Right.GROUP,
-                    checksRights(cluster) ? new Coordinator.KeepLimited(plain, scopeOf(reply)) : plain,
-                    reply,
-                    news -> reply.send(news.assignment() == null ? news : new News(mark.marked(news.assignment()))));
-        }
+        ask(cluster, Right.GROUP, new Coordinator.KeepLimited(keep, scopeOf(reply)), reply, reply::send);
     }
 
     private void commit(Cluster cluster, CommitSlots commit, Reply<Done> reply) {
-        HistoryMark mark = HistoryMark.of(cluster, reply);
-        if (mark.admits(commit.generation(), reply)) {
-            CommitSlots plain = new CommitSlots(
-                    commit.group(),
-                    commit.member(),
-                    commit.sequence(),
-                    mark.unmarked(commit.generation()),
-                    commit.progress());
-            ask(
-                    cluster,
-                    Right.GROUP,
-                    checksRights(cluster) ? new Coordinator.CommitLimited(plain, scopeOf(reply)) : plain,
-                    reply,
-                    reply::send);
-        }
-    }
-
-    /** Before format 3, a shard may not know the requests that carry a member's rights. */
-    private static boolean checksRights(Cluster cluster) {
-        return cluster.view().hasFormat(3);
+        ask(cluster, Right.GROUP, new Coordinator.CommitLimited(commit, scopeOf(reply)), reply, reply::send);
     }
 
     private static long scopeOf(Reply<?> reply) {
@@ -187,19 +113,13 @@ public final class GroupRoutes {
     }
 
     private void readScope(Cluster cluster, AskReadScope request, Reply<ReadScope> reply) {
-        if (!FrontRoutes.isAdmin(reply)) {
-            return;
-        }
-        if (cluster.view().upgraded()) {
+        if (FrontRoutes.isAdmin(reply)) {
             ask(
                     cluster,
                     Right.WATCH,
                     new Coordinator.DescribeReading(request.group()),
                     reply,
                     reading -> reply.send(new ReadScope(reading.readScope())));
-        } else {
-            // Until then every lag counts the whole log.
-            reply.send(new ReadScope(0));
         }
     }
 

@@ -25,7 +25,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +62,6 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     private final SortedMap<String, Long> deleted = new TreeMap<>();
 
     private final SortedMap<String, Group> withMembers = new TreeMap<>();
-    private final BooleanSupplier upgraded;
     private int deletedBytes;
     private int groupsMemoryBytes;
     /** Counts the changes to all of these groups. */
@@ -79,10 +77,6 @@ public final class GroupTable implements Tenant.State<GroupTable> {
 
     /** A deleted group in a checkpoint. */
     record Deleted(String name, long fence) {}
-
-    GroupTable(BooleanSupplier upgraded) {
-        this.upgraded = upgraded;
-    }
 
     static byte[] encode(Change change) {
         ByteBuf out = Unpooled.buffer().writeByte(VERSION);
@@ -234,12 +228,8 @@ public final class GroupTable implements Tenant.State<GroupTable> {
 
     @Override
     public void save(ByteBuf out) {
-        boolean mayPack = upgraded.getAsBoolean();
-        out.writeByte(mayPack ? PACKED_VERSION : VERSION)
-                .writeLong(revision)
-                .writeLong(deletedAt)
-                .writeInt(groups.size());
-        groups.forEach((name, group) -> Wire.write(out, Group.Saved.class, group.save(name, mayPack)));
+        out.writeByte(PACKED_VERSION).writeLong(revision).writeLong(deletedAt).writeInt(groups.size());
+        groups.forEach((name, group) -> Wire.write(out, Group.Saved.class, group.save(name)));
         out.writeInt(deleted.size());
         deleted.forEach((name, fence) -> Wire.write(out, Deleted.class, new Deleted(name, fence)));
     }

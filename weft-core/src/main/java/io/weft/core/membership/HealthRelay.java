@@ -67,7 +67,7 @@ final class HealthRelay {
         long leftNs = deadlineNs - loop.nowNs();
         if (leftNs <= 0) {
             onAnswer(null);
-        } else if (!cluster.view().upgraded()) {
+        } else if (cluster.self().incarnation() == 0) {
             asking = true;
             status.inquire(new MemberMessages.AskReport(), this::onAnswer);
         } else if (follower.isLeading()) {

@@ -150,11 +150,6 @@ public final class NodeAgent implements Agent {
                 onHealth.accept(new Health(own.self(), own.view().members().size(), report))));
     }
 
-    /** See {@link ClusterView#upgraded}. Any thread may ask. */
-    public boolean isUpgraded() {
-        return knowledge.view().upgraded();
-    }
-
     /** See {@link ClusterView#format}. Any thread may ask. */
     public int format() {
         return knowledge.view().format();

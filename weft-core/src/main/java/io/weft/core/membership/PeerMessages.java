@@ -45,7 +45,7 @@ public final class PeerMessages {
     @Tag(0xFE008616)
     public record FollowView(long version) {}
 
-    /** The same from format 3 on. It names the follower's view, so that no changes are added to one of another root. */
+    /** The same from a node that has a view. It names the follower's view, so that no changes are added to one of another root. */
     @Tag(0x7C2A5D08)
     public record FollowViewFrom(long leaderTerm, long version) {}
 

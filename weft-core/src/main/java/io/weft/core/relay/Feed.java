@@ -19,7 +19,6 @@ import io.weft.core.view.DeferredTrim;
 import io.weft.core.view.Member;
 import io.weft.core.view.Tree;
 import io.weft.protocol.feed.FeedMessages.Echo;
-import io.weft.protocol.feed.FeedMessages.PlanRead;
 import io.weft.protocol.feed.FeedMessages.PlanSelectedRead;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
@@ -33,7 +32,6 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
-import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -102,16 +100,9 @@ public final class Feed {
     /** Has any node tell readers where to read, and a broker or a relay serve them once it has joined. */
     public static void start(Host host, Agent agent, FrontRoutes front) {
         front.onRequest(
-                PlanRead.class,
-                (Cluster cluster, PlanRead request, Reply<ReadPlan> reply) ->
+                PlanSelectedRead.class,
+                (Cluster cluster, PlanSelectedRead request, Reply<ReadPlan> reply) ->
                         plan(host, cluster, request.reader(), reply));
-        front.onRequest(PlanSelectedRead.class, (Cluster cluster, PlanSelectedRead request, Reply<ReadPlan> reply) -> {
-            if (cluster.view().upgraded()) {
-                plan(host, cluster, request.reader(), reply);
-            } else {
-                reply.fail(Request.TOO_NEW);
-            }
-        });
         Set<Role> roles = host.settings().get(NodeSettings.ROLES);
         if (roles.contains(Role.RELAY) || roles.contains(Role.BROKER)) {
             int most = roles.contains(Role.RELAY) ? Integer.MAX_VALUE : BROKER_LOOPS;

@@ -71,7 +71,7 @@ final class LossProbe {
         List<String> next = Stream.concat(
                         members.tailMap(self + 1).values().stream(), members.headMap(self).values().stream())
                 .filter(Member::up)
-                .limit(cluster.view().upgraded() ? PEERS : 0)
+                .limit(PEERS)
                 .map(Member::address)
                 .toList();
         if (!next.equals(peers.stream().map(peer -> peer.address).toList())) {

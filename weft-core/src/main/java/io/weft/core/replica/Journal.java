@@ -87,8 +87,7 @@ final class Journal {
     /** Starts a commit of so many bytes of entries and of their records, unless it has no room for them now. */
     boolean begin(int entryBytes, int recordBytes) {
         int bytes = JournalFiles.HEADER_BYTES + entryBytes + recordBytes;
-        // Earlier releases would not replay it.
-        if (!created || stopped || bytes > maxFileBytes || !cluster.view().hasFormat(3)) {
+        if (!created || stopped || bytes > maxFileBytes) {
             return false;
         }
         mustTurn |= length + bytes > maxFileBytes;

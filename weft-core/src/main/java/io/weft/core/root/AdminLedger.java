@@ -1,7 +1,6 @@
 package io.weft.core.root;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.front.AdminChanges;
 import io.weft.core.front.AdminChanges.AskRevision;
 import io.weft.core.front.AdminChanges.Revision;
 import io.weft.core.view.Upgrade;
@@ -39,7 +38,7 @@ final class AdminLedger implements RootPart {
     /** Those of the revisions just below the present one, oldest first. */
     private final List<Decided> decided = new ArrayList<>();
 
-    private long revision = AdminChanges.UNGUARDED + 1;
+    private long revision = 1;
 
     /** Carries out a command, or uses the ticket up on the refusal that the leader had for it. */
     @Tag(0x6C1A7E03)

@@ -70,7 +70,7 @@ final class Announcer {
         long following = consensus.voters().stream()
                 .filter(voter -> higher.voters().contains(voter.address()) && consensus.isFollowedBy(voter))
                 .count();
-        if (state.view().hasFormat(3) && following > higher.voters().size() / 2) {
+        if (following > higher.voters().size() / 2) {
             pass(higher.leaderTerm());
         }
     }

@@ -66,6 +66,6 @@ final class GatherPolicy {
                 && spreadPeriodsLeft == 0
                 && shards <= MOST_SHARDS
                 && view.members().size() <= MOST_MEMBERS;
-        return hasRoom && view.upgraded() && SlowNodes.shardTakers(view).contains(member) ? member : null;
+        return hasRoom && SlowNodes.shardTakers(view).contains(member) ? member : null;
     }
 }

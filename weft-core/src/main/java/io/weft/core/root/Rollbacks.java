@@ -75,18 +75,9 @@ final class Rollbacks implements RootPart {
     /** Commands commit in order, so this one is before any request that the leader takes. */
     @Override
     public void lead(Leadership leadership) {
-        boolean[] submitted = {false};
-        Runnable skipOnce = () -> {
-            if (!submitted[0] && state.view().hasFormat(3)) {
-                submitted[0] = true;
-                leadership.submit(
-                        new SkipSegments(leadership.loop().random().nextLong(LEAST_SKIPPED, 2 * LEAST_SKIPPED)));
-            }
-        };
-        skipOnce.run();
-        leadership.onViewChange(skipOnce);
+        leadership.submit(new SkipSegments(leadership.loop().random().nextLong(LEAST_SKIPPED, 2 * LEAST_SKIPPED)));
         leadership.every(NOTE_NS, () -> {
-            if (state.view().hasFormat(3) && lastFilledEpoch >= NotedEpoch.in(state.view())) {
+            if (lastFilledEpoch >= NotedEpoch.in(state.view())) {
                 leadership.submit(new NoteEpoch());
             }
         });

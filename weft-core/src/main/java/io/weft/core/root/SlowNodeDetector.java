@@ -116,7 +116,7 @@ final class SlowNodeDetector {
         ClusterView view = state.view();
         settings.onView(view);
         loop.schedule(tickNs, this::tick);
-        if (!view.upgraded() || state.faults() == 0) {
+        if (state.faults() == 0) {
             return;
         }
         SlowNodes slow = SlowNodes.in(view);
@@ -144,7 +144,7 @@ final class SlowNodeDetector {
     }
 
     private void checkDials(ClusterView view, SlowNodes slow) {
-        if (view.hasFormat(3) && dials.isDue()) {
+        if (dials.isDue()) {
             Stream<Integer> others = Stream.concat(view.shards().stream().map(ShardInfo::node), slow.nodes().stream());
             dials.start(up(voterIds()).toList(), up(others).toList(), state.faults(), Pinger.TICKS * tickNs);
         }

@@ -77,7 +77,7 @@ final class VoterReplacer {
         }
         passedOverSinceNs.values().removeIf(sinceNs -> nowNs - sinceNs > PASSED_OVER_NS);
         absences.follow(nowNs, voters, this::isUp, replaceAfterNs);
-        boolean isWhole = voters.stream().allMatch(this::isUp) && state.view().hasFormat(3);
+        boolean isWhole = voters.stream().allMatch(this::isUp);
         // A spare would keep the stopped root's log when the voters get their latest disks back.
         boolean isStopped = Rollback.in(state.view()) != null;
         Optional<Move> next = voters.stream()

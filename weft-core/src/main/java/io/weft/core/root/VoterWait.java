@@ -5,7 +5,6 @@ import io.weft.core.front.ColdStarts;
 import io.weft.core.front.ColdStarts.AskWait;
 import io.weft.core.front.ColdStarts.EndWaits;
 import io.weft.core.front.ColdStarts.Wait;
-import io.weft.protocol.admin.AdminMessages.Recover;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
@@ -31,9 +30,6 @@ final class VoterWait {
         routes.onRequest(
                 EndWaits.class,
                 (end, reply) -> consentIf(present != null && end.waits().contains(present), reply));
-        routes.onRequest(
-                Recover.class,
-                (bare, reply) -> consentIf(reply.session().connection().peerRelease() < 3, reply));
     }
 
     void onConsensusChange() {

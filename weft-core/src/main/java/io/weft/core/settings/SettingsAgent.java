@@ -15,7 +15,6 @@ import io.weft.core.settings.SettingsRegistry.ReportFile;
 import io.weft.core.settings.SettingsRegistry.SetValues;
 import io.weft.core.settings.SettingsRegistry.Value;
 import io.weft.core.view.Member;
-import io.weft.core.view.Upgrade;
 import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.SettingsMessages.ChangeSettings;
 import io.weft.protocol.admin.SettingsMessages.ListSettings;
@@ -43,15 +42,12 @@ public final class SettingsAgent {
     private boolean reporting;
     private boolean reported;
 
-    /** Whether the report waits for format 3, since the node no longer has a say in a value that its earlier file may hold up. */
-    private boolean waits;
-
     public SettingsAgent(Settings own, Agent agent, FrontRoutes front) {
         this.own = own;
         this.inForce = own;
         front.onRequest(ListSettings.class, new RequestLimiter<>(4, SettingsAgent::list));
         front.onChange(ChangeSettings.class, SettingsAgent::change);
-        front.onChange(Remove.class, LeavingFile::remove);
+        front.forwardAdmin(Remove.class, request -> request);
         agent.onJoined(front.loop(), cluster -> {
             SettingsInForce.follow(cluster, own, this::onChange);
             cluster.onChange(() -> report(cluster));
@@ -91,11 +87,7 @@ public final class SettingsAgent {
     }
 
     private static void list(Cluster cluster, ListSettings request, Reply<SettingsList> reply) {
-        if (cluster.view().upgraded()) {
-            cluster.askRoot(request, reply::send, reply::fail);
-        } else {
-            reply.fail(Upgrade.UNFINISHED);
-        }
+        cluster.askRoot(request, reply::send, reply::fail);
     }
 
     private static void change(Cluster cluster, ChangeSettings request, PendingChange<SettingsList> change) {
@@ -106,42 +98,14 @@ public final class SettingsAgent {
             change.fail(new Failure(Failure.Code.INVALID, String.valueOf(e.getMessage())));
             return;
         }
-        if (cluster.view().upgraded()) {
-            change.submit(new SetValues(values));
-        } else {
-            change.fail(Upgrade.UNFINISHED);
-        }
+        change.submit(new SetValues(values));
     }
 
     private void report(Cluster cluster) {
-        if (reported || reporting || !cluster.self().up() || !cluster.view().upgraded()) {
+        if (reported || reporting || !cluster.self().up()) {
             return;
         }
-        if (!LeavingFile.canLower(cluster.view())) {
-            reporting = true;
-            send(cluster);
-        } else if (!waits) {
-            reporting = true;
-            cluster.askRoot(new ListSettings(), list -> sendIfHarmless(cluster, list), failure -> retry(cluster));
-        }
-    }
-
-    private void sendIfHarmless(Cluster cluster, SettingsList list) {
-        List<String> keys = new LeavingFile(cluster.self().id(), cluster.view(), list)
-                .atRisk().stream()
-                        .filter(shared -> !shared.usedBy().test(cluster.self()))
-                        .map(SharedSetting::key)
-                        .toList();
-        if (keys.isEmpty()) {
-            send(cluster);
-        } else {
-            LOG.info("This node's file counts only once the upgrade has ended, so that {} cannot fall", keys);
-            waits = true;
-            retry(cluster);
-        }
-    }
-
-    private void send(Cluster cluster) {
+        reporting = true;
         Member self = cluster.self();
         List<FileValue> file = SharedSetting.ALL.stream()
                 .filter(shared -> shared.usedBy().test(self))

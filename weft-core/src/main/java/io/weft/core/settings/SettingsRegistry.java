@@ -145,31 +145,6 @@ public final class SettingsRegistry implements RootPart {
         return root.end() == 0 && root.view().hasFormat(3);
     }
 
-    /** Before format 3 every voter must apply a removal as release 0.2 does, which takes the others' value even if it is lower. */
-    @Override
-    public @Nullable Failure admitRemoval(int node) {
-        if (root.view().hasFormat(3) || root.end() == 0) {
-            return null;
-        }
-        for (Map.Entry<String, List<Vote>> key : votes().entrySet()) {
-            Value now = values.get(key.getKey());
-            List<Vote> others = key.getValue().stream()
-                    .filter(vote -> !vote.nodes.equals(Set.of(node)))
-                    .toList();
-            if (now != null
-                    && !setByAdmin.contains(now.key)
-                    && others.stream().map(vote -> vote.value.number).distinct().count() == 1
-                    && others.stream().allMatch(vote -> vote.stated && vote.value.number < now.number)) {
-                return new Failure(
-                        Failure.Code.INVALID,
-                        "without node " + node + ", the other nodes' files would lower " + now.key + " from " + now.text
-                                + " to " + others.get(0).value.text + ". "
-                                + new LeavingFile(node, root.view(), list()).advice(now.key));
-            }
-        }
-        return null;
-    }
-
     @Override
     public void onMemberRemoved(int node) {
         if (root.view().upgraded()) {

@@ -27,7 +27,6 @@ public final class Caller implements AutoCloseable {
     private final Loop loop;
     private final History expected;
     private volatile History met = History.NONE;
-    private volatile int release;
 
     public Caller(Credentials credentials) {
         this(credentials, History.NONE);
@@ -63,11 +62,6 @@ public final class Caller implements AutoCloseable {
         return met;
     }
 
-    /** Whether the node that answered last knows a request. */
-    public boolean isKnown(Request<?> request) {
-        return release >= request.release();
-    }
-
     @Override
     public void close() {
         transport.close();
@@ -80,7 +74,6 @@ public final class Caller implements AutoCloseable {
             answer.whenComplete((reply, failure) -> loop.execute(session::close));
             Consumer<R> onReply = reply -> {
                 met = session.peerHistory();
-                release = session.connection().peerRelease();
                 answer.complete(reply);
             };
             session.call(request, timeout.toNanos(), onReply, failure -> {

@@ -20,7 +20,7 @@ record Soundness(boolean healthy, @Nullable Integer survives, List<Integer> unfi
 
     static Soundness of(Optional<Status.Report> status, Optional<UnfitBrokers> disks) {
         return status.filter(report -> report.rootLeader() != 0)
-                .flatMap(report -> disks.filter(UnfitBrokers::nodesKnown).map(known -> of(report, known)))
+                .flatMap(report -> disks.map(known -> of(report, known)))
                 .orElse(UNKNOWN);
     }
 

@@ -42,8 +42,4 @@ public final class AdminMessages {
     }
 
     public record Consented(boolean made, long revision) implements Guarded.Answer {}
-
-    /** The same, from a client or to a voter before release 3. */
-    @Tag(0xA3BFC544)
-    public record Recover() implements Request<Done> {}
 }

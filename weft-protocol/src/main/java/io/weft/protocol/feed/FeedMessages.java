@@ -24,17 +24,8 @@ public final class FeedMessages {
      *
      * @param reader any number that the reader keeps to. It spreads readers over the rings of relays
      */
-    @Tag(0x733A007F)
-    public record PlanRead(int reader) implements Request<ReadPlan> {}
-
-    /** The same from a reader that can have replicas filter for it. It is refused as too new until they all can. */
     @Tag(0x18B3A8BA)
-    public record PlanSelectedRead(int reader) implements Request<ReadPlan> {
-        @Override
-        public int release() {
-            return 2;
-        }
-    }
+    public record PlanSelectedRead(int reader) implements Request<ReadPlan> {}
 
     /**
      * Where one reader should read. It is advice for the sake of caches: any feed server serves any range.
@@ -58,14 +49,14 @@ public final class FeedMessages {
 
     /**
      * Opens a standing pull, which the server reads from the index and the replicas under its filter, and not from its
-     * cache of stripes. It needs an upgraded cluster.
+     * cache of stripes.
      */
     @Tag(0x4C1B7E52)
     public record Subscribe(OpenPull pull) {}
 
     /**
      * Opens a pull only if the reader's rights on this connection have that {@linkplain
-     * io.weft.protocol.net.Principal#readScope scope}. It needs format 3.
+     * io.weft.protocol.net.Principal#readScope scope}.
      *
      * @param standing whether it {@linkplain Subscribe subscribes}
      */
@@ -74,7 +65,7 @@ public final class FeedMessages {
 
     /**
      * Tells lane 0 of the last server of a ring what a reader wants. It counts until it is replaced or dropped, or the
-     * session ends. It needs an upgraded cluster.
+     * session ends.
      *
      * @param reader names the reader within its session
      * @param maySubscribe whether it would, if it has the choice

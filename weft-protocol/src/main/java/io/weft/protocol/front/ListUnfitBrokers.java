@@ -12,7 +12,7 @@ import java.util.List;
 public record ListUnfitBrokers() implements Request<ListUnfitBrokers.UnfitBrokers> {
     /**
      * @param barred other brokers that can store nothing, as on a full disk. They are listed only if fewer than 2f+1 can
-     * @param nodesKnown false until the cluster has format 3, since the root does not hear of failed disks before
+     * @param nodesKnown always true. Release 0.3 reads it
      */
     public record UnfitBrokers(List<Integer> nodes, List<Integer> barred, boolean nodesKnown) {
         public static final UnfitBrokers NONE = new UnfitBrokers(List.of(), List.of(), true);

@@ -96,7 +96,7 @@ public final class GroupMessages {
     /**
      * With no assignment, the sender is not a member.
      *
-     * @param readScope the one that the group has on record, or {@link Principal#UNKNOWN_SCOPE} before format 3
+     * @param readScope the one that the group has on record
      */
     public record Joined(@Nullable Assignment assignment, long revision, long readScope) implements Guarded.Answer {
         @Override

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** A request on a connection of its own, for peers that are asked too seldom to keep one open. */
@@ -21,11 +20,7 @@ public final class OneCall {
             long timeoutNs,
             Consumer<R> onReply,
             Consumer<Failure> onFailure) {
-        call(Session.connect(loop, to, new Routes()), request, timeoutNs, onReply, onFailure);
-    }
-
-    private static <R> void call(
-            Session session, Request<R> request, long timeoutNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
+        Session session = Session.connect(loop, to, new Routes());
         session.call(
                 request,
                 timeoutNs,
@@ -47,36 +42,7 @@ public final class OneCall {
             Request<R> request,
             long timeoutNs,
             Consumer<Map<String, R>> onDone) {
-        collect(loop, addresses, service, request, timeoutNs, (session, reply) -> reply, onDone);
-    }
-
-    /** The same for the releases that the nodes run. The request must be one that all of them know. */
-    public static void findReleases(
-            Loop loop,
-            List<String> addresses,
-            Service service,
-            Request<?> request,
-            long timeoutNs,
-            Consumer<Map<String, Integer>> onDone) {
-        collect(
-                loop,
-                addresses,
-                service,
-                request,
-                timeoutNs,
-                (session, reply) -> session.connection().peerRelease(),
-                onDone);
-    }
-
-    private static <R, T> void collect(
-            Loop loop,
-            List<String> addresses,
-            Service service,
-            Request<R> request,
-            long timeoutNs,
-            BiFunction<Session, R, T> result,
-            Consumer<Map<String, T>> onDone) {
-        Map<String, T> replies = new TreeMap<>();
+        Map<String, R> replies = new TreeMap<>();
         Set<String> open = new HashSet<>(addresses);
         Consumer<String> onEnded = address -> {
             if (open.remove(address) && open.isEmpty()) {
@@ -84,12 +50,11 @@ public final class OneCall {
             }
         };
         for (String address : addresses) {
-            Session session = Session.connect(loop, new Endpoint(address, service), new Routes());
             Consumer<R> onReply = reply -> {
-                replies.put(address, result.apply(session, reply));
+                replies.put(address, reply);
                 onEnded.accept(address);
             };
-            call(session, request, timeoutNs, onReply, failure -> onEnded.accept(address));
+            send(loop, new Endpoint(address, service), request, timeoutNs, onReply, failure -> onEnded.accept(address));
         }
         if (addresses.isEmpty()) {
             onDone.accept(replies);

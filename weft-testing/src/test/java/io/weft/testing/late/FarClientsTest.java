@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Reader;
 import io.weft.client.Weft;
-import io.weft.protocol.net.Connection;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nearby clients repeat a call without a pause, and one that is further away makes it too. */
 class FarClientsTest {
-    private final Operator operator = new Operator(Connection.RELEASE);
+    private final Operator operator = new Operator();
     private int nearCalls;
 
     @ParameterizedTest
@@ -29,12 +28,6 @@ class FarClientsTest {
     @ValueSource(ints = {1, 4})
     void aFarReaderJoinsAGroup(int near) {
         check(near, weft -> weft.reader().group(GROUP).sharedByKey().openAsync().thenCompose(Reader::closeAsync));
-    }
-
-    @Test
-    void soDoesAnAdminOfAnOlderRelease() {
-        operator.machine.speakRelease(2);
-        aFarAdminChangesASetting(8);
     }
 
     @Test

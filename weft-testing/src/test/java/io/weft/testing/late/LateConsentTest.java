@@ -6,17 +6,14 @@ import io.weft.client.Admin;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import java.time.Duration;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /** An operator lets one cold start go on without a voter, and the copies of that request arrive at the next. */
 class LateConsentTest {
     private final SimCluster cluster = new SimCluster(1, 1).start();
 
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void consentIsForOneColdStart(int clientsRelease) {
-        cluster.clientMachine("operator").speakRelease(clientsRelease);
+    @Test
+    void consentIsForOneColdStart() {
         Admin admin = cluster.client("operator").admin();
         coldStartWithoutNode3();
         Tape tape = new Tape(cluster, () -> cluster.await(admin.recover()));

@@ -31,7 +31,6 @@ import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
-import io.weft.protocol.net.Connection;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;
@@ -85,7 +84,6 @@ class LateCopiesTest {
             "ListTopics",
             "ListUsers",
             "Locate",
-            "PlanRead",
             "PlanSelectedRead",
             "ReadFence",
             "ReadSnapshot",
@@ -97,7 +95,7 @@ class LateCopiesTest {
      * cold start is in {@link LateConsentTest}. {@code UseTopics} does what a late message would, and {@code DeleteTopics} is in {@code TopicDeletionTest}.
      */
     private static final Set<String> WITHOUT_A_CASE = Set.of(
-            "ChangeCluster", "UseTopics", "DeleteTopics", "SetPartitions", "PlanRecovery", "Recover", "RecoverAt");
+            "ChangeCluster", "UseTopics", "DeleteTopics", "SetPartitions", "PlanRecovery", "RecoverAt");
 
     /** {@code call} sends the requests, and {@code later} does what they must not undo. */
     record Case(String name, List<Class<?>> requests, Consumer<Operator> call, Consumer<Operator> later) {
@@ -240,7 +238,14 @@ class LateCopiesTest {
     @ParameterizedTest
     @MethodSource("cases")
     void lateCopiesChangeNothing(Case late) {
-        check(late, Connection.RELEASE, JoinGroup.class);
+        Operator operator = new Operator();
+        Tape tape = new Tape(operator.cluster, () -> late.call.accept(operator));
+        assertThat(late.requests).allMatch(type -> type == JoinGroup.class || tape.has(type), "was sent");
+        late.later.accept(operator);
+        operator.run(10);
+        List<Object> before = seen(operator);
+
+        tape.replay(() -> assertThat(seen(operator)).isEqualTo(before));
     }
 
     @Test
@@ -256,17 +261,6 @@ class LateCopiesTest {
                         .filter(name -> !READS.contains(name) && !WITHOUT_A_CASE.contains(name)))
                 .as("requests that need a guard and a case here, or a place in READS if they store nothing")
                 .isEmpty();
-    }
-
-    private static void check(Case late, int release, Class<?> notSentByThatRelease) {
-        Operator operator = new Operator(release);
-        Tape tape = new Tape(operator.cluster, () -> late.call.accept(operator));
-        assertThat(late.requests).allMatch(type -> type == notSentByThatRelease || tape.has(type), "was sent");
-        late.later.accept(operator);
-        operator.run(10);
-        List<Object> before = seen(operator);
-
-        tape.replay(() -> assertThat(seen(operator)).isEqualTo(before));
     }
 
     private static List<Object> seen(Operator o) {

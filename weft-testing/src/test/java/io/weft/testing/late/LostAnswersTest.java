@@ -18,7 +18,6 @@ import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
 import io.weft.protocol.group.GroupMessages.KeepMember;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
-import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Service;
@@ -46,7 +45,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A change is made, its answer is lost, and before it is sent again something happens for which it would be refused. */
 class LostAnswersTest {
-    private final Operator operator = new Operator(Connection.RELEASE);
+    private final Operator operator = new Operator();
     private final Weft other = operator.cluster.client("other");
 
     /** The answer is lost on its way from the shard to a node, or from that node to the client. */

@@ -29,13 +29,11 @@ final class Operator {
     final Groups groups;
     private final Publisher publisher;
 
-    /** The client takes the nodes for, and is taken for, one of this release. */
-    Operator(int release) {
+    Operator() {
         cluster.addNode("broker,sequencer");
         cluster.addNode("sequencer");
         cluster.set("shards", "4").start();
         machine = cluster.clientMachine("operator");
-        machine.speakRelease(release);
         weft = cluster.client("operator");
         admin = weft.admin();
         groups = weft.groups();

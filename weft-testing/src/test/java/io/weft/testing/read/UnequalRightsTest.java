@@ -9,14 +9,15 @@ import io.weft.protocol.admin.AccessMessages.Rights;
 import io.weft.protocol.admin.AccessMessages.User;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Service;
 import io.weft.testing.read.ChangedRightsTest.Reads;
 import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Around a change of a user's rights, one of two relays lets a member read less than the node through which it joins. */
 class UnequalRightsTest {
@@ -41,8 +42,16 @@ class UnequalRightsTest {
         scene.assertReadAll(member(client(Principal.TRUSTED), "g"));
     }
 
+    /** A client soon leaves its seed, and a member that commits through the other relay is rightly ended. So it cannot. */
     @Test
     void membersThatShareTheTailSkipNothing() {
+        SimMachine narrow = scene.cluster.machine(scene.relays.get(0));
+        scene.cluster
+                .world()
+                .network()
+                .intercept(frame -> frame.to() == narrow && frame.from() == machine && frame.service() == Service.FRONT
+                        ? Verdict.DROP
+                        : Verdict.DELIVER);
         Weft weft = client(Principal.TRUSTED);
         List<App> members = List.of(member(weft, "g"), member(weft, "h"));
         scene.startLoad(Duration.ofMillis(10));
@@ -62,15 +71,6 @@ class UnequalRightsTest {
         assertThatThrownBy(() -> member(client(before), "g")).hasStackTraceContaining("revoked");
 
         scene.assertReadAll(member(client(after), "g"));
-    }
-
-    @Test
-    @ExpectedToFail("older-member-skips-under-old-rights")
-    void aMemberOfAnEarlierReleaseSkipsNothing() {
-        scene.publish(2_000);
-        machine.speakRelease(2);
-
-        scene.assertReadAll(member(client(WIDE), "g"));
     }
 
     /** Returns what a node admits the user's certificate as, once it knows of these rights. */

@@ -5,9 +5,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.protocol.admin.AdminMessages.Consented;
 import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
-import io.weft.protocol.admin.AdminMessages.Recover;
+import io.weft.protocol.admin.AdminMessages.RecoverAt;
 import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.front.Describe;
@@ -16,6 +17,7 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork;
@@ -48,8 +50,13 @@ class OperationsTest {
         assertThat(report.waitingFor()).contains("node 1 waits for root voters [3]", "node3:7400 does not answer");
         assertThat(cluster.ask(1, new Describe())).isInstanceOf(Failure.class);
 
-        assertThat(cluster.ask(1, new Recover())).isInstanceOf(Done.class);
+        assertThat(recover(cluster, 1).made()).isTrue();
         cluster.await("it is ready", ofSeconds(10), () -> cluster.status(1).ready());
+    }
+
+    private static Consented recover(ControlCluster cluster, int node) {
+        Consented asked = (Consented) cluster.ask(node, new RecoverAt(Guarded.NO_REVISION));
+        return (Consented) cluster.ask(node, new RecoverAt(asked.revision()));
     }
 
     @Test
@@ -94,7 +101,7 @@ class OperationsTest {
         assertThat(cluster.status(6).rootLeader()).isZero();
 
         assertThatThrownBy(() -> {
-                    cluster.ask(6, new Recover());
+                    recover(cluster, 6);
                     cluster.world.run(ofSeconds(5));
                 })
                 .hasMessageContaining("the root has lost changes that this node has seen");
@@ -176,8 +183,12 @@ class OperationsTest {
             }
         });
 
-        for (Request<?> request :
-                List.of(new Drain(1, true), new Remove(1), new Reshard(2), new MoveShard(0, 1), new Recover())) {
+        for (Request<?> request : List.of(
+                new Drain(1, true),
+                new Remove(1),
+                new Reshard(2),
+                new MoveShard(0, 1),
+                new RecoverAt(Guarded.NO_REVISION))) {
             assertThat(((Failure) cluster.ask(1, request)).code()).isEqualTo(Failure.Code.DENIED);
         }
         assertThat(cluster.status(1).shards()).hasSize(4);
