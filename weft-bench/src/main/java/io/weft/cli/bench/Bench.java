@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Bench {
     private final Function<Workload, Driver> drivers;
     private @Nullable Path historyFile;
+    private @Nullable Consumer<Path> onKept;
     private Supplier<@Nullable Instant> startAt = () -> null;
     private List<Long> serverPids = List.of();
     private Consumer<Result.Second> progress = second -> {};
@@ -40,6 +41,12 @@ public final class Bench {
     /** The client stays the caller's to close. */
     public static Bench of(Weft weft) {
         return new Bench(workload -> new WeftDriver(weft, List.of(weft), workload));
+    }
+
+    /** Keeps a temporary history too if it shows a violation, which may never happen again, and says where it is. */
+    public Bench keepIfBroken(Consumer<Path> listener) {
+        onKept = listener;
+        return this;
     }
 
     /** Keeps the history in this file. Otherwise it goes to a temporary one. */
@@ -86,9 +93,13 @@ public final class Bench {
             Path temporary = Files.createTempFile("weft-bench", ".history");
             temporary.toFile().deleteOnExit();
             try {
-                return run(workload, temporary);
+                Result result = run(workload, temporary);
+                if (result.violations() > 0 && onKept != null) {
+                    onKept.accept(Files.move(temporary, temporary.resolveSibling("broken-" + temporary.getFileName())));
+                }
+                return result;
             } finally {
-                Files.delete(temporary);
+                Files.deleteIfExists(temporary);
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot keep the history: " + e + "; name another file with --history", e);

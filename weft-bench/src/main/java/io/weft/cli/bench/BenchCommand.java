@@ -204,6 +204,7 @@ public final class BenchCommand implements Callable<Integer> {
         }
         int status = 0;
         bench.progress(this::showProgress);
+        bench.keepIfBroken(file -> System.err.println("weft: the history of this run is kept in " + file));
         List<Workload> steps = steps(workload);
         for (int i = 0; i < steps.size(); i++) {
             bench.history(history == null || steps.size() == 1 ? history : Path.of(history + "." + i));
@@ -267,7 +268,7 @@ public final class BenchCommand implements Callable<Integer> {
         Result.Messages messages = result.messages();
         String problem = null;
         if (result.violations() > 0) {
-            problem = "promises were broken. Keep the record with --history, and see it with weft check --print";
+            problem = "promises were broken. See the history with weft check --print";
         } else if (messages.unanswered() > 0 || messages.acknowledged() == 0 && result.offeredPerS() > 0) {
             problem = "the cluster left messages unacknowledged. See weft status, or raise --drain";
         } else if (messages.undelivered() > 0) {

@@ -1,5 +1,8 @@
 package io.weft.cli.bench;
 
+import java.util.ArrayList;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -95,6 +98,17 @@ class BenchTest {
                 .anyMatch(text -> text.startsWith("bytes-unchanged"));
         assertThat(run(Flaw.ORDERS_TWICE, SMALL).violationExamples()).anyMatch(text -> text.startsWith("exactly-once"));
         assertThat(run(Flaw.HIDES_A_MESSAGE, SMALL).violationExamples()).anyMatch(text -> text.startsWith("no-gaps"));
+    }
+
+    @Test
+    void theHistoryOfAViolationIsKept() throws IOException {
+        List<Path> kept = new ArrayList<>();
+        for (Flaw flaw : List.of(Flaw.NONE, Flaw.ORDERS_TWICE)) {
+            new Bench(unused -> new MemoryDriver(flaw)).keepIfBroken(kept::add).run(SMALL);
+        }
+
+        assertThat(kept).singleElement().satisfies(file -> assertThat(file).isNotEmptyFile());
+        Files.delete(kept.get(0));
     }
 
     @Test
