@@ -7,4 +7,4 @@
 **Cause.** It is no fault. The run was repeated, and each differing file was compared with the segment's records in a backup. Both copies held all of them, and every differing byte lay beyond the segment's end, where a file may keep what was never ordered.
 Damage that was planted within a segment was found and repaired in both runs.
 
-**Test.** None was added. `HiddenDamageTest` covers damage within a segment.
+**Test.** `HiddenDamageTest.sealedCopiesHoldTheSameRecordsAfterKillsUnderLoad` repeats the comparison. The rest of `HiddenDamageTest` covers damage within a segment.

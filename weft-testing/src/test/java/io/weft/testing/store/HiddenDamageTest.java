@@ -4,13 +4,22 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.weft.core.host.Disk;
+import io.weft.core.replica.SegmentFiles;
+import io.weft.protocol.record.Records;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
+import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -169,6 +178,43 @@ class HiddenDamageTest {
         cluster.machines().forEach(SimMachine::cutPower);
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
+    }
+
+    /** Files are reused, and one may have records that were never ordered, so they may differ at their ends. */
+    @Test
+    void sealedCopiesHoldTheSameRecordsAfterKillsUnderLoad() throws IOException {
+        SimCluster cluster = new SimCluster(3, 2).set("segment.bytes", "64KiB").start();
+        SimLoad load = new SimLoad(cluster);
+        for (int node : cluster.ids()) {
+            cluster.world().run(ofSeconds(1));
+            cluster.machine(node).kill();
+            cluster.world().run(ofSeconds(1));
+            cluster.start(node);
+        }
+        load.finish();
+        cluster.awaitHealthy();
+
+        Map<String, List<ByteBuf>> copies = new TreeMap<>();
+        for (SimMachine machine : cluster.machines()) {
+            for (String path : files(machine.disk(), ".segment")) {
+                String name = path.substring(path.lastIndexOf('/') + 1);
+                Disk folder = machine.disk().folder(path.substring(0, path.lastIndexOf('/')));
+                try (Disk.Reader file = folder.openUncached(name)) {
+                    ByteBuf bytes = Unpooled.buffer(1 << 20);
+                    file.read(SegmentFiles.HEADER_BYTES, bytes, bytes.capacity());
+                    int intact = new Records().intactPrefix(bytes, Long.parseLong(name.split("\\.")[0]), 0);
+                    copies.computeIfAbsent(name, any -> new ArrayList<>()).add(bytes.copy(0, intact));
+                }
+            }
+        }
+        assertThat(copies).hasSizeGreaterThan(20).allSatisfy((name, each) -> {
+            int shared = each.stream().mapToInt(ByteBuf::readableBytes).min().orElseThrow();
+            assertThat(shared).as(name).isPositive();
+            assertThat(each)
+                    .as(name)
+                    .extracting(copy -> copy.slice(0, shared))
+                    .containsOnly(each.get(0).slice(0, shared));
+        });
     }
 
     private static List<String> files(SimDisk disk, String suffix) {
