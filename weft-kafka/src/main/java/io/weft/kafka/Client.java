@@ -1,6 +1,7 @@
 package io.weft.kafka;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -8,7 +9,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.KafkaJs;
@@ -53,15 +53,15 @@ import org.slf4j.LoggerFactory;
  * so that a client's window is in the cluster at once. Any other holds back those behind it, as in Kafka.
  *
  * <p>Nothing is served before the login. Whatever a request does wrong, only its own connection closes. It stops reading
- * at its limit of requests, and while the client does not read. One that leaves its responses unread while the lane has
- * no room for others is closed.
+ * at its limit of requests, and while the client does not read.
+ *
+ * <p>A produce request is answered as timed out once its own timeout has passed. As in Kafka, it may still be stored.
  */
 final class Client extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Client.class);
     private static final int MAX_REQUESTS = 64;
     private static final int MAX_OTHER_BYTES = 4 << 20;
     private static final long CHECK_NS = 10_000_000_000L;
-    private static final long UNREAD_NS = 2_000_000_000L;
     private static final long LOGIN_NS = 30_000_000_000L;
     private static final long DRAIN_NS = 30_000_000_000L;
     private static final long IDLE_NS = 600_000_000_000L;
@@ -70,6 +70,7 @@ final class Client extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final Lane lane;
     private final Framer framer;
+    private final Responses responses;
     private final Login login;
     private final Producer producer;
     private final Fetcher fetcher;
@@ -80,8 +81,6 @@ final class Client extends ChannelInboundHandlerAdapter {
     private @Nullable Exchange holding;
     private long usedNs;
     private Software software = Software.PERHAPS_KAFKAJS;
-    private int unsentResponses;
-    private boolean watchesUnread;
     /** Whether it produces with acks=0. Such a client closes as soon as it has written, and still wants that published. */
     private boolean waitsForNothing;
 
@@ -99,13 +98,13 @@ final class Client extends ChannelInboundHandlerAdapter {
     /** A request that has not been answered on the wire yet. */
     private static final class Exchange {
         final RequestHeader header;
-        final ByteBuf frame;
+        final Framer.Request frame;
         long parsedBytes;
 
         @Nullable
         ByteBuf response;
 
-        Exchange(RequestHeader header, ByteBuf frame) {
+        Exchange(RequestHeader header, Framer.Request frame) {
             this.header = header;
             this.frame = frame;
         }
@@ -120,6 +119,11 @@ final class Client extends ChannelInboundHandlerAdapter {
         this.lane = lane;
         this.login = login;
         this.framer = new Framer(channel, lane, this);
+        this.responses = new Responses(
+                lane.loop(),
+                channel,
+                lane.fetching().unsent(),
+                () -> abort(new IOException("it does not read its responses, and others wait for the memory")));
         this.producer = new Producer(
                 lane.producing(),
                 writers,
@@ -204,15 +208,12 @@ final class Client extends ChannelInboundHandlerAdapter {
         send();
     }
 
-    boolean wantsMore() {
+    /** A request that has its room is read to its end, also while the client is behind with its responses. */
+    boolean wantsMore(boolean hasBegun) {
         return holding == null
                 && !retiring
                 && exchanges.size() < MAX_REQUESTS
-                && (draining || (channel.isWritable() && !keepsOthersWaiting()));
-    }
-
-    private boolean keepsOthersWaiting() {
-        return unsentResponses > 0 && lane.fetching().unsent().freeBytes() <= 0;
+                && (draining || hasBegun || (channel.isWritable() && !responses.keepOthersWaiting()));
     }
 
     boolean isClosed() {
@@ -246,18 +247,19 @@ final class Client extends ChannelInboundHandlerAdapter {
     }
 
     /** Takes over the start of such a request. */
-    void onTooLarge(ByteBuf start) {
+    void onTooLarge(Framer.Request frame) {
+        ByteBuf start = frame.bytes();
         LOG.info("Refusing a send of {}, which is too large for one Kafka request", channel.remoteAddress());
         Exchange exchange = new Exchange(
                 new RequestHeader(ApiKeys.PRODUCE, start.getShort(Short.BYTES), "", start.getInt(Integer.BYTES)),
-                start);
+                frame);
         exchanges.add(exchange);
         finish(exchange, exchange.encode(Refusals.ofTooLargeSend()));
     }
 
     /** Takes over a whole request. */
-    void onRequest(ByteBuf frame) {
-        ByteBuffer bytes = frame.nioBuffer().slice();
+    void onRequest(Framer.Request frame) {
+        ByteBuffer bytes = frame.bytes().nioBuffer().slice();
         boolean isToken = login.awaitsBareToken();
         RequestHeader header;
         try {
@@ -338,7 +340,14 @@ final class Client extends ChannelInboundHandlerAdapter {
             return completedFuture(Unpooled.EMPTY_BUFFER);
         } else if (request.data() instanceof ProduceRequestData produce) {
             CompletableFuture<ByteBuf> answered = producer.produce(caller(exchange, principal), produce)
-                    .thenApply(response -> produce.acks() == 0 ? silence(response) : exchange.encode(response));
+                    .thenApply(response -> produce.acks() == 0 ? silence(response) : encode(exchange, response));
+            if (produce.acks() != 0 && produce.timeoutMs() > 0) {
+                Loop.Timer timer = lane.loop()
+                        .schedule(
+                                MILLISECONDS.toNanos(produce.timeoutMs()),
+                                () -> respond(exchange, encode(exchange, Refusals.ofLateSend(request))));
+                answered.whenComplete((response, thrown) -> timer.cancel());
+            }
             holding = null;
             framer.resume();
             return answered;
@@ -357,6 +366,11 @@ final class Client extends ChannelInboundHandlerAdapter {
         return lookupBytes == 0
                 ? askControl(exchange, principal, request)
                 : lane.lookups().holding(lookupBytes, () -> askControl(exchange, principal, request));
+    }
+
+    private ByteBuf encode(Exchange exchange, ProduceResponseData response) {
+        response.setThrottleTimeMs(lane.requests().throttleMs(exchange.frame.waitedNs()));
+        return exchange.encode(Refusals.forVersion(response, exchange.header.apiVersion()));
     }
 
     private CompletableFuture<ByteBuf> askControl(Exchange exchange, Principal principal, AbstractRequest request) {
@@ -411,6 +425,15 @@ final class Client extends ChannelInboundHandlerAdapter {
     private void finish(Exchange exchange, ByteBuf response) {
         framer.release(exchange.frame);
         lane.parser().release(exchange.parsedBytes);
+        respond(exchange, response);
+    }
+
+    /** Only the first response counts. */
+    private void respond(Exchange exchange, ByteBuf response) {
+        if (exchange.response != null) {
+            response.release();
+            return;
+        }
         exchange.response = response;
         lane.fetching().unsent().take(response.readableBytes());
         if (holding == exchange) {
@@ -424,12 +447,9 @@ final class Client extends ChannelInboundHandlerAdapter {
     private void send() {
         while (!exchanges.isEmpty() && exchanges.element().response != null) {
             ByteBuf response = Objects.requireNonNull(exchanges.remove().response);
-            int bytes = response.readableBytes();
-            unsentResponses++;
             producer.onAnswer();
-            channel.write(response).addListener(written -> {
-                lane.fetching().unsent().giveBack(bytes);
-                if (--unsentResponses == 0 && framer.hasUnread()) {
+            responses.write(response, written -> {
+                if (responses.isEmpty() && framer.hasUnread()) {
                     lane.loop().execute(framer::resume);
                 }
                 if (written.isSuccess() && login.isDone()) {
@@ -439,40 +459,16 @@ final class Client extends ChannelInboundHandlerAdapter {
         }
         if (retiring && isIdle()) {
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-        } else {
-            channel.flush();
         }
-        watchUnread();
-    }
-
-    private void watchUnread() {
-        if (unsentResponses > 0 && !watchesUnread && !closed) {
-            watchesUnread = true;
-            long before = unsentBytes();
-            lane.loop().schedule(UNREAD_NS, () -> {
-                watchesUnread = false;
-                if (keepsOthersWaiting()
-                        && unsentBytes() == before
-                        && lane.loop().nowNs() - usedNs >= UNREAD_NS) {
-                    abort(new IOException("it does not read its responses, and others wait for the memory"));
-                } else {
-                    watchUnread();
-                }
-            });
-        }
-    }
-
-    private long unsentBytes() {
-        ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
-        return unsent == null ? 0 : unsent.totalPendingWriteBytes() - unsent.currentProgress();
+        responses.flush();
     }
 
     private void closeIfUnused() {
         long unusedNs = lane.loop().nowNs() - usedNs;
-        boolean waitsForUs = !exchanges.isEmpty() && channel.isWritable();
+        boolean waitsForUs = (!exchanges.isEmpty() || framer.isWaiting()) && channel.isWritable();
         if (draining && unusedNs > DRAIN_NS) {
             end();
-        } else if (framer.isStalled() || (login.isDone() ? unusedNs > IDLE_NS && !waitsForUs : unusedNs > LOGIN_NS)) {
+        } else if (login.isDone() ? unusedNs > IDLE_NS && !waitsForUs : unusedNs > LOGIN_NS) {
             channel.close();
         }
     }

@@ -2,15 +2,21 @@ package io.weft.kafka;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.weft.protocol.memory.Pace;
 import io.weft.protocol.net.netty.Transport;
 import io.weft.protocol.wire.MalformedException;
+import java.io.IOException;
 import java.util.ArrayDeque;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts a socket's bytes into requests. It stops reading while its connection wants no more, or while the lane has no room
- * for the next request. A small request on a connection with none under way does not wait behind large ones, and
- * heartbeats always pass. A large request is not read before the login. Of one that is too large, only the start is kept.
+ * Cuts a socket's bytes into requests. It stops reading while its connection wants no more, or while the next request waits in the
+ * lane's {@link RequestQueue}, and then holds only a few KiB. A request that has begun is read to its end, if it keeps a {@link Pace}.
+ *
+ * <p>On a connection with none under way, a small request that stores nothing does not wait, and heartbeats always pass. A large
+ * request is not read before the login. Of one that is too large, only the start is kept.
  */
 final class Framer {
     static final int SMALL_BYTES = 64 << 10;
@@ -21,28 +27,62 @@ final class Framer {
 
     private static final int LEAST_BYTES = 8;
     private static final int TINY_BYTES = 2 << 10;
-    /** A client that stops in the middle of a request would hold its room for good. */
-    private static final long ARRIVAL_NS = 60_000_000_000L;
+
+    /** The size and the API's key. */
+    private static final int HEAD_BYTES = Integer.BYTES + Short.BYTES;
+
+    /** How much is read beyond a request that has its room. */
+    private static final int PROBE_BYTES = 4 << 10;
+
+    private static final int MOST_READ_BYTES = 256 << 10;
+    private static final int READS_PER_TURN = 16;
+
+    /** A request that stands still loses its room after a minute, even if nobody else wants it. */
+    private static final int MOST_STILL_TICKS = 240;
+
+    /**
+     * A whole request.
+     *
+     * @param stores whether it counts as in service until it is released
+     * @param waitedNs how long it waited to be read
+     */
+    record Request(ByteBuf bytes, boolean stores, long waitedNs) {}
 
     private final Channel channel;
     private final Lane lane;
+    private final RequestQueue queue;
     private final Client client;
     private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>();
-    private final Runnable resume = this::resume;
+    private final RequestQueue.Place place = new RequestQueue.Place(this::onAdmitted);
+    private final Pace pace = new Pace();
+    private long head;
+    private int headBytes;
     private int size;
-    private int sizeBytes;
     private int toSkip;
     private @Nullable ByteBuf frame;
-    private long beganNs;
+
+    /** The frame as the last tick saw it. */
+    private @Nullable ByteBuf tickedFrame;
+
+    private long receivedBytes;
+    private long queuedNs;
+    private long waitedNs;
+    private int stillTicks;
+    private boolean waiting;
+    private boolean inService;
+    private boolean ticking;
     private boolean running;
 
     Framer(Channel channel, Lane lane, Client client) {
         this.channel = channel;
         this.lane = lane;
+        this.queue = lane.requests();
         this.client = client;
+        channel.config().setRecvByteBufAllocator(new Reads().maxMessagesPerRead(READS_PER_TURN));
     }
 
     void add(ByteBuf bytes) {
+        receivedBytes += bytes.readableBytes();
         unread.add(bytes);
         resume();
     }
@@ -53,7 +93,10 @@ final class Framer {
         }
         running = true;
         try {
-            while (!client.isClosed() && !unread.isEmpty() && client.wantsMore() && read(unread.element())) {
+            while (!client.isClosed()
+                    && !unread.isEmpty()
+                    && client.wantsMore(frame != null)
+                    && read(unread.element())) {
                 if (!unread.element().isReadable()) {
                     unread.remove().release();
                 }
@@ -70,48 +113,53 @@ final class Framer {
         return !unread.isEmpty();
     }
 
-    boolean isStalled() {
-        return frame != null && lane.loop().nowNs() - beganNs > ARRIVAL_NS;
+    /** Whether it is the lane that keeps the connection from being read. */
+    boolean isWaiting() {
+        return waiting;
     }
 
     /** Gives back a request that was handed to the client. */
-    void release(ByteBuf request) {
-        lane.requests().giveBack(request.capacity());
-        request.release();
+    void release(Request request) {
+        if (request.stores()) {
+            queue.onAnswered(request.bytes().capacity());
+        }
+        giveBack(request.bytes());
     }
 
     void close() {
+        queue.leave(place);
         unread.forEach(ByteBuf::release);
         unread.clear();
         if (frame != null) {
-            release(frame);
+            setInService(false);
+            giveBack(frame);
             frame = null;
         }
     }
 
-    /** Returns false if it must wait for room. */
+    private void giveBack(ByteBuf request) {
+        queue.memory().giveBack(request.capacity());
+        request.release();
+    }
+
+    /** Returns false if it must wait. */
     private boolean read(ByteBuf in) {
-        for (; sizeBytes < Integer.BYTES && in.isReadable(); sizeBytes++) {
-            size = size << Byte.SIZE | in.readUnsignedByte();
+        while (headBytes < HEAD_BYTES && in.isReadable()) {
+            head = head << Byte.SIZE | in.readUnsignedByte();
+            if (++headBytes == Integer.BYTES) {
+                size = (int) head;
+                if (size < LEAST_BYTES || size > MAX_SKIPPED_BYTES) {
+                    throw outOfBounds();
+                }
+            }
         }
-        if (sizeBytes < Integer.BYTES) {
+        if (headBytes < HEAD_BYTES) {
             return true;
         }
-        if (frame == null) {
-            if (size < LEAST_BYTES || size > MAX_SKIPPED_BYTES) {
-                throw outOfBounds();
-            } else if (size > MAX_BYTES) {
-                toSkip = size - LEAST_BYTES;
-            } else if (size > SMALL_BYTES && !client.hasLoggedIn()) {
-                return false;
-            } else if (!mayOvertake() && !lane.requests().hasRoomOrElse(resume)) {
-                return false;
-            }
-            lane.requests().take(size - toSkip);
-            frame = Transport.ALLOCATOR.heapBuffer(size - toSkip, size - toSkip);
-            beganNs = lane.loop().nowNs();
+        ByteBuf request = frame != null ? frame : askForRoom();
+        if (request == null) {
+            return false;
         }
-        ByteBuf request = frame;
         request.writeBytes(in, Math.min(in.readableBytes(), request.writableBytes()));
         if (request.isWritable()) {
             return true;
@@ -128,23 +176,108 @@ final class Framer {
             toSkip -= skipped;
         }
         if (toSkip == 0) {
-            frame = null;
-            size = 0;
-            sizeBytes = 0;
-            if (tooLarge) {
-                client.onTooLarge(request);
-            } else {
-                client.onRequest(request);
-            }
+            handOver(request, tooLarge);
         }
         return true;
+    }
+
+    private @Nullable ByteBuf askForRoom() {
+        if (waiting || (size > SMALL_BYTES && size <= MAX_BYTES && !client.hasLoggedIn())) {
+            return null;
+        }
+        toSkip = size > MAX_BYTES ? size - LEAST_BYTES : 0;
+        waitedNs = 0;
+        if (toSkip > 0 || mayOvertake()) {
+            queue.memory().take(size - toSkip);
+        } else if (!queue.admit(place, size)) {
+            waiting = true;
+            queuedNs = lane.loop().nowNs();
+            return null;
+        }
+        return begin();
+    }
+
+    private void onAdmitted() {
+        waiting = false;
+        waitedNs = lane.loop().nowNs() - queuedNs;
+        begin();
+        resume();
+    }
+
+    private ByteBuf begin() {
+        ByteBuf request = Transport.ALLOCATOR.heapBuffer(size - toSkip, size - toSkip);
+        frame = request.writeShort((short) head);
+        setInService(isProduce());
+        if (!ticking) {
+            ticking = true;
+            lane.loop().schedule(Pace.TICK_NS, this::tick);
+        }
+        return request;
+    }
+
+    private void handOver(ByteBuf bytes, boolean tooLarge) {
+        setInService(isProduce());
+        Request request = new Request(bytes, inService, waitedNs);
+        inService = false;
+        frame = null;
+        tickedFrame = null;
+        headBytes = 0;
+        if (tooLarge) {
+            client.onTooLarge(request);
+        } else {
+            client.onRequest(request);
+        }
+    }
+
+    private void setInService(boolean counts) {
+        if (counts != inService) {
+            inService = counts;
+            queue.addInService(counts ? size - toSkip : toSkip - size);
+        }
+    }
+
+    private void tick() {
+        ByteBuf request = frame;
+        if (request != null && request == tickedFrame) {
+            // It is held up by its own link, and must not keep the cluster idle.
+            setInService(false);
+        }
+        tickedFrame = request;
+        stillTicks = request == null || pace.hasMoved(receivedBytes) ? 0 : stillTicks + 1;
+        boolean isWanted = queue.memory().freeBytes() <= 0 && queue.isAwaited();
+        if (pace.isTooSlow(receivedBytes, request == null ? 0 : request.capacity(), isWanted)
+                || stillTicks > MOST_STILL_TICKS) {
+            client.abort(new IOException("a request stood still half sent, or came too slowly"));
+        }
+        ticking = frame != null;
+        if (ticking) {
+            lane.loop().schedule(Pace.TICK_NS, this::tick);
+        }
     }
 
     private MalformedException outOfBounds() {
         return new MalformedException("a request of " + size + " bytes is out of bounds. Is security.protocol right?");
     }
 
+    private boolean isProduce() {
+        return (short) head == ApiKeys.PRODUCE.id;
+    }
+
     private boolean mayOvertake() {
-        return client.isIdle() && size <= (lane.requests().hasRoomForSmall() ? SMALL_BYTES : TINY_BYTES);
+        return client.isIdle() && size <= (!isProduce() && queue.memory().hasRoomForSmall() ? SMALL_BYTES : TINY_BYTES);
+    }
+
+    /** Sizes the socket's reads. */
+    private final class Reads extends DefaultMaxMessagesRecvByteBufAllocator {
+        @Override
+        public MaxMessageHandle newHandle() {
+            return new MaxMessageHandle() {
+                @Override
+                public int guess() {
+                    return (int) Math.min(
+                            MOST_READ_BYTES, PROBE_BYTES + (frame == null ? 0 : frame.writableBytes() + (long) toSkip));
+                }
+            };
+        }
     }
 }

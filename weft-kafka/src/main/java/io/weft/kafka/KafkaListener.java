@@ -1,6 +1,5 @@
 package io.weft.kafka;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -129,9 +128,7 @@ public final class KafkaListener {
         Lane lane = lanes.get(nextLane);
         nextLane = (nextLane + 1) % lanes.size();
         Sockets.tune(channel);
-        channel.config()
-                .setRecvByteBufAllocator(
-                        new AdaptiveRecvByteBufAllocator(1 << 10, 4 << 10, 256 << 10).maxMessagesPerRead(8));
+        Sockets.showProgress(channel);
         SslContext context = options.tls();
         SslHandler tls = context == null ? null : Tls.accepting(context);
         if (tls != null) {

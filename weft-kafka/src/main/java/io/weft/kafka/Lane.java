@@ -19,13 +19,13 @@ import java.util.List;
 /**
  * One loop that serves connections, with a Weft client on that same loop, so a batch never changes threads.
  *
- * @param requests the bytes of requests, from when their size is read until they are answered
+ * @param requests holds their bytes, from when their size is read until they are answered
  * @param lookups what is read of groups, until it is encoded
  */
 record Lane(
         NettyLoop loop,
         Control control,
-        Budget requests,
+        RequestQueue requests,
         RequestParser parser,
         Budget lookups,
         Producer.Context producing,
@@ -39,7 +39,7 @@ record Lane(
         return new Lane(
                 loop,
                 control,
-                new Budget(loop, requests, 2 * options.threads()),
+                new RequestQueue(loop, new Budget(loop, requests, 2 * options.threads())),
                 new RequestParser(new Budget(loop, requests, 2 * options.threads())),
                 new Budget(loop, options.memory().share(MemoryUse.KAFKA_RESPONSES), options.threads()),
                 new Producer.Context(

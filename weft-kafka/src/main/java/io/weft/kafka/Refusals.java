@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers a request that failed as a whole. Each code is one on which the main clients all do what is meant. */
 final class Refusals {
+    private static final short FIRST_WITH_STORAGE_ERROR = 4;
+
     private Refusals() {}
 
     /** Null if the connection must close instead. If the cluster cannot be asked, the client is told to retry. */
@@ -59,6 +61,22 @@ final class Refusals {
                         .setPartitionResponses(List.of(new PartitionProduceResponse()
                                 .setBaseOffset(-1)
                                 .setErrorCode(Errors.MESSAGE_TOO_LARGE.code()))));
+        return response;
+    }
+
+    static ProduceResponseData ofLateSend(AbstractRequest request) {
+        Throwable late = Errors.REQUEST_TIMED_OUT.exception("not stored within the request's timeout. It still may be");
+        return (ProduceResponseData) request.getErrorResponse(late).data();
+    }
+
+    /** Replaces a code that the request's version does not know, by the one that Kafka's brokers give it. */
+    static ProduceResponseData forVersion(ProduceResponseData response, short version) {
+        if (version < FIRST_WITH_STORAGE_ERROR) {
+            response.responses().stream()
+                    .flatMap(topic -> topic.partitionResponses().stream())
+                    .filter(partition -> partition.errorCode() == Errors.KAFKA_STORAGE_ERROR.code())
+                    .forEach(partition -> partition.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()));
+        }
         return response;
     }
 

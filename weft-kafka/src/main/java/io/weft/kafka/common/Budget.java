@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 
 /**
  * One loop's part of a {@link MemoryShare}, which it can count for each record. There is room while any is left, so it is exceeded by at most one
- * taking. Those who wait are woken in order.
+ * taking. Those who wait are woken in order, and nobody who asks later overtakes them.
  */
 public final class Budget {
     /** More would only make queues longer. */
@@ -26,6 +26,7 @@ public final class Budget {
     private long freeBytes;
     private long reportedBytes;
     private boolean waking;
+    private boolean serving;
 
     public Budget(Loop loop, MemoryShare share, int parts) {
         this.loop = loop;
@@ -45,11 +46,12 @@ public final class Budget {
 
     /** Returns whether there is room now, and otherwise runs the task when there may be. */
     public boolean hasRoomOrElse(Runnable retry) {
-        if (freeBytes <= 0) {
+        boolean hasRoom = freeBytes > 0 && (serving || waiters.isEmpty());
+        if (!hasRoom) {
             waiters.add(retry);
             share.noteShortage();
         }
-        return freeBytes > 0;
+        return hasRoom;
     }
 
     /** Completes as soon as there is room. */
@@ -95,10 +97,12 @@ public final class Budget {
 
     private void wake() {
         waking = false;
+        serving = true;
         while (freeBytes > 0 && !waiters.isEmpty()) {
             Runnable oldest = waiters.iterator().next();
             waiters.remove(oldest);
             oldest.run();
         }
+        serving = false;
     }
 }

@@ -40,6 +40,9 @@ final class Append {
     /** Whether its client waits for the answer, and so may have sent it again. */
     boolean isAwaited;
 
+    /** How long its request may take. */
+    int timeoutMs;
+
     /** Whether any listener must take it, since its client might not send it again if it were refused. */
     boolean goesAnywhere;
 

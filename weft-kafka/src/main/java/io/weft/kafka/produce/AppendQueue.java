@@ -30,7 +30,10 @@ import org.slf4j.LoggerFactory;
  */
 abstract class AppendQueue {
     private static final Logger LOG = LoggerFactory.getLogger(AppendQueue.class);
-    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final long LEAST_TIMEOUT_MS = 10_000;
+
+    /** Far below the time for which a connection may be idle, and so below any name's expiry. */
+    private static final long MOST_TIMEOUT_MS = 120_000;
 
     final Producer.Context context;
     final ArrayDeque<Append> queue = new ArrayDeque<>(2);
@@ -51,6 +54,9 @@ abstract class AppendQueue {
     private final Runnable pump = this::pump;
     private long usedNs;
 
+    /** How long a batch may take. It is a little less than the most patient request allows, so that its client hears the cause. */
+    private long timeoutMs = LEAST_TIMEOUT_MS;
+
     AppendQueue(Producer.Context context) {
         this.context = context;
     }
@@ -69,9 +75,13 @@ abstract class AppendQueue {
     void add(Append append) {
         // Finding an expired name by a failed publish would cost a retry, after which librdkafka cannot start afresh.
         long nowNs = context.loop().nowNs();
-        if (publisher != null && isIdle() && nowNs - usedNs > publisher.expiry().toNanos() / 2) {
+        long allowedMs = Math.min(MOST_TIMEOUT_MS, append.timeoutMs * 9L / 10);
+        if (publisher != null
+                && isIdle()
+                && (nowNs - usedNs > publisher.expiry().toNanos() / 2 || allowedMs > timeoutMs)) {
             dropPublisher();
         }
+        timeoutMs = publisher == null ? Math.max(timeoutMs, allowedMs) : timeoutMs;
         usedNs = nowNs;
         queue.add(append);
         pump();
@@ -93,8 +103,8 @@ abstract class AppendQueue {
                 .publisher()
                 .name(name)
                 .maxMessageBytes(Batches.MAX_BYTES / 2)
-                .deliveryTimeout(TIMEOUT)
-                .giveUpTimeout(TIMEOUT);
+                .deliveryTimeout(Duration.ofMillis(timeoutMs))
+                .giveUpTimeout(Duration.ofMillis(LEAST_TIMEOUT_MS));
     }
 
     /** Publishes or refuses the oldest batch, or returns false if there is no room yet. */

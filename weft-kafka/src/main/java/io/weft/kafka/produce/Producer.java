@@ -229,6 +229,7 @@ public final class Producer {
                     append.keepsConnection = moving;
                     append.ending = ending;
                     append.isAwaited = request.acks() != 0;
+                    append.timeoutMs = request.timeoutMs();
                     context.topics().checkSize(topic.name(), append.batch.sizeInBytes());
                     Consumer<Append> queue =
                             append.batch.hasProducerId() ? sequence(caller, append)::add : writer(caller, append);

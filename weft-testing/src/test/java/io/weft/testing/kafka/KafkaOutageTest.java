@@ -128,6 +128,32 @@ class KafkaOutageTest extends OnThreeListeners {
         }
     }
 
+    @Test
+    void aProduceRequestWaitsForItsOwnTimeoutAndNoLonger(@TempDir Path folder) throws Exception {
+        Layout apart = new Layout();
+        IntStream.of(1, 2).forEach(node -> apart.set(node, "roles", "root,broker"));
+        try (KafkaCluster split = new KafkaCluster(folder, 3, apart);
+                Line hasty = new Line(split.port(1));
+                Line patient = new Line(split.port(1))) {
+            split.create("waits", 1);
+            long hastyId = newProducer(hasty);
+            long patientId = newProducer(patient);
+            patient.send(Line.produce("waits", batch(patientId, 0, 0)).setTimeoutMs(60_000), 9);
+            assertThat(patient.outcome()).isInstanceOf(Long.class);
+            appendSurely(hasty, "waits", batch(hastyId, 0, 0));
+            split.nodes.node(3).pause();
+            patient.send(Line.produce("waits", batch(patientId, 0, 2)).setTimeoutMs(60_000), 9);
+            hasty.send(Line.produce("waits", batch(hastyId, 0, 2)).setTimeoutMs(200), 9);
+
+            assertThat(hasty.outcome()).isEqualTo(Errors.REQUEST_TIMED_OUT);
+            assertThat(patient.staysSilentFor(Duration.ofSeconds(12))).isTrue();
+            split.nodes.node(3).resume();
+            assertThat(patient.outcome()).isInstanceOf(Long.class);
+            appendSurely(hasty, "waits", batch(hastyId, 0, 2));
+            assertThat(split.readAll("waits")).hasSize(8);
+        }
+    }
+
     /** librdkafka ends if it hears of a gap right after a batch that may have been written. */
     @Test
     void theBatchBehindOneThatTimedOutUnseenIsNotCalledOutOfOrder(@TempDir Path folder) throws Exception {

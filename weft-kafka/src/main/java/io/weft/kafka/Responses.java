@@ -1,0 +1,69 @@
+package io.weft.kafka;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.weft.kafka.common.Budget;
+import io.weft.protocol.memory.Pace;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.netty.Backlog;
+
+/** The responses that one socket has not taken yet. While the lane has no room for others, its client must read at a {@link Pace}. */
+final class Responses {
+    private final Loop loop;
+    private final Channel channel;
+    private final Budget memory;
+    private final Backlog backlog;
+    private final Runnable onTooSlow;
+    private final Pace pace = new Pace();
+    private long unsentBytes;
+    private boolean ticking;
+
+    Responses(Loop loop, Channel channel, Budget memory, Runnable onTooSlow) {
+        this.loop = loop;
+        this.channel = channel;
+        this.memory = memory;
+        this.backlog = new Backlog(channel);
+        this.onTooSlow = onTooSlow;
+    }
+
+    /** Gives the response's bytes back to the budget once they have left, and then tells {@code onSent}. */
+    void write(ByteBuf response, ChannelFutureListener onSent) {
+        int bytes = response.readableBytes();
+        unsentBytes += bytes;
+        backlog.write(
+                response,
+                channel.newPromise()
+                        .addListener(written -> {
+                            unsentBytes -= bytes;
+                            memory.giveBack(bytes);
+                        })
+                        .addListener(onSent));
+    }
+
+    void flush() {
+        channel.flush();
+        keepTicking();
+    }
+
+    boolean isEmpty() {
+        return unsentBytes == 0;
+    }
+
+    boolean keepOthersWaiting() {
+        return unsentBytes > 0 && memory.freeBytes() <= 0;
+    }
+
+    private void keepTicking() {
+        if (!ticking && unsentBytes > 0) {
+            ticking = true;
+            loop.schedule(Pace.TICK_NS, () -> {
+                ticking = false;
+                if (pace.isTooSlow(backlog.sentBytes(), unsentBytes, keepOthersWaiting())) {
+                    onTooSlow.run();
+                }
+                keepTicking();
+            });
+        }
+    }
+}
