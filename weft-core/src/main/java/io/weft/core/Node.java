@@ -10,7 +10,6 @@ import io.weft.core.catalog.Catalog;
 import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.RaftConsensus;
-import io.weft.core.epoch.EpochSource;
 import io.weft.core.front.Front;
 import io.weft.core.front.FrontRoutes;
 import io.weft.core.group.Coordinator;
@@ -23,6 +22,7 @@ import io.weft.core.host.Settings;
 import io.weft.core.index.EpochLog;
 import io.weft.core.index.IndexServer;
 import io.weft.core.index.IndexSettings;
+import io.weft.core.index.LocalIndex;
 import io.weft.core.membership.Health;
 import io.weft.core.membership.NodeAgent;
 import io.weft.core.recovery.BackupSource;
@@ -43,6 +43,9 @@ import io.weft.core.summary.SummaryTable;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.topic.TopicRoutes;
+import io.weft.core.topicindex.IndexerDirectory;
+import io.weft.core.topicindex.Indexers;
+import io.weft.core.topicindex.TopicIndex;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.memory.MemoryUse;
@@ -66,6 +69,7 @@ public final class Node {
                     BrokerSettings.ALL,
                     ShardSettings.ALL,
                     IndexSettings.ALL,
+                    Indexers.SETTINGS,
                     RelaySettings.ALL,
                     KafkaSettings.ALL,
                     UserTable.ALL)
@@ -93,7 +97,7 @@ public final class Node {
 
     public void start() {
         Set<Role> roles = host.settings().get(NodeSettings.ROLES);
-        EpochSource epochs = IndexServer.start(host, agent);
+        LocalIndex epochs = IndexServer.start(host, agent);
         SummaryService summaries = new SummaryService(host, agent);
         Root root = roles.contains(Role.ROOT) ? startRoot(summaries) : null;
         if (roles.contains(Role.BROKER)) {
@@ -103,11 +107,13 @@ public final class Node {
         }
         if (roles.contains(Role.SEQUENCER)) {
             Sequencer.start(host, agent, epochs, new Coordinator(), root);
+            Indexers.start(host, agent, epochs);
         }
         Broker.addFrontRoutes(front);
         TopicRoutes.addTo(front, agent, host.settings());
         GroupRoutes.addTo(front, authenticator);
         summaries.addFrontRoutes(front);
+        IndexerDirectory.addTo(front);
         KeyReporter.addFrontRoutes(front);
         Recovery.addFrontRoutes(front);
         Feed.start(host, agent, front);
@@ -208,7 +214,8 @@ public final class Node {
                 root.state(), summaries, topics.oldList(), catalog.retention(), KafkaSettings.PARTITIONS));
         topics.oldList().observe(table::onListing, table::forget);
         topics.awaitSettings(registry::admitSlice);
-        root.add(new Recovery(host, agent, root, catalog, checkpoints, log, new Coordinator()));
+        TopicIndex index = root.add(new TopicIndex(root.state(), catalog));
+        root.add(new Recovery(host, agent, root, catalog, checkpoints, log, index, new Coordinator()));
         BackupSource.addTo(root, catalog);
     }
 }

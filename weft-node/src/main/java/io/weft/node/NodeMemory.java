@@ -101,7 +101,7 @@ final class NodeMemory {
             case RINGS, APPENDS, DISK_WRITES, DISK_READS, PARKED, BATCH_NOTES -> roles.contains(Role.BROKER);
             case FEED_CACHE, FEED_READS, FILTERS -> roles.contains(Role.BROKER) || roles.contains(Role.RELAY);
             case ROOT_LOG, EPOCHS, CATALOG, SUMMARIES -> roles.contains(Role.ROOT);
-            case HOLDS, PUBLISHERS, NAME_HISTORY, GROUPS -> roles.contains(Role.SEQUENCER);
+            case HOLDS, PUBLISHERS, NAME_HISTORY, GROUPS, TOPIC_INDEX -> roles.contains(Role.SEQUENCER);
             case KAFKA_CACHE,
                     KAFKA_READS,
                     KAFKA_RESPONSES,

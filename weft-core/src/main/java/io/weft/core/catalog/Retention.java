@@ -240,7 +240,6 @@ public final class Retention {
             floors[kind.ordinal()] = mark;
             closed.removeBelow(kind, mark);
             if (kind == Kind.BATCHES) {
-                raiseFloor(Kind.TOPIC_INDEX, mark);
                 root.change(new ViewChange.StartSet(mark));
             }
         }
@@ -332,7 +331,8 @@ public final class Retention {
         for (int i = 0; i < Kind.TOPIC_INDEX.ordinal(); i++) {
             floors[i] = in.readLong();
         }
-        floors[Kind.TOPIC_INDEX.ordinal()] = floor(Kind.BATCHES);
+        // The topic index raises its own again when it is loaded.
+        floors[Kind.TOPIC_INDEX.ordinal()] = 0;
         clockMs = in.readLong();
         marks.clear();
         for (int left = in.readInt(); left > 0; left--) {

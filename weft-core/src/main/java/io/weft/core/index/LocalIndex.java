@@ -51,7 +51,7 @@ public final class LocalIndex implements EpochSource {
     }
 
     /** One that answers on the caller's loop. */
-    Fetcher.Locator locator(Loop caller) {
+    public Fetcher.Locator locator(Loop caller) {
         return (request, onReply, onFailure) -> onServer(started -> started.locator()
                 .locate(
                         request,

@@ -115,7 +115,14 @@ final class Inquiry {
                                         .mapToObj(i -> replacement(rebuilt.get(i), checkpoints.get(i)))
                                         .toList(),
                                 unconfirmed))
-                .thenApply(giveUp -> counts == null ? giveUp : new Recovery.GiveUpAndSetBack(giveUp, counts));
+                .thenApply(
+                        giveUp -> counts == null ? giveUp : new Recovery.GiveUpAndSetBack(giveUp, counts, firstLost()));
+    }
+
+    private long firstLost() {
+        return root.view.hasFormat(4)
+                ? ranges.stream().mapToLong(PositionRange::first).min().orElse(root.end)
+                : 0;
     }
 
     void close() {

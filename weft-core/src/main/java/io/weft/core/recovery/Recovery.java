@@ -22,6 +22,7 @@ import io.weft.core.shard.Tenant;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.timeline.UnconfirmedLoss;
+import io.weft.core.topicindex.TopicIndex;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.view.Upgrade;
@@ -33,6 +34,7 @@ import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryState;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -68,6 +70,7 @@ public final class Recovery implements RootPart {
     private final Catalog catalog;
     private final Checkpoints checkpoints;
     private final EpochLog log;
+    private final TopicIndex index;
     private final Tenant<?> tenant;
     private @Nullable Leadership leadership;
     private @Nullable Loop worker;
@@ -84,9 +87,10 @@ public final class Recovery implements RootPart {
             UnconfirmedLoss unconfirmed)
             implements Request<Done>, Upgrade.Required {}
 
-    /** The same, for a recovery that gives up messages, with the names whose counts include some. */
+    /** The same, for a recovery that gives up messages, with the names whose counts include some, and from format 4 on the first position. */
     @Tag(0x2F6A91C8)
-    record GiveUpAndSetBack(GiveUp giveUp, CountsSetBack counts) implements Request<Done>, Upgrade.Format3 {}
+    record GiveUpAndSetBack(
+            GiveUp giveUp, CountsSetBack counts, @Added long firstLost) implements Request<Done>, Upgrade.Format3 {}
 
     /** Drops the {@link UnconfirmedLoss} fact, unless there has been another recovery since it was shown. */
     @Tag(0x52E07B19)
@@ -103,6 +107,7 @@ public final class Recovery implements RootPart {
             Catalog catalog,
             Checkpoints checkpoints,
             EpochLog log,
+            TopicIndex index,
             Tenant<?> tenant) {
         this.host = host;
         this.agent = agent;
@@ -111,6 +116,7 @@ public final class Recovery implements RootPart {
         this.catalog = catalog;
         this.checkpoints = checkpoints;
         this.log = log;
+        this.index = index;
         this.tenant = tenant;
     }
 
@@ -127,9 +133,9 @@ public final class Recovery implements RootPart {
     @Override
     public void register(Requests requests) {
         requests.query(PlanRecovery.class, this::onAsked);
-        requests.command(GiveUp.class, this::giveUp);
+        requests.command(GiveUp.class, command -> giveUp(command, state.end()));
         requests.command(GiveUpAndSetBack.class, command -> {
-            giveUp(command.giveUp);
+            giveUp(command.giveUp, command.firstLost);
             state.change(ViewChange.FactSet.of(command.counts.inHistoryOf(state.view())));
             return new Done();
         });
@@ -214,7 +220,7 @@ public final class Recovery implements RootPart {
         }
     }
 
-    private Done giveUp(GiveUp command) {
+    private Done giveUp(GiveUp command, long firstLost) {
         refuseUnless(command.ending.equals(historyIn(state.view()))
                 && command.cuts.stream().noneMatch(cut -> catalog.losses().isHeld(cut.segment()))
                 && log.canMend(command.epochs)
@@ -226,6 +232,7 @@ public final class Recovery implements RootPart {
                 ViewChange.FactSet.of(GivenUp.of(state.view()).plus(command.cuts, state.end(), state.nextEpoch())));
         root.branchHistory(command.random);
         checkpoints.replace(command.buckets, state.nextEpoch());
+        index.onRecovered(firstLost);
         return new Done();
     }
 

@@ -212,8 +212,12 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
 
     @Override
     public long change(ViewChange change) {
+        long start = view.start();
         view = view.with(change);
         changes.add(change);
+        if (change instanceof ViewChange.StartSet set) {
+            parts.forEach(part -> part.onTrimmed(start, set.start()));
+        }
         if (change instanceof ViewChange.ShardsSet set) {
             checkBucketsCovered();
             ledger.follow(view);

@@ -79,6 +79,9 @@ public interface RootPart {
      */
     default void onFormatRaised(int format) {}
 
+    /** Runs after the log's start has moved. */
+    default void onTrimmed(long from, long to) {}
+
     /** Runs in the first entry of a log that has been restored from a backup. */
     default void onRestored() {}
 

@@ -10,7 +10,7 @@ public record SegmentInfo(long id, Kind kind, Replica writer, List<Replica> repl
         SLICES,
         CHECKPOINTS,
         EPOCHS,
-        /** Samples of the topic index, from format 4 on. Their marks are positions, and their floor is that of batches. */
+        /** Samples of the topic index, from format 4 on. Their marks are positions. */
         TOPIC_INDEX
     }
 

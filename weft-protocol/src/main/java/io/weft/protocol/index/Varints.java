@@ -5,10 +5,10 @@ import static io.weft.protocol.wire.MalformedException.require;
 import io.netty.buffer.ByteBuf;
 
 /** Numbers in seven bits a byte, lowest first. */
-final class Varints {
+public final class Varints {
     private Varints() {}
 
-    static void write(ByteBuf out, long value) {
+    public static void write(ByteBuf out, long value) {
         long rest = value;
         for (; rest >>> 7 != 0; rest >>>= 7) {
             out.writeByte((int) rest | 0x80);
@@ -16,7 +16,7 @@ final class Varints {
         out.writeByte((int) rest);
     }
 
-    static long read(ByteBuf in) {
+    public static long read(ByteBuf in) {
         long value = 0;
         for (int shift = 0; ; shift += 7) {
             require(in.isReadable() && shift < Long.SIZE, "truncated number");
@@ -29,11 +29,11 @@ final class Varints {
     }
 
     /** In zigzag form, so that a small negative number is short too. */
-    static void writeSigned(ByteBuf out, long value) {
+    public static void writeSigned(ByteBuf out, long value) {
         write(out, value << 1 ^ value >> 63);
     }
 
-    static long readSigned(ByteBuf in) {
+    public static long readSigned(ByteBuf in) {
         long zigzag = read(in);
         return zigzag >>> 1 ^ -(zigzag & 1);
     }

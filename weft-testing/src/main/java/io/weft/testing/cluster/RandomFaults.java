@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +51,7 @@ final class RandomFaults {
 
     private final SimCluster cluster;
     private final SimLoad load;
+    private final LongSupplier checked;
     private final SimWorld world;
     private final SplittableRandom random;
     private final Weft operator;
@@ -60,8 +62,9 @@ final class RandomFaults {
     private boolean garbles;
     private int staged;
 
-    /** With {@code drains}, an operator drains nodes and takes that back, beside the faults. */
-    RandomFaults(SimCluster cluster, SimLoad load, boolean drains) {
+    /** With {@code drains}, an operator drains nodes and takes that back, beside the faults. No trim passes {@code checked}. */
+    RandomFaults(SimCluster cluster, SimLoad load, LongSupplier checked, boolean drains) {
+        this.checked = checked;
         this.drains = drains;
         this.cluster = cluster;
         this.load = load;
@@ -178,7 +181,7 @@ final class RandomFaults {
             case CLOCK_STEP -> machine.stepClock(Duration.ofHours(random.nextInt(-12, 13)));
             case CLIENT_CRASH -> load.crashClient(random.nextInt(load.machines().size()));
             case RESHARD -> operator.admin().reshard(1 + random.nextInt(8));
-            case TRIM -> operator.admin().trim(random.nextLong(load.delivered() + 1));
+            case TRIM -> operator.admin().trim(random.nextLong(Math.min(load.delivered(), checked.getAsLong()) + 1));
         }
     }
 

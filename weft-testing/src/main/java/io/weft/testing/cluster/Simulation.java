@@ -10,7 +10,8 @@ import java.util.stream.LongStream;
 
 /**
  * One seed's run: a cluster of a random shape takes load and random faults. Then the faults heal, the cluster must make
- * progress and become whole, and the history must keep every promise. With a negative seed the cluster also has two
+ * progress and become whole, and the history must keep every promise. So must the topic index.
+ * With a negative seed the cluster also has two
  * more spares, dead voters are soon replaced, and nodes are drained at random. From {@link #FIRST_GARBLING_SEED} on, every
  * disk garbles blocks that it was writing when it lost power.
  */
@@ -63,8 +64,9 @@ public final class Simulation {
         cluster.start();
         Duration deliveryTimeout = Duration.ofMillis(random.nextBoolean() ? 30_000 : 100 + random.nextInt(1000));
         SimLoad load = new SimLoad(cluster, 3 + random.nextInt(12), 50 << random.nextInt(3), deliveryTimeout);
+        IndexCheck index = new IndexCheck(cluster);
         cluster.world().run(Duration.ofMillis(random.nextInt(1000)));
-        RandomFaults faults = new RandomFaults(cluster, load, votersChange);
+        RandomFaults faults = new RandomFaults(cluster, load, index::position, votersChange);
         if (seed >= FIRST_GARBLING_SEED) {
             faults.garbleTornBlocks();
         }
@@ -72,6 +74,7 @@ public final class Simulation {
         faults.heal();
         Verdict verdict = load.finish();
         cluster.awaitHealthy();
+        index.finish();
         return new Result(verdict, faults.staged(), cluster.world().eventCount());
     }
 
@@ -94,6 +97,7 @@ public final class Simulation {
                 .set("root.snapshot.entries", oneOf(random, "32", "512"))
                 .set("voter.replace.after", oneOf(random, "2s", "60s"))
                 .set("index.cache.bytes", oneOf(random, "2KiB", "1MiB"))
+                .set("index.sample.messages", List.of("1", "200", "16384").get(Math.floorMod(seed, 3)))
                 .set("relay.stripe.positions", oneOf(random, "64", "8192"))
                 .set("relay.cache.bytes", oneOf(random, "64KiB", "4MiB"));
     }

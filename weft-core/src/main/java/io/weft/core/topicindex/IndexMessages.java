@@ -1,0 +1,58 @@
+package io.weft.core.topicindex;
+
+import io.weft.core.topicindex.Sample.Link;
+import io.weft.core.view.Upgrade;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What indexers ask of the root. Sets of buckets are the words of a {@link java.util.BitSet}. */
+final class IndexMessages {
+    private IndexMessages() {}
+
+    /**
+     * What the root keeps for one bucket.
+     *
+     * @param counted none of its messages lies between its newest sample and this position
+     * @param last its newest sample, if that lies above the log's start
+     * @param first its sample at the log's start, unless that is empty
+     */
+    @Sized
+    record Bucket(
+            int number,
+            long counted,
+            @Nullable Link last,
+            @Nullable Link first) {
+        @Nullable
+        Link newest() {
+            return last != null ? last : first;
+        }
+    }
+
+    /** The answer lists the buckets only if the asker's generation or start is out of date. */
+    @Tag(0x1E6B83D5)
+    record AskIndex(long[] buckets, long generation, long start) implements Request<IndexState> {}
+
+    /** Every later change of the plan's numbering is followed by an empty epoch of at least {@code nextEpoch}. */
+    record IndexState(IndexPlan plan, long start, long end, long nextEpoch, List<Bucket> buckets) {}
+
+    @Sized
+    record Stored(int bucket, Link link) {}
+
+    /** These buckets are counted up to a position. Those that have changed have new samples. */
+    @Tag(0x6F02C4B8)
+    record RecordSamples(long generation, long position, long[] buckets, List<Stored> samples)
+            implements Request<Done>, Upgrade.Format4 {}
+
+    /** These buckets are ready for a trim. Those with no sample here keep the one that they have at {@code start}. */
+    @Tag(0x37D9A561)
+    record RecordTrimPoint(long generation, long start, long trimNumber, long[] buckets, List<Stored> samples)
+            implements Request<Done>, Upgrade.Format4 {}
+
+    /** Ends the numbering by position that an upgrade began with. */
+    @Tag(0x58E4B70C)
+    record BeginOffsets() implements Request<Done>, Upgrade.Format4 {}
+}

@@ -1,0 +1,54 @@
+package io.weft.core.topicindex;
+
+import io.weft.core.view.ClusterView;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topicindex.Numbering;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Tag;
+import java.util.Objects;
+
+/**
+ * The view's fact that tells indexers what to count. It exists from format 4 on.
+ *
+ * @param generation rises when what has been counted is void, and the log is counted again from its start
+ * @param countedFrom messages below this position may have been trimmed without being counted
+ * @param skippedTo the same, if some of those may have been given consecutive offsets. Otherwise it is 0
+ * @param numbering that of every topic, besides its base. Its last range is open until an upgrade's older messages are counted
+ * @param trimPoint the position whose counts a trim waits for, if it is above the log's start
+ * @param trimNumber rises with each new trim point
+ */
+@Sized
+@Tag(0x4A7C19E2)
+public record IndexPlan(
+        long generation, long countedFrom, long skippedTo, Numbering numbering, long trimPoint, long trimNumber) {
+    static final IndexPlan NONE = new IndexPlan(0, 0, 0, Numbering.DENSE, 0, 0);
+
+    public static IndexPlan in(ClusterView view) {
+        return Objects.requireNonNullElse(view.fact(IndexPlan.class), NONE);
+    }
+
+    /** Whether records get consecutive offsets by now. It never turns false again. */
+    public boolean hasOffsets() {
+        return generation > 0 && !numbering.isByPosition(Long.MAX_VALUE - 1);
+    }
+
+    IndexPlan withTrimPoint(long position) {
+        return new IndexPlan(generation, countedFrom, skippedTo, numbering, position, trimNumber + 1);
+    }
+
+    IndexPlan withNumbering(Numbering next) {
+        return new IndexPlan(generation, countedFrom, skippedTo, next, trimPoint, trimNumber);
+    }
+
+    IndexPlan skippingTo(long position) {
+        return new IndexPlan(generation, position, position, numbering, trimPoint, trimNumber);
+    }
+
+    IndexPlan inNextGeneration() {
+        return new IndexPlan(generation + 1, countedFrom, skippedTo, numbering, trimPoint, trimNumber);
+    }
+
+    Numbering numberingOf(Topic topic) {
+        return numbering.after(topic.created()).plus(0, topic.base());
+    }
+}

@@ -1,0 +1,238 @@
+package io.weft.core.topicindex;
+
+import io.micrometer.core.instrument.Counter;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.host.Host;
+import io.weft.core.index.Digest;
+import io.weft.core.index.DigestFeed;
+import io.weft.core.index.DigestFeeds;
+import io.weft.core.index.LocalIndex;
+import io.weft.core.topic.TopicRegistry.ReviveTopic;
+import io.weft.core.topicindex.IndexMessages.IndexState;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topicindex.AskPlaces.Answer;
+import io.weft.protocol.topicindex.AskPlaces.Question;
+import io.weft.protocol.wire.Failure;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Counts the topics of some buckets behind the committed order, and answers for them.
+ *
+ * <p>It keeps true that a bucket's newest sample, the delta that is being stored and the tail's delta hold each of its messages
+ * below the feed's position once. It counts no position before it has the root's changes up to there: the root marks each with
+ * an empty epoch, at which the feed stands until the root has been asked. Nothing that orders or reads messages waits for it.
+ */
+final class Indexer {
+    static final long TICK_NS = 100_000_000L;
+
+    /** For an answer, a sample or a step of a replay. */
+    static final long PATIENCE_NS = 40 * TICK_NS;
+
+    static final Failure STOPPED = new Failure(Failure.Code.UNAVAILABLE, "the topic's indexer is moving: try again");
+
+    private static final Logger LOG = LoggerFactory.getLogger(Indexer.class);
+
+    /** Between samples, unless memory or a trim asks for them. */
+    private static final int LEAST_SAMPLE_TICKS = 2;
+
+    private final Cluster cluster;
+    private final Loop loop;
+    private final IndexerState state;
+    private final RootSync root;
+    private final Runnable onVoid;
+    private final long sampleMessages;
+    private final long mostDeltaBytes;
+    private final DigestFeeds feeds;
+    private final Samples samples;
+    private final Replays replays;
+    private final Sampler sampler;
+    private final Tail tail;
+    private final Lookups lookups;
+    private final DigestFeed feed;
+    private final Counter counted;
+
+    /** Some buckets' samples reach this far, so nothing is answered before the feed has. */
+    private final long firstAnswered;
+
+    /** The versions of deleted topics that have had a message, by name. No sample passes one before the root knows. */
+    private final Map<String, Long> unrevived = new TreeMap<>();
+
+    private @Nullable Delta ended;
+    private long endedBytes;
+    private Runnable onProgress = () -> {};
+    private long lastRoundBytes;
+    private long preparedTrim = -1;
+    private int ticksSinceRound;
+    private boolean storing;
+    private boolean stopped;
+
+    /** {@code onVoid} runs if it cannot go on, and another must begin from the root's samples. */
+    Indexer(
+            Host host,
+            Cluster cluster,
+            LocalIndex epochs,
+            IndexerState state,
+            RootSync root,
+            long memoryBytes,
+            Runnable onVoid) {
+        this.cluster = cluster;
+        this.loop = cluster.loop();
+        this.state = state;
+        this.root = root;
+        this.onVoid = onVoid;
+        this.sampleMessages = host.settings().get(Indexers.SAMPLE_MESSAGES);
+        this.mostDeltaBytes = memoryBytes / 4;
+        this.feeds = new DigestFeeds(epochs, loop);
+        this.samples = new Samples(loop, new Fetcher(loop, epochs.locator(loop)).forRepair(), memoryBytes / 4);
+        this.replays = new Replays(loop, feeds, host.metrics().counter("weft.indexer.replayed"));
+        this.sampler = new Sampler(host, cluster, state, samples, replays, memoryBytes / 8);
+        this.counted = host.metrics().counter("weft.indexer.counted");
+        long from = state.counted().min().orElseThrow();
+        this.firstAnswered = state.counted().max().orElseThrow();
+        this.tail = new Tail(state, from, this::revive);
+        this.lookups = new Lookups(state, samples, replays, tail, memoryBytes / 8);
+        this.feed = feeds.open(from, state.owned()::get, tail::needsRows, this::pull);
+    }
+
+    /** The task runs whenever {@link #position} may have risen. */
+    void onProgress(Runnable task) {
+        onProgress = task;
+    }
+
+    /** How far it can answer, or -1 if not yet. */
+    long position() {
+        return feed.position() < firstAnswered ? -1 : feed.position();
+    }
+
+    long memoryBytes() {
+        return tail.memoryBytes() + endedBytes + samples.memoryBytes();
+    }
+
+    /** Someone waits for a position. */
+    void hurry() {
+        feed.hurry();
+    }
+
+    CompletableFuture<Answer> answer(Question question) {
+        List<Delta> deltas = ended == null ? List.of(tail.delta()) : List.of(ended, tail.delta());
+        return lookups.answer(question, deltas, feed.position());
+    }
+
+    /** Takes a later answer of the root. */
+    void update(IndexState later) {
+        if (state.update(later)) {
+            tail.forgetTopics();
+            pull();
+        } else {
+            onVoid.run();
+        }
+    }
+
+    void onTick() {
+        ticksSinceRound++;
+        unrevived.forEach(this::askToRevive);
+        pull();
+    }
+
+    void stop() {
+        stopped = true;
+        feed.close();
+        replays.close();
+        sampler.close();
+        feeds.close();
+        samples.close();
+    }
+
+    private void pull() {
+        if (stopped) {
+            return;
+        }
+        for (Digest next = feed.peek(); next != null && tail.memoryBytes() <= mostDeltaBytes; next = feed.peek()) {
+            if (next.isMarker() && next.epoch() >= root.nextEpoch()) {
+                root.refresh();
+                break;
+            } else if (next.isBatch()) {
+                tail.count(next);
+            }
+            feed.advance();
+        }
+        counted.increment(tail.takeMessages());
+        if (feed.isTrimmed()) {
+            onVoid.run();
+            return;
+        }
+        onProgress.run();
+        store();
+    }
+
+    /** Does one thing at a time: stores the delta that has ended, or ends one, or prepares a trim. */
+    private void store() {
+        if (storing || stopped || !unrevived.isEmpty()) {
+            return;
+        }
+        IndexPlan plan = state.plan();
+        long position = feed.position();
+        boolean trimWaits = plan.trimPoint() > state.start() && plan.trimNumber() != preparedTrim;
+        boolean lacksSamples = trimWaits && plan.trimPoint() > tail.delta().from();
+        if (ended == null && (isRoundDue(position) || (lacksSamples && position >= plan.trimPoint()))) {
+            endedBytes = tail.memoryBytes();
+            ended = tail.cut(position);
+            ticksSinceRound = 0;
+            loop.execute(this::pull);
+        }
+        if (ended != null && !(trimWaits && plan.trimPoint() <= ended.from())) {
+            long bytesBefore = sampler.writtenBytes();
+            await(sampler.store(ended), () -> {
+                lastRoundBytes = sampler.writtenBytes() - bytesBefore;
+                ended = null;
+                endedBytes = 0;
+            });
+        } else if (lacksSamples) {
+            feed.hurry();
+        } else if (trimWaits) {
+            await(sampler.prepareTrim(plan), () -> preparedTrim = plan.trimNumber());
+        }
+    }
+
+    /** Large samples are taken less often, so that they come to a byte for each position at most. */
+    private boolean isRoundDue(long position) {
+        return tail.memoryBytes() > mostDeltaBytes
+                || (ticksSinceRound > LEAST_SAMPLE_TICKS
+                        && position - tail.delta().from() >= Math.max(sampleMessages, lastRoundBytes));
+    }
+
+    private void await(CompletableFuture<?> work, Runnable onDone) {
+        storing = true;
+        Futures.await(
+                loop,
+                work,
+                done -> {
+                    storing = false;
+                    onDone.run();
+                    pull();
+                },
+                failure -> {
+                    LOG.debug("The topic index will store its samples again: {}", failure.message());
+                    loop.schedule(TICK_NS, () -> storing = false);
+                });
+    }
+
+    private void revive(Topic topic) {
+        if (!Objects.equals(unrevived.put(topic.name(), topic.version()), topic.version())) {
+            askToRevive(topic.name(), topic.version());
+        }
+    }
+
+    private void askToRevive(String name, long version) {
+        cluster.askRoot(new ReviveTopic(name, version), done -> unrevived.remove(name, version), failure -> {});
+    }
+}

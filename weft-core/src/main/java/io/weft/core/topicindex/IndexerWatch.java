@@ -1,0 +1,91 @@
+package io.weft.core.topicindex;
+
+import io.weft.core.root.Leadership;
+import io.weft.core.root.RootState;
+import io.weft.core.topic.TopicRegistry;
+import io.weft.core.topicindex.IndexMessages.BeginOffsets;
+import io.weft.core.view.Member;
+import io.weft.protocol.net.OneCall;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.topicindex.AskPlaces;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's check on the indexers. While the log grows it asks each to count up to the end, and notes those that do not in
+ * time. After an upgrade, offsets begin once all have done so.
+ */
+final class IndexerWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(IndexerWatch.class);
+
+    /** Between checks, once there are offsets. */
+    private static final int PAUSE_TICKS = 50;
+
+    private final Leadership leadership;
+    private final RootState root;
+    private final Supplier<IndexPlan> plan;
+    private List<Integer> late = List.of();
+    private long confirmedEnd;
+    private int failedChecks;
+    private int ticks;
+    private boolean checking;
+
+    IndexerWatch(Leadership leadership, RootState root, Supplier<IndexPlan> plan) {
+        this.leadership = leadership;
+        this.root = root;
+        this.plan = plan;
+        leadership.every(Indexer.TICK_NS, this::onTick);
+    }
+
+    /** One late answer may come from a failover, so it takes two. */
+    String behind() {
+        return failedChecks < 2
+                ? ""
+                : "the topic index on nodes " + late
+                        + " is behind the log, so Kafka's offsets, lag and trims wait for it";
+    }
+
+    private void onTick() {
+        boolean isDue = !plan.get().hasOffsets() || (++ticks >= PAUSE_TICKS && root.end() > confirmedEnd);
+        if (checking || !isDue || !TopicRegistry.isAdopted(root.view())) {
+            return;
+        }
+        checking = true;
+        ticks = 0;
+        long end = root.end();
+        List<Member> owners = root.view().shards().stream()
+                .map(shard -> root.view().members().get(shard.node()))
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        OneCall.sendToAll(
+                leadership.loop(),
+                owners.stream().map(Member::address).toList(),
+                Service.TOPIC_INDEX,
+                new AskPlaces(end, List.of()),
+                Indexer.PATIENCE_NS,
+                answered -> onChecked(end, owners, answered.keySet()));
+    }
+
+    private void onChecked(long end, List<Member> owners, Set<String> answered) {
+        checking = false;
+        late = owners.stream()
+                .filter(owner -> !answered.contains(owner.address()))
+                .map(Member::id)
+                .toList();
+        failedChecks = late.isEmpty() ? 0 : failedChecks + 1;
+        if (failedChecks == 2) {
+            LOG.warn("The topic index on nodes {} has not reached position {}", late, end);
+        }
+        if (late.isEmpty() && !owners.isEmpty() && leadership.isActive()) {
+            confirmedEnd = end;
+            if (!plan.get().hasOffsets()) {
+                leadership.submit(new BeginOffsets());
+            }
+        }
+    }
+}

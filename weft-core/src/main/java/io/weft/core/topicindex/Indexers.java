@@ -1,0 +1,189 @@
+package io.weft.core.topicindex;
+
+import io.micrometer.core.instrument.Gauge;
+import io.weft.core.cluster.Agent;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.host.Host;
+import io.weft.core.host.Setting;
+import io.weft.core.index.LocalIndex;
+import io.weft.core.timeline.Lineage;
+import io.weft.core.topic.TopicRegistry;
+import io.weft.core.topicindex.IndexMessages.IndexState;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
+import io.weft.core.view.ShardInfo;
+import io.weft.protocol.batch.Topics;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.topic.TopicFollower;
+import io.weft.protocol.topicindex.AskIndexers.Owner;
+import io.weft.protocol.topicindex.AskIndexers.Owners;
+import io.weft.protocol.topicindex.AskPlaces;
+import io.weft.protocol.topicindex.AskPlaces.Answers;
+import io.weft.protocol.topicindex.TopicIndexClient;
+import io.weft.protocol.wire.Failure;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a sequencer's {@link Indexer}, and the {@code TOPIC_INDEX} service. A bucket's topics are indexed on the node that owns the
+ * shard of that bucket, so indexers are placed, moved and replaced with the shards. They have a loop of their own.
+ */
+public final class Indexers {
+    static final Setting<Integer> SAMPLE_MESSAGES = Setting.number(
+            "index.sample.messages",
+            16_384,
+            1,
+            1 << 30,
+            "The fewest positions between two stored samples of the topic index. More saves disk, and slows seeks and takeovers");
+
+    public static final List<Setting<?>> SETTINGS = List.of(SAMPLE_MESSAGES);
+
+    /** More would only make samples rarer than replays can bear. */
+    private static final long MOST_MEMORY_BYTES = 256L << 20;
+
+    private static final Failure ELSEWHERE =
+            new Failure(Failure.Code.UNAVAILABLE, "the topic is not indexed on this node: try again");
+
+    private final Host host;
+    private final Cluster cluster;
+    private final LocalIndex epochs;
+    private final MemoryShare memory;
+    private final long memoryBytes;
+    private final Questions questions;
+    private TopicFollower topics;
+    private BitSet owned = new BitSet();
+    private @Nullable Lineage lineage;
+    private ClusterView seen = ClusterView.EMPTY;
+    private IndexPlan plan = IndexPlan.NONE;
+    private @Nullable RootSync root;
+    private @Nullable Indexer indexer;
+    private Loop.@Nullable Timer ticks;
+    private volatile long position = -1;
+
+    private Indexers(Host host, Cluster cluster, LocalIndex epochs) {
+        this.host = host;
+        this.cluster = cluster;
+        this.epochs = epochs;
+        this.memory = host.memory().share(MemoryUse.TOPIC_INDEX);
+        this.memoryBytes = Math.min(MOST_MEMORY_BYTES, memory.limitBytes());
+        this.questions = new Questions(cluster.loop(), memoryBytes / 4);
+        this.topics = new TopicFollower(cluster::askRoot);
+    }
+
+    public static void start(Host host, Agent agent, LocalIndex epochs) {
+        agent.onJoined(host.newLoop("indexer"), cluster -> new Indexers(host, cluster, epochs).serve());
+    }
+
+    /** A client for a loop of a node. It also waits for the messages from before an upgrade. Use it from format 4 on. */
+    public static TopicIndexClient clientOf(Cluster cluster) {
+        return new TopicIndexClient(cluster.loop(), (onFound, onFailure) -> onFound.accept(ownersIn(cluster.view())));
+    }
+
+    static Owners ownersIn(ClusterView view) {
+        return new Owners(view.shards().stream()
+                .map(shard -> {
+                    Member owner = view.members().get(shard.node());
+                    return new Owner(shard.endBucket(), owner == null ? "" : owner.address());
+                })
+                .toList());
+    }
+
+    private void serve() {
+        Gauge.builder("weft.indexer.position", () -> position < 0 ? Double.NaN : position)
+                .register(host.metrics());
+        Routes routes = new Routes()
+                .limitRequests(Questions.MAX_REQUEST_BYTES, host.memory().share(MemoryUse.REQUESTS))
+                .onRequest(AskPlaces.class, this::onAsked);
+        host.serve(Service.TOPIC_INDEX, List.of(new Host.Lane(cluster.loop(), routes)));
+        cluster.onChange(this::onChange);
+        onChange();
+    }
+
+    private void onAsked(AskPlaces request, Reply<Answers> reply) {
+        boolean isOwner = request.questions().stream()
+                .allMatch(question -> owned.get(Topics.bucket(Topics.id(question.topic()))));
+        if (root == null || !isOwner) {
+            reply.fail(ELSEWHERE);
+        } else {
+            questions.add(request, reply, root);
+        }
+    }
+
+    private void onChange() {
+        ClusterView view = cluster.view();
+        Lineage before = lineage;
+        if (view.facts() != seen.facts()) {
+            plan = IndexPlan.in(view);
+            lineage = view.fact(Lineage.class);
+        }
+        seen = view;
+        BitSet buckets = new BitSet();
+        for (ShardInfo shard : TopicRegistry.isAdopted(view) ? view.shards() : List.<ShardInfo>of()) {
+            buckets.set(
+                    shard.firstBucket(),
+                    shard.endBucket(),
+                    shard.node() == cluster.self().id());
+        }
+        if (!Objects.equals(before, lineage)) {
+            topics = new TopicFollower(cluster::askRoot);
+        }
+        if (!buckets.equals(owned) || !Objects.equals(before, lineage)) {
+            owned = buckets;
+            restart();
+        }
+        followRoot();
+    }
+
+    private void restart() {
+        if (indexer != null) {
+            indexer.stop();
+            indexer = null;
+        }
+        if (ticks != null) {
+            ticks.cancel();
+        }
+        questions.setIndexer(null);
+        position = -1;
+        memory.count(0);
+        root = owned.isEmpty() ? null : new RootSync(cluster, topics, owned, this::onState);
+        ticks = owned.isEmpty() ? null : cluster.loop().every(Indexer.TICK_NS, this::onTick);
+        followRoot();
+    }
+
+    private void followRoot() {
+        if (root != null && root.isBehind(plan, seen.start())) {
+            root.refresh();
+        }
+    }
+
+    private void onState(RootSync source, IndexState state) {
+        if (source != root) {
+            return;
+        }
+        if (indexer == null) {
+            indexer = new Indexer(
+                    host, cluster, epochs, new IndexerState(owned, topics, state), source, memoryBytes, this::restart);
+            questions.setIndexer(indexer);
+        } else {
+            indexer.update(state);
+        }
+        followRoot();
+    }
+
+    private void onTick() {
+        followRoot();
+        questions.onTick();
+        if (indexer != null) {
+            position = indexer.position();
+            memory.count(indexer.memoryBytes());
+            indexer.onTick();
+        }
+    }
+}

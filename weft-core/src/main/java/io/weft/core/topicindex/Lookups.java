@@ -1,0 +1,225 @@
+package io.weft.core.topicindex;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.weft.core.topicindex.IndexMessages.Bucket;
+import io.weft.core.topicindex.Replays.Found;
+import io.weft.protocol.batch.Topics;
+import io.weft.protocol.feed.Slots;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topicindex.AskPlaces.Answer;
+import io.weft.protocol.topicindex.AskPlaces.Question;
+import io.weft.protocol.topicindex.Lookup;
+import io.weft.protocol.topicindex.Numbering;
+import io.weft.protocol.topicindex.Place;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers lookups. Each seeks the first message with which a count passes a test that stays passed: it lies at a position or
+ * later, has an offset, is late enough, or leaves too few bytes. So a lookup tests the counts at the ends of the deltas, then
+ * those of ever older samples, and replays the one stretch in which the test turns.
+ */
+final class Lookups {
+    /** About what a remembered count takes. */
+    private static final int REMEMBERED_BYTES = 256;
+
+    private final IndexerState state;
+    private final Samples samples;
+    private final Replays replays;
+    private final Tail tail;
+    private final int recentBatches;
+
+    /** Counts at positions that took a search. Floors and idle groups ask for the same ones again and again. */
+    private final Map<Asked, Count> remembered = new LinkedHashMap<>(16, 0.75f, true);
+
+    private final long mostRemembered;
+
+    private record Asked(
+            long topic,
+            long created,
+            int partition,
+            @Nullable Slots slots,
+            long position) {}
+
+    /** A count, and the position of the topic's first message in the stretch that ends with it. */
+    private record Counted(Count count, long changedFrom) {}
+
+    /** A lookup's messages in one delta. {@code count} is null if their slots are not counted yet. */
+    private record Stretch(
+            long changedFrom, long to, @Nullable Count count) {}
+
+    Lookups(IndexerState state, Samples samples, Replays replays, Tail tail, long memoryBytes) {
+        this.state = state;
+        this.samples = samples;
+        this.replays = replays;
+        this.tail = tail;
+        this.recentBatches = (int) Math.max(1, Math.min(1 << 16, memoryBytes / 2 / RecentBatches.BATCH_BYTES));
+        this.mostRemembered = memoryBytes / 2 / REMEMBERED_BYTES;
+    }
+
+    /** The answer is as of this call, when all below {@code through} is in the samples or in the deltas, which are in order. */
+    CompletableFuture<Answer> answer(Question question, List<Delta> deltas, long through) {
+        long id = Topics.id(question.topic());
+        Topic topic = state.topicOf(id);
+        IndexPlan plan = state.plan();
+        long start = state.start();
+        if (topic == null || !topic.name().equals(question.topic())) {
+            List<Place> nothing =
+                    Collections.nCopies(question.lookups().size(), new Place(through, 0, 0, 0, 0, 0, Long.MIN_VALUE));
+            return completedFuture(new Answer(-1, start, through, plan.countedFrom(), Numbering.DENSE, nothing));
+        }
+        if (question.lookups().stream().anyMatch(lookup -> lookup.partition() >= 0)) {
+            tail.noteRecent(recentBatches);
+        }
+        Numbering numbering = plan.numberingOf(topic);
+        List<CompletableFuture<Place>> places = question.lookups().stream()
+                .map(lookup -> new Search(id, topic, numbering, lookup, deltas, through).run())
+                .toList();
+        return Futures.<Place>all(places)
+                .thenApply(found -> new Answer(topic.version(), start, through, plan.countedFrom(), numbering, found));
+    }
+
+    private void remember(Asked asked, Count count) {
+        remembered.put(asked, count);
+        if (remembered.size() > mostRemembered) {
+            remembered.remove(remembered.keySet().iterator().next());
+        }
+    }
+
+    /** One lookup. It takes what it needs of the deltas at once, since they change. */
+    private final class Search {
+        private final long id;
+        private final Topic topic;
+        private final Numbering numbering;
+        private final Lookup lookup;
+        private final long through;
+        private final long start = state.start();
+        private final IndexPlan plan = state.plan();
+        private final Bucket bucket;
+        private final List<Stretch> stretches = new ArrayList<>();
+        private final boolean isForPosition;
+
+        /** The position that is asked for, or else the lowest that may be found. */
+        private final long from;
+
+        private long endBytes;
+
+        Search(long id, Topic topic, Numbering numbering, Lookup lookup, List<Delta> deltas, long through) {
+            this.id = id;
+            this.topic = topic;
+            this.numbering = numbering;
+            this.lookup = lookup;
+            this.through = through;
+            this.bucket = state.bucketOf(id);
+            this.isForPosition = lookup.kind() == Lookup.Kind.POSITION || lookup.kind() == Lookup.Kind.START;
+            long least = lookup.kind() == Lookup.Kind.POSITION ? lookup.value() : Math.max(lookup.from(), floor());
+            this.from = Math.min(through, Math.max(Math.max(start, topic.created()), least));
+            for (Delta delta : deltas) {
+                TopicCounts counts = delta.countsOf(id, topic);
+                if (counts != null) {
+                    Count count = lookup.slots() != null && counts.lacksSlots() ? null : counts.of(lookup);
+                    stretches.add(new Stretch(counts.changedFrom(), Math.min(through, delta.to()), count));
+                }
+            }
+        }
+
+        CompletableFuture<Place> run() {
+            Count known = isForPosition ? remembered.get(asked()) : null;
+            CompletableFuture<Found> found = known != null
+                    ? completedFuture(new Found(from, known))
+                    : samples.load(bucket.newest()).thenCompose(newest -> search(extract(newest).count));
+            return found.thenApply(this::toPlace);
+        }
+
+        private CompletableFuture<Found> search(Count stored) {
+            endBytes = stored.bytes();
+            stretches.forEach(stretch -> endBytes += stretch.count == null ? 0 : stretch.count.bytes());
+            if (isBeyond(stored)) {
+                long storedTo = Objects.requireNonNull(bucket.last()).position();
+                return samples.search(bucket, start, this::extract, (at, counted) -> isBeyond(counted.count))
+                        .thenCompose(around ->
+                                replay(around.position(), around.before().count, around.after().changedFrom, storedTo));
+            }
+            Count count = stored;
+            for (Stretch stretch : stretches) {
+                Count after = stretch.count == null ? null : count.then(stretch.count, numbering);
+                if (after == null || isBeyond(after)) {
+                    return replay(start, count, stretch.changedFrom, stretch.to);
+                }
+                count = after;
+            }
+            return completedFuture(new Found(isForPosition ? from : through, count));
+        }
+
+        private boolean isBeyond(Count count) {
+            return count.lastEnd() > from
+                    && switch (lookup.kind()) {
+                        case START, POSITION -> true;
+                        case OFFSET -> count.offsetAfterLast(numbering) > lookup.value();
+                        case TIME -> count.latestMs() >= lookup.value();
+                        case KEPT_BYTES -> endBytes - count.bytes() < lookup.value();
+                    };
+        }
+
+        /** {@code before} is the count below {@code known}, and the topic has no message from there up to {@code changedFrom}. */
+        private CompletableFuture<Found> replay(long known, Count before, long changedFrom, long to) {
+            long first = Math.max(known, changedFrom);
+            if (!isForPosition) {
+                return replays.find(topic, numbering, lookup.partition(), new Found(first, before), to, this::isBeyond);
+            }
+            RecentBatches.Batch batch = tail.recentAt(from);
+            if (batch != null
+                    && batch.topic() == id
+                    && batch.partition() == lookup.partition()
+                    && batch.deltaFrom() >= start
+                    && from >= first) {
+                return completedFuture(new Found(from, before.then(batch.before(), numbering)));
+            }
+            return replays.count(topic, numbering, first, from, added -> {
+                Count count = before.then(added.of(lookup), numbering);
+                remember(asked(), count);
+                return new Found(from, count);
+            });
+        }
+
+        private Counted extract(Sample sample) {
+            TopicCounts counts = sample.countsOf(id, topic);
+            return counts == null ? new Counted(Count.NONE, 0) : new Counted(counts.of(lookup), counts.changedFrom());
+        }
+
+        private long floor() {
+            return lookup.partition() < 0 ? topic.floor() : topic.floor(lookup.partition());
+        }
+
+        private Asked asked() {
+            return new Asked(id, topic.created(), lookup.partition(), lookup.slots(), from);
+        }
+
+        /**
+         * One past the last message that was not counted. A floor has it from before an upgrade. After a forced trim the worst is
+         * assumed, so that no offset falls and no consumer passes a loss untold.
+         */
+        private long endOfUncounted() {
+            long known = Math.max(Math.min(floor(), plan.countedFrom()), Math.min(topic.base(), topic.created()));
+            return Math.max(known, plan.skippedTo());
+        }
+
+        private Place toPlace(Found found) {
+            Count count = found.below();
+            long uncounted = lookup.slots() == null ? Math.min(found.position(), endOfUncounted()) : 0;
+            boolean isLast = uncounted > count.lastEnd() && numbering.isByPosition(uncounted - 1);
+            long lastEnd = isLast ? uncounted : count.lastEnd();
+            long afterLast = isLast ? uncounted : count.offsetAfterLast(numbering);
+            long offset = numbering.offsetAt(found.position(), afterLast);
+            return new Place(
+                    found.position(), offset, count.messages(), count.bytes(), lastEnd, afterLast, count.latestMs());
+        }
+    }
+}

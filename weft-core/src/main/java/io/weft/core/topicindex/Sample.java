@@ -1,0 +1,82 @@
+package io.weft.core.topicindex;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.wire.MalformedException;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Wire;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The counts of one bucket's topics below a position, from the beginning of each. It never changes. It links to the sample before
+ * it and to ever older ones, one for each power of two, so any earlier sample is a few steps away.
+ *
+ * <p>It is stored as a version byte, the links in the wire encoding, and then each topic's id and {@link TopicCounts}.
+ *
+ * @param earlier the nearest first
+ * @param topics by id
+ */
+record Sample(List<Link> earlier, SortedMap<Long, TopicCounts> topics) {
+    static final Sample EMPTY = new Sample(List.of(), Collections.emptySortedMap());
+
+    private static final int VERSION = 1;
+    private static final int LINK_BYTES = 64;
+
+    /**
+     * Where a sample is stored.
+     *
+     * @param number how many samples came before it
+     * @param position its own. The sample at the log's start has a later one instead. It is kept until the start passes this
+     */
+    @Sized
+    record Link(long number, long position, RecordRef ref) {}
+
+    record Links(List<Link> links) {}
+
+    /** The links of the sample that follows this one, which is stored at {@code own}. */
+    List<Link> linksOfNext(Link own, long start) {
+        List<Link> links = new ArrayList<>(List.of(own));
+        for (Link link : earlier) {
+            int zeros = Long.numberOfTrailingZeros(link.number);
+            if (link.position > start && link.number > 0 && own.number >> zeros == link.number >> zeros) {
+                links.add(link);
+            }
+        }
+        return links;
+    }
+
+    @Nullable
+    TopicCounts countsOf(long id, Topic topic) {
+        TopicCounts counts = topics.get(id);
+        return counts != null && counts.isOf(topic) ? counts : null;
+    }
+
+    long memoryBytes() {
+        return (earlier.size() + 1L) * LINK_BYTES
+                + topics.values().stream().mapToLong(TopicCounts::memoryBytes).sum();
+    }
+
+    ByteBuf encode() {
+        ByteBuf out = Unpooled.buffer().writeByte(VERSION);
+        Wire.write(out, Links.class, new Links(earlier));
+        topics.forEach((id, counts) -> counts.write(out.writeLong(id)));
+        return out;
+    }
+
+    static Sample decode(ByteBuf in) {
+        MalformedException.require(in.readByte() == VERSION, "unknown version of a sample of the topic index");
+        List<Link> earlier = Wire.read(in, Links.class).links;
+        SortedMap<Long, TopicCounts> topics = new TreeMap<>();
+        while (in.isReadable()) {
+            topics.put(in.readLong(), TopicCounts.read(in));
+        }
+        return new Sample(earlier, topics);
+    }
+}

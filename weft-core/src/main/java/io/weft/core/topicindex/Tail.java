@@ -1,0 +1,192 @@
+package io.weft.core.topicindex;
+
+import io.weft.core.index.Digest;
+import io.weft.protocol.index.DigestHeader;
+import io.weft.protocol.index.DigestRows;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topicindex.Numbering;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the newest batches of an indexer's topics into a {@link Delta}. It needs nothing that is stored, so counting never
+ * waits for the store.
+ *
+ * <p>Once it has been asked about partitions, a batch that lies in one is counted from its header, so that a Kafka producer's answer
+ * waits for no fetch. If such a batch has several slots, those are counted before the delta is stored.
+ */
+final class Tail implements DigestRows.Visitor {
+    private static final Counted OTHERS = new Counted(null, Numbering.DENSE, Long.MAX_VALUE);
+
+    private final IndexerState state;
+    private final Consumer<Topic> onDeleted;
+    private final Long2ObjectMap<Counted> known = new Long2ObjectOpenHashMap<>();
+    private @Nullable RecentBatches recent;
+    private Delta delta;
+    private long memoryBytes;
+    private long batchPosition;
+    private long messages;
+
+    /** A topic as it is counted, from a position on. */
+    private static final class Counted {
+        final @Nullable Topic topic;
+        final Numbering numbering;
+        final long from;
+
+        @Nullable
+        TopicCounts counts;
+
+        /** These two hold for the batch at {@code batchPosition}. */
+        int partitions;
+
+        long base;
+        long batchPosition = -1;
+
+        Counted(@Nullable Topic topic, Numbering numbering, long from) {
+            this.topic = topic;
+            this.numbering = numbering;
+            this.from = from;
+        }
+    }
+
+    /** {@code onDeleted} hears of a deleted topic that has had another message. */
+    Tail(IndexerState state, long from, Consumer<Topic> onDeleted) {
+        this.state = state;
+        this.onDeleted = onDeleted;
+        this.delta = new Delta(from);
+    }
+
+    Delta delta() {
+        return delta;
+    }
+
+    long memoryBytes() {
+        return memoryBytes;
+    }
+
+    /** How many messages it has counted since the last call. */
+    long takeMessages() {
+        long taken = messages;
+        messages = 0;
+        return taken;
+    }
+
+    RecentBatches.@Nullable Batch recentAt(long position) {
+        return recent == null ? null : recent.at(position);
+    }
+
+    /** Batches are noted only from the first call on, so a cluster that is not asked for offsets pays nothing. */
+    void noteRecent(int capacity) {
+        if (recent == null) {
+            recent = new RecentBatches(capacity);
+        }
+    }
+
+    /** Call it when the root's topics or the numbering may have changed. */
+    void forgetTopics() {
+        known.clear();
+    }
+
+    /** Returns the delta up to a position, and begins another. */
+    Delta cut(long position) {
+        Delta ended = delta;
+        ended.end(position);
+        delta = new Delta(position);
+        memoryBytes = 0;
+        known.clear();
+        return ended;
+    }
+
+    boolean needsRows(Digest batch) {
+        if (!batch.header().hasOneTopic()) {
+            return true;
+        }
+        Counted counted = lookUp(batch.header().topic());
+        return counted.topic != null
+                && counted.from < batch.endPosition()
+                && (counted.from > batch.position()
+                        || (recent == null && batch.header().slot() < 0)
+                        || batch.header().partition(counted.topic.partitionsAt(batch.position())) < 0);
+    }
+
+    void count(Digest batch) {
+        DigestHeader header = batch.header();
+        batchPosition = batch.position();
+        if (needsRows(batch)) {
+            batch.forEach(this);
+            return;
+        }
+        Counted counted = lookUp(header.topic());
+        if (batchPosition < counted.from) {
+            return;
+        }
+        TopicCounts counts = enter(counted, header.topic(), batchPosition);
+        int partition = header.partition(counted.partitions);
+        if (recent != null) {
+            recent.add(new RecentBatches.Batch(
+                    batchPosition, header.topic(), partition, delta.from(), counts.ofPartition(partition)));
+        }
+        if (header.slot() < 0 && batch.hasRows()) {
+            batch.forEach(this);
+            return;
+        }
+        messages += batch.messages();
+        memoryBytes -= counts.memoryBytes();
+        counts.add(
+                partition,
+                header.slot(),
+                batchPosition,
+                batch.messages(),
+                header.bodyBytes(),
+                header.latestMs(),
+                counted.base);
+        memoryBytes += counts.memoryBytes();
+    }
+
+    @Override
+    public void onMessage(long position, long topic, int partitioning, int slot, int bodyBytes, long timestampMs) {
+        Counted counted = lookUp(topic);
+        if (position >= counted.from) {
+            TopicCounts counts = enter(counted, topic, position);
+            messages++;
+            memoryBytes -= counts.memoryBytes();
+            counts.add(partitioning % counted.partitions, slot, position, 1, bodyBytes, timestampMs, counted.base);
+            memoryBytes += counts.memoryBytes();
+        }
+    }
+
+    private Counted lookUp(long id) {
+        Counted counted = known.get(id);
+        if (counted == null) {
+            Topic topic = state.topicOf(id);
+            if (topic == null) {
+                return OTHERS;
+            }
+            long from = Math.max(topic.created(), state.bucketOf(id).counted());
+            counted = new Counted(topic, state.plan().numberingOf(topic), Math.max(from, state.start()));
+            known.put(id, counted);
+        }
+        return counted;
+    }
+
+    /** The root changes topics and numberings between batches, so one look serves all of a batch's messages. */
+    private TopicCounts enter(Counted counted, long id, long position) {
+        if (counted.batchPosition != batchPosition) {
+            Topic topic = Objects.requireNonNull(counted.topic);
+            counted.batchPosition = batchPosition;
+            counted.partitions = topic.partitionsAt(position);
+            counted.base = counted.numbering.baseAt(position);
+            if (counted.counts == null) {
+                counted.counts = delta.countsFor(id, topic, position);
+                memoryBytes += counted.counts.changedFrom() == position ? counted.counts.memoryBytes() : 0;
+            }
+            if (topic.isDeleted() && position >= topic.deleted()) {
+                onDeleted.accept(topic);
+            }
+        }
+        return Objects.requireNonNull(counted.counts);
+    }
+}

@@ -1,0 +1,284 @@
+package io.weft.core.topicindex;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.catalog.Catalog;
+import io.weft.core.catalog.GivenUp;
+import io.weft.core.root.Leadership;
+import io.weft.core.root.Refusal;
+import io.weft.core.root.Requests;
+import io.weft.core.root.RootPart;
+import io.weft.core.root.RootState;
+import io.weft.core.segment.SegmentInfo;
+import io.weft.core.topicindex.IndexMessages.AskIndex;
+import io.weft.core.topicindex.IndexMessages.BeginOffsets;
+import io.weft.core.topicindex.IndexMessages.Bucket;
+import io.weft.core.topicindex.IndexMessages.IndexState;
+import io.weft.core.topicindex.IndexMessages.RecordSamples;
+import io.weft.core.topicindex.IndexMessages.RecordTrimPoint;
+import io.weft.core.topicindex.IndexMessages.Stored;
+import io.weft.core.topicindex.Sample.Link;
+import io.weft.core.view.ViewChange;
+import io.weft.protocol.batch.Topics;
+import io.weft.protocol.topicindex.AskIndexers;
+import io.weft.protocol.topicindex.Numbering;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.MalformedException;
+import io.weft.protocol.wire.Wire;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The root's part of the topic index: where each bucket's newest sample is, and its sample at the log's start.
+ *
+ * <p>A sample is a function of the committed log, so it is good whoever wrote it, and a deposed indexer's is accepted too. This
+ * keeps true that the counts at the log's start are stored, and that every later sample which is linked to is kept. A trim
+ * that has not waited for its counts, and a recovery, begin a new generation, in which the log is counted again.
+ */
+public final class TopicIndex implements RootPart {
+    private static final int VERSION = 1;
+
+    /** Beyond so many ranges the oldest two are joined, which only raises offsets. */
+    private static final int MAX_RANGES = 64;
+
+    private final RootState root;
+    private final Catalog catalog;
+    private final Bucket[] buckets = new Bucket[Topics.BUCKETS];
+    private final SortedMap<Integer, Link> atTrimPoint = new TreeMap<>();
+    private BitSet ready = new BitSet();
+    private IndexPlan plan = IndexPlan.NONE;
+    private @Nullable IndexerWatch watch;
+
+    record Saved(List<Bucket> buckets, long[] ready, List<Stored> atTrimPoint) {}
+
+    public TopicIndex(RootState root, Catalog catalog) {
+        this.root = root;
+        this.catalog = catalog;
+        Arrays.setAll(buckets, number -> new Bucket(number, 0, null, null));
+    }
+
+    /** From a command: has the indexers store their counts at a position up to the log's end, in place of any other. */
+    public void wantTrimPoint(long position) {
+        if (plan.generation() > 0 && position != plan.trimPoint()) {
+            forgetTrimPoint();
+            set(plan.withTrimPoint(position));
+        }
+    }
+
+    /** The position that was last wanted. It means nothing unless it is above the log's start. */
+    public long wantedTrimPoint() {
+        return plan.trimPoint();
+    }
+
+    /** The wanted trim point if its counts are stored and it is no higher than a position, and otherwise the log's start. */
+    public long trimPointAtOrBelow(long position) {
+        long start = root.view().start();
+        return isReady() && plan.trimPoint() <= position ? Math.max(start, plan.trimPoint()) : start;
+    }
+
+    /**
+     * From a recovery's command, once the view shows what is given up.
+     *
+     * @param firstLost no message below this position has been given up
+     */
+    public void onRecovered(long firstLost) {
+        if (plan.generation() == 0) {
+            return;
+        }
+        GivenUp given = GivenUp.of(root.view());
+        long start = root.view().start();
+        boolean lostCounts = false;
+        for (Bucket bucket : buckets) {
+            if (bucket.first() != null && given.lacks(bucket.first().ref())) {
+                buckets[bucket.number()] = new Bucket(bucket.number(), start, null, null);
+                lostCounts = true;
+            }
+        }
+        // Offsets go on from the log's end in any case: a commit that was salvaged from a forgotten history may be as
+        // high.
+        long firstUnsure = Math.max(0, Math.min(root.end() - 1, lostCounts ? start : Math.max(start, firstLost)));
+        countAgain(lostCounts ? plan.skippingTo(start) : plan, firstUnsure);
+    }
+
+    /** Says which indexers are behind, or is empty. Only the leader knows. */
+    public String behind() {
+        return watch == null ? "" : watch.behind();
+    }
+
+    @Override
+    public String name() {
+        return "topic-index";
+    }
+
+    @Override
+    public void register(Requests requests) {
+        requests.query(AskIndex.class, this::describe);
+        requests.query(AskIndexers.class, ask -> {
+            if (!plan.hasOffsets()) {
+                throw new Refusal(AskIndexers.NOT_COUNTED.code(), AskIndexers.NOT_COUNTED.message());
+            }
+            return Indexers.ownersIn(root.view());
+        });
+        requests.command(RecordSamples.class, this::record);
+        requests.command(RecordTrimPoint.class, this::record);
+        requests.command(BeginOffsets.class, command -> {
+            if (!plan.hasOffsets()) {
+                set(plan.withNumbering(Numbering.DENSE.plus(0, root.end())));
+                root.markEpoch();
+            }
+            return new Done();
+        });
+    }
+
+    @Override
+    public void onFormatRaised(int format) {
+        if (format == 4) {
+            Numbering open = Numbering.DENSE.plus(0, root.end() == 0 ? 0 : Long.MAX_VALUE);
+            set(new IndexPlan(1, root.view().start(), 0, open, 0, 0));
+            release();
+        }
+    }
+
+    @Override
+    public void onTrimmed(long from, long to) {
+        if (plan.generation() == 0) {
+            return;
+        }
+        if (!isReady() || to != plan.trimPoint()) {
+            // The counts at the old start stand in for those at the new one.
+            countAgain(plan.skippingTo(to), from);
+            return;
+        }
+        for (Bucket bucket : buckets) {
+            Link last = bucket.last() != null && bucket.last().position() > to ? bucket.last() : null;
+            Link first = atTrimPoint.getOrDefault(bucket.number(), bucket.first());
+            buckets[bucket.number()] = new Bucket(bucket.number(), Math.max(to, bucket.counted()), last, first);
+        }
+        forgetTrimPoint();
+        release();
+    }
+
+    @Override
+    public void lead(Leadership leadership) {
+        watch = new IndexerWatch(leadership, root, () -> plan);
+        leadership.onEnd(() -> watch = null);
+    }
+
+    @Override
+    public void save(ByteBuf out) {
+        List<Stored> prepared = atTrimPoint.entrySet().stream()
+                .map(entry -> new Stored(entry.getKey(), entry.getValue()))
+                .toList();
+        Wire.write(out.writeByte(VERSION), Saved.class, new Saved(List.of(buckets), ready.toLongArray(), prepared));
+    }
+
+    @Override
+    public void load(ByteBuf in) {
+        MalformedException.require(in.readByte() == VERSION, "unknown version of the root's topic index");
+        Saved saved = Wire.read(in, Saved.class);
+        saved.buckets.forEach(bucket -> buckets[bucket.number()] = bucket);
+        ready = BitSet.valueOf(saved.ready);
+        atTrimPoint.clear();
+        saved.atTrimPoint.forEach(stored -> atTrimPoint.put(stored.bucket(), stored.link()));
+        plan = IndexPlan.in(root.view());
+        release();
+    }
+
+    private IndexState describe(AskIndex ask) {
+        long start = root.view().start();
+        List<Bucket> listed = ask.generation() == plan.generation() && ask.start() == start
+                ? List.of()
+                : numbers(ask.buckets()).mapToObj(number -> buckets[number]).toList();
+        return new IndexState(plan, start, root.end(), root.nextEpoch(), listed);
+    }
+
+    private Done record(RecordSamples command) {
+        refuseUnless(command.generation() == plan.generation());
+        Map<Integer, Link> changed = reference(command.samples());
+        numbers(command.buckets())
+                .filter(number -> command.position()
+                        > Math.max(buckets[number].counted(), root.view().start()))
+                .forEach(number -> buckets[number] = new Bucket(
+                        number,
+                        command.position(),
+                        changed.getOrDefault(number, buckets[number].last()),
+                        buckets[number].first()));
+        return new Done();
+    }
+
+    private Done record(RecordTrimPoint command) {
+        refuseUnless(command.generation() == plan.generation()
+                && command.trimNumber() == plan.trimNumber()
+                && command.start() == root.view().start());
+        atTrimPoint.putAll(reference(command.samples()));
+        numbers(command.buckets()).forEach(ready::set);
+        return new Done();
+    }
+
+    private Map<Integer, Link> reference(List<Stored> samples) {
+        if (!samples.stream()
+                .allMatch(stored -> catalog.isOpen(stored.link().ref().segment()))) {
+            throw new Refusal(Failure.Code.NOT_FOUND, "a sample's segment has been closed");
+        }
+        Map<Integer, Link> links = new TreeMap<>();
+        for (Stored stored : samples) {
+            catalog.reference(stored.link().ref(), stored.link().position());
+            links.put(stored.bucket(), stored.link());
+        }
+        return links;
+    }
+
+    private void release() {
+        long lowest = Arrays.stream(buckets)
+                .map(Bucket::first)
+                .filter(Objects::nonNull)
+                .mapToLong(Link::position)
+                .reduce(root.view().start(), Math::min);
+        catalog.releaseBelow(SegmentInfo.Kind.TOPIC_INDEX, lowest);
+    }
+
+    /** Offsets that were given from {@code firstUnsure} on might now be lower, so those records take their positions. */
+    private void countAgain(IndexPlan next, long firstUnsure) {
+        long start = root.view().start();
+        Arrays.setAll(buckets, number -> new Bucket(number, start, null, buckets[number].first()));
+        forgetTrimPoint();
+        Numbering numbering = plan.numbering().plus(firstUnsure, root.end());
+        if (numbering.ranges().length > 2 * MAX_RANGES) {
+            numbering = numbering.plus(numbering.ranges()[1], numbering.ranges()[2]);
+        }
+        set(next.withNumbering(numbering).inNextGeneration());
+        release();
+        root.markEpoch();
+    }
+
+    private boolean isReady() {
+        return ready.cardinality() == Topics.BUCKETS;
+    }
+
+    private void forgetTrimPoint() {
+        ready.clear();
+        atTrimPoint.clear();
+    }
+
+    private void set(IndexPlan next) {
+        plan = next;
+        root.change(ViewChange.FactSet.of(next));
+    }
+
+    private static IntStream numbers(long[] words) {
+        return BitSet.valueOf(words).stream().filter(number -> number < Topics.BUCKETS);
+    }
+
+    private static void refuseUnless(boolean current) {
+        if (!current) {
+            throw new Refusal(Failure.Code.FENCED, "the topic index has moved on");
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The topic index: exact counts of each topic's messages at any position. Start at {@code Indexer}. */
+package io.weft.core.topicindex;

@@ -1,0 +1,90 @@
+package io.weft.testing.recovery;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
+import io.weft.protocol.topicindex.AskPlaces.Answer;
+import io.weft.protocol.topicindex.Lookup;
+import io.weft.protocol.topicindex.Place;
+import io.weft.testing.cluster.IndexCheck;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimDisk;
+import io.weft.testing.topicindex.MixedLoad;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The topic index after a recovery and after a restore. */
+class RecoveredIndexTest {
+    private static final String TOPIC = MixedLoad.topic(0);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void noRecordThatIsLeftGetsALowerOffset(int seed) {
+        SimCluster cluster = LossRecoveryTest.cluster(seed)
+                .set("index.sample.messages", "100")
+                .start();
+        IndexCheck before = new IndexCheck(cluster);
+        MixedLoad load = new MixedLoad(cluster, 3);
+        load.publish(500);
+        List<SimDisk.Backup> old = cluster.ids().stream()
+                .map(id -> cluster.machine(id).disk().backUp())
+                .toList();
+        load.publish(500);
+        before.finish();
+        Lookup[] lookups = LongStream.rangeClosed(0, before.position())
+                .mapToObj(position -> Lookup.atPosition(0, position))
+                .toArray(Lookup[]::new);
+        List<Place> given = before.ask(TOPIC, lookups).places();
+
+        if (seed % 2 == 0) {
+            LossRecoveryTest.lose(cluster, LossRecoveryTest.Loss.TWO_DISKS_WIPED, false);
+        } else {
+            for (int broker : cluster.ids().subList(3, cluster.ids().size())) {
+                cluster.machine(broker).kill();
+                cluster.machine(broker).disk().restore(old.get(broker - 1));
+            }
+            cluster.ids().subList(3, cluster.ids().size()).forEach(cluster::start);
+            cluster.world().run(ofSeconds(3));
+        }
+        RecoveryPlan plan = LossRecoveryTest.recover(cluster);
+        cluster.world().run(ofSeconds(1));
+        IndexCheck after = new IndexCheck(cluster);
+        new MixedLoad(cluster, 3).publish(200);
+
+        List<Place> now = after.ask(TOPIC, lookups).places();
+        assertThat(plan.lostMessages()).isPositive();
+        for (int position = 0; position < lookups.length; position++) {
+            if (position < plan.lostPositions().get(0).first()) {
+                assertThat(now.get(position)).isEqualTo(given.get(position));
+            } else {
+                assertThat(now.get(position).offset())
+                        .isGreaterThanOrEqualTo(given.get(position).offset());
+            }
+        }
+        assertThat(now.get(lookups.length - 1).offset()).isEqualTo(plan.end());
+        assertThat(after.finish()).isGreaterThan(lookups.length);
+    }
+
+    @Test
+    void aRestoreKeepsOffsetsAndWhatWasTrimmed() {
+        Site site = new Site(
+                new SimCluster(1, 1).set("index.sample.messages", "100").start());
+        IndexCheck before = new IndexCheck(site.cluster);
+        new MixedLoad(site.cluster, 3).publish(500);
+        before.finish();
+        site.cluster.await(site.client().admin().trim(1001));
+        Lookup[] lookups = {Lookup.start(0), Lookup.atPosition(0, 2000), Lookup.end(0)};
+        Answer given = before.ask(TOPIC, lookups);
+        site.backUp("one");
+        site.wipeAll();
+
+        site.restore("one", 1, 2, 3);
+        site.restartAll();
+
+        assertThat(new IndexCheck(site.cluster).ask(TOPIC, lookups)).isEqualTo(given);
+    }
+}
