@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,15 +26,20 @@ public final class DigestFeeds {
 
     private final LocalIndex index;
     private final Loop loop;
-    private final Fetcher fetcher;
+    private final Supplier<ListedTopics> listed;
+    private final Fetcher rows;
+    private final Fetcher payloads;
     private final BatchReader batch = new BatchReader();
     private final DigestWriter writer = new DigestWriter();
 
-    public DigestFeeds(LocalIndex index, Loop loop) {
+    /** {@code listed} is called on another thread. */
+    public DigestFeeds(LocalIndex index, Loop loop, Supplier<ListedTopics> listed) {
+        this.listed = listed;
         this.index = index;
         this.loop = loop;
         // Rows are few bytes, and answers and trims wait for them, so they must not queue behind readers' replays.
-        this.fetcher = new Fetcher(loop, index.locator(loop)).forRepair();
+        this.rows = new Fetcher(loop, index.locator(loop)).forRepair();
+        this.payloads = new Fetcher(loop, index.locator(loop));
     }
 
     /**
@@ -44,12 +50,13 @@ public final class DigestFeeds {
      * @param onNews runs when the feed may have more to give, has moved on or has been trimmed. Never from within a call to it
      */
     public DigestFeed open(long position, IntPredicate buckets, Predicate<Digest> needsRows, Runnable onNews) {
-        return new DigestFeed(this, index, loop, position, new TopicBuckets(buckets), needsRows, onNews);
+        return new DigestFeed(this, index, loop, position, new TopicBuckets(buckets, listed), needsRows, onNews);
     }
 
     /** Close its feeds first. */
     public void close() {
-        fetcher.close();
+        rows.close();
+        payloads.close();
     }
 
     /** Fills in some digests of one segment, by rising offset, with one request. */
@@ -70,7 +77,8 @@ public final class DigestFeeds {
             }
             onFilled.run();
         };
-        return fetcher.gather(segment, ranges, onRecords, onFailure);
+        boolean onlyRows = digests.stream().allMatch(digest -> digest.header().isKnown());
+        return (onlyRows ? rows : payloads).gather(segment, ranges, onRecords, onFailure);
     }
 
     private void fill(Digest digest, ByteBuf record) {

@@ -150,7 +150,9 @@ final class DigestScan {
             int messages = Entries.messages(bytes, at);
             boolean hole = Entries.segment(bytes, at) == Entries.HOLE;
             headers.read(packed, header);
-            if (first + messages > from && (hole || buckets.mayWant(header))) {
+            boolean wanted = hole
+                    || (header.isKnown() ? buckets.mayWant(header) : buckets.mayWant(Entries.tag(bytes, at), first));
+            if (wanted && first + messages > from) {
                 int passed = hole ? (int) Math.max(0, from - first) : 0;
                 Digest digest = new Digest(epoch.number(), epoch.wallMs(), first + passed, messages - passed);
                 if (!hole) {

@@ -91,7 +91,7 @@ final class Indexer {
         this.onVoid = onVoid;
         this.sampleMessages = host.settings().get(Indexers.SAMPLE_MESSAGES);
         this.mostDeltaBytes = memoryBytes / 4;
-        this.feeds = new DigestFeeds(epochs, loop);
+        this.feeds = new DigestFeeds(epochs, loop, state::listedTopics);
         this.samples = new Samples(loop, new Fetcher(loop, epochs.locator(loop)).forRepair(), memoryBytes / 4);
         this.replays = new Replays(loop, feeds, host.metrics().counter("weft.indexer.replayed"));
         this.sampler = new Sampler(host, cluster, state, samples, replays, memoryBytes / 8);

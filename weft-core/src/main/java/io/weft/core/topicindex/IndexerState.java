@@ -1,5 +1,6 @@
 package io.weft.core.topicindex;
 
+import io.weft.core.index.ListedTopics;
 import io.weft.core.topicindex.IndexMessages.Bucket;
 import io.weft.core.topicindex.IndexMessages.IndexState;
 import io.weft.core.topicindex.IndexMessages.RecordSamples;
@@ -53,6 +54,12 @@ final class IndexerState {
     @Nullable
     Topic topicOf(long id) {
         return owned.get(Topics.bucket(id)) ? topics.topic(id) : null;
+    }
+
+    /** For any thread. The end is read first, so the names are at least as new. */
+    ListedTopics listedTopics() {
+        return new ListedTopics(
+                topics.end(), topics.all().stream().map(Topic::name).toList());
     }
 
     /** How far its buckets are counted in samples. */

@@ -58,7 +58,7 @@ public final class Tags {
     }
 
     /** The hash of the batch's one topic, or {@link #ANY}. */
-    static int topicHash(int tag) {
+    public static int topicHash(int tag) {
         return tag < SEVERAL ? tag >>> SLOT_BITS : ANY;
     }
 

@@ -11,6 +11,7 @@ import io.weft.client.PublishException;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.core.index.Digest;
+import io.weft.core.index.ListedTopics;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.FrameType;
@@ -75,7 +76,10 @@ class DigestFeedTest {
 
         probes.get(0).setPulling(true);
         probes.forEach(probe -> probe.assertAgreesWithAReader(0));
-        assertThat(probes.get(1).digests).as("the markers of new generations").anyMatch(Digest::isMarker);
+        assertThat(probes.get(1).digests)
+                .as("markers after its own first")
+                .filteredOn(Digest::isMarker)
+                .hasSizeGreaterThan(1);
         new FeedProbe(cluster, end / 2).assertAgreesWithAReader(end / 2);
     }
 
@@ -220,6 +224,23 @@ class DigestFeedTest {
         new FeedProbe(cluster, 10).assertAgreesWithAReader(10);
         new FeedProbe(cluster, 10, bucket -> bucket == Topics.bucket(Topics.id("topic-1")), any -> false)
                 .assertAgreesWithAReader(10);
+    }
+
+    @Test
+    void butNotThoseOfOtherFeedsTopics() throws IOException {
+        cluster = StoredCluster.restore(StoredCluster.files(StoredCluster.FOLDER.resolve("0.3.0.zip")));
+        StoredCluster.check(cluster);
+        int own = Topics.bucket(Topics.id("topic-1"));
+        FeedProbe unaided = new FeedProbe(cluster, 10, bucket -> bucket == own, any -> false);
+        FeedProbe aided = new FeedProbe(cluster, 10, bucket -> bucket == own, any -> false);
+        FeedProbe partly = new FeedProbe(cluster, 10, bucket -> bucket == own, any -> false);
+        aided.listed = new ListedTopics(600, List.of("topic-0", "topic-1"));
+        partly.listed = new ListedTopics(10, List.of("topic-0"));
+
+        List.of(unaided, aided, partly).forEach(probe -> probe.assertAgreesWithAReader(10));
+
+        long othersBytes = 295 * 100;
+        assertThat(aided.fetchedBytes()).isLessThan(unaided.fetchedBytes() - othersBytes);
     }
 
     private void start(Compression... compressions) {

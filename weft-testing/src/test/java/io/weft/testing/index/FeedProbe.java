@@ -8,6 +8,7 @@ import io.weft.core.index.Digest;
 import io.weft.core.index.DigestFeed;
 import io.weft.core.index.DigestFeeds;
 import io.weft.core.index.IndexServer;
+import io.weft.core.index.ListedTopics;
 import io.weft.core.index.LocalIndex;
 import io.weft.core.membership.NodeAgent;
 import io.weft.protocol.batch.Topics;
@@ -28,6 +29,7 @@ public final class FeedProbe {
 
     final SimMachine machine;
     final List<Digest> digests = new ArrayList<>();
+    ListedTopics listed = ListedTopics.UNKNOWN;
     private final SimCluster cluster;
     private final IntPredicate buckets;
     private final List<Row> rows = new ArrayList<>();
@@ -56,7 +58,7 @@ public final class FeedProbe {
             NodeAgent agent = new NodeAgent(host);
             LocalIndex index = IndexServer.start(host, agent);
             agent.start();
-            feed = new DigestFeeds(index, loop).open(from, buckets, needsRows, this::pull);
+            feed = new DigestFeeds(index, loop, () -> listed).open(from, buckets, needsRows, this::pull);
         });
     }
 
