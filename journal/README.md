@@ -85,6 +85,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How does a node stay within its memory?](memory.md) | One budget, cut into shares whose users wait or are refused |
 | [How is access given and ended?](security.md) | By TLS, and by hashes of tokens and revoked keys that the root keeps |
 | [How is a cluster watched?](monitoring.md) | Over HTTP on each node's one port. "Ready" is proven by a commit |
+| [Which old releases are still spoken to?](old-releases.md) | Only the last one. Older clusters are stopped, and raised by their first leader |
 | [How is a node built and started?](launcher.md) | By a script that keeps each build apart from running nodes |
 
 ## Testing and measuring
@@ -112,7 +113,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` can still pass messages that were not handled |
 | [core6-deleted-group-takes-its-old-fence](core6-deleted-group-takes-its-old-fence.md) | A deleted group takes a commit under its old fence, if that was 0 |
 | [finished-member-keeps-keys](finished-member-keeps-keys.md) | A member that has finished and stays open is given keys that nobody then reads |
-| [fix14-lower-value-never-adopted](fix14-lower-value-never-adopted.md) | A lower value that comes with replaced nodes is not taken |
 | [fix16-kafkajs-sendbatch-stored-twice-at-move](fix16-kafkajs-sendbatch-stored-twice-at-move.md) | An idempotent kafkajs stores a `sendBatch()` twice if its home changes while it connects |
 | [fix18-kafkajs-runs-out-of-retries-after-upgrade](fix18-kafkajs-runs-out-of-retries-after-upgrade.md) | kafkajs runs out of retries after an upgrade |
 | [fix20-later-kafka-python-never-reaches-end](fix20-later-kafka-python-never-reaches-end.md) | kafka-python 2.0.6 with a client id of its own can stay short of a partition's latest offset |
@@ -125,7 +125,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [kafkajs-stays-at-hung-home](kafkajs-stays-at-hung-home.md) | kafkajs stays at a home that hangs |
 | [kleads-held-request-lands-after-later-record](kleads-held-request-lands-after-later-record.md) | Without idempotence, a request that the network held landed after a later record |
 | [kleads-trimmed-before-kafka-skips-untold](kleads-trimmed-before-kafka-skips-untold.md) | Records that were trimmed before Kafka's clients used their topic are passed untold |
-| [older-member-skips-under-old-rights](older-member-skips-under-old-rights.md) | A member of an earlier release can skip a topic just after a change of its rights |
 | [ops5-old-log-name-goes-back-to-zero](ops5-old-log-name-goes-back-to-zero.md) | After going back to an old log, a name can fall to 0 though none of its messages was trimmed |
 | [overtaken-topic-passes-quota](overtaken-topic-passes-quota.md) | A topic beyond `topics.max` can take a message while others use up the quota |
 | [review-kafkajs-third-try-stored-twice](review-kafkajs-third-try-stored-twice.md) | An idempotent kafkajs stored a send twice if it had not heard that a retry was refused |
@@ -240,6 +239,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix13-mended-root-log-gives-up-its-spare](fix13-mended-root-log-gives-up-its-spare.md) | A voter on a full disk gives up its spare after its log was mended, and then cannot start |
 | [fix13-root-log-fill-keeps-small-disk-full](fix13-root-log-fill-keeps-small-disk-full.md) | The root's padded log takes the broker's room, and a small disk stays full |
 | [fix14-drain-warning-ignores-full-broker](fix14-drain-warning-ignores-full-broker.md) | A drain that took `survives` to 0 said nothing if another broker was full |
+| [fix14-lower-value-never-adopted](fix14-lower-value-never-adopted.md) | A lower value that comes with replaced nodes is not taken |
 | [fix14-removal-in-upgrade-lowers-retention](fix14-removal-in-upgrade-lowers-retention.md) | Removing a dead node to end an upgrade lowered retention, and deleted the log |
 | [fix14-removal-lowers-common-retention-bytes](fix14-removal-lowers-common-retention-bytes.md) | Removing the largest broker lowered the limit for its replacements |
 | [fix14-survives-all-clear-with-full-broker](fix14-survives-all-clear-with-full-broker.md) | During an upgrade, `survives` was 1 though a broker was full |
@@ -340,6 +340,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [old-nodes-status-without-leader-looks-sound](old-nodes-status-without-leader-looks-sound.md) | A status without a leader looks sound when a node of release 0.2 answers |
 | [old-or-very-far-admin-starved](old-or-very-far-admin-starved.md) | An admin of an older release, or over a second away, lost every race against constant changes |
 | [old-segments-share-a-machine](old-segments-share-a-machine.md) | Copies stayed on one machine after others had joined |
+| [older-member-skips-under-old-rights](older-member-skips-under-old-rights.md) | A member of an earlier release can skip a topic just after a change of its rights |
 | [one-file-lowers-a-new-clusters-faults](one-file-lowers-a-new-clusters-faults.md) | One first voter's file could give a new cluster a lower f |
 | [one-wrong-folder-stops-the-log](one-wrong-folder-stops-the-log.md) | One broker on a folder of an earlier cluster stopped the whole log |
 | [ops-init-running-forks-live-cluster](ops-init-running-forks-live-cluster.md) | `weft init --running` was accepted by a healthy cluster once its seeds no longer voted |

@@ -6,9 +6,14 @@
 
 **Cause.** A value falls only when a node's file has changed to it.
 
-**Open.** The root gets the same commands in two histories. In one, new nodes have a lower value on purpose. In the other, the value was raised in the old nodes' files, and new nodes come from an image that still has
+**Why no rule helps.** The root gets the same commands in two histories. In one, new nodes have a lower value on purpose. In the other, the value was raised in the old nodes' files, and new nodes come from an image that still has
 the earlier line. Any rule that takes the value deletes messages early in the second, for good, while a disk that fills in the first loses nothing.
-`weft status` names the nodes whose files differ, and `weft admin settings` sets the value. The changelog has the step.
+
+**Fix.** The fault was that settings had two sources, so that nobody could tell when an edit of a file would count. From format 4 on it never does: files seed a cluster,
+and then only `weft admin settings` changes a value. That command and the node's log name each file that differs. The rules by which files changed a value
+stay in `LegacyFileRules`, for old entries and for voters of 0.3.
+
+**Cost.** Whoever changed a value by editing every file must use the command. That includes raising retention, so the changelog has the step.
 
 **Considered.** Taking it once every node has restarted would delete at some routine restart, perhaps months later. Taking it once every node is newer than the value would let a removal delete.
 
@@ -16,4 +21,4 @@ the earlier line. Any rule that takes the value deletes messages early in the se
 ([the patch](alternatives/adopt-new-lower-value.patch)). An independent test then had it delete the log early in two ways: after [a dropped role](fix22-dropped-role-lowers-retention-for-good.md),
 and with [an old image](fix22-old-image-lowers-retention-after-upgrade.md). Release 0.2 kept no earlier values, so the second cannot be told from this bug's own case.
 
-**Test.** `EarlyDeletionTest.aLowerLimitIsTakenOnceEveryBrokerHasRestartedWithIt` is expected to fail. `removingTheNodeWithTheLargestLimitDeletesNothing` shows the rule.
+**Test.** `ClusterSettingsTest.filesChangeNothingOnceTheLogHasAMessage`, and `EarlyDeletionTest.norDoBrokersThatComeWithALowerLimitButTheyAreNamed`.

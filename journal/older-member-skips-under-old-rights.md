@@ -13,6 +13,6 @@ It takes a client of 0.2 or 0.1, or a member that joined before the cluster had 
 - Having the creation of a user wait until every node has dropped the old rights would cover old clients. It needs a request that old nodes lack, and waits 15 s whenever a node is down.
   It also rests on timers: a node that resumes from a pause can serve an open connection before it ends it.
 
-**How to avoid it.** Name the topics, or wait 16 s between the revocation and the creation. By then every running node has dropped the old rights.
+**Fix.** Such clients are [refused at the greeting](old-releases.md). Every join of a later one returns its read scope, since no node serves a format below 3.
 
-**Test.** `UnequalRightsTest.aMemberOfAnEarlierReleaseSkipsNothing`, which is expected to fail.
+**Test.** `OldPeersTest`. The other cases of `UnequalRightsTest` hold for every member that can still connect.

@@ -256,10 +256,6 @@ public final class Root implements Requests, LocalRoot {
                         "node " + remove.node()
                                 + " is a root voter: add a node with the root role, and drain this one");
             }
-            Failure failure = machine.refusal(part -> part.admitRemoval(remove.node()));
-            if (failure != null) {
-                throw new Refusal(failure.code(), failure.message());
-            }
             return new Members.Forget(remove.node());
         });
         StatusReporter reporter = new StatusReporter(loop, node, machine, members, shards, consensus);

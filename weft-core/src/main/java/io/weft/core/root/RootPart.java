@@ -53,11 +53,6 @@ public interface RootPart {
         return null;
     }
 
-    /** The same for the removal of a member. */
-    default @Nullable Failure admitRemoval(int node) {
-        return null;
-    }
-
     /** Runs once for each slice, never for a repeat. */
     default void onSliceGranted(ShardInfo shard, Proposal slice, Propose.Grant grant) {}
 

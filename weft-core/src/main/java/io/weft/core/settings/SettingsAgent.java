@@ -108,7 +108,7 @@ public final class SettingsAgent {
         reporting = true;
         Member self = cluster.self();
         List<FileValue> file = SharedSetting.ALL.stream()
-                .filter(shared -> shared.usedBy().test(self))
+                .filter(shared -> shared.hasSay(self, own))
                 .map(SharedSetting::setting)
                 .map(setting -> new FileValue(
                         new Value(
@@ -152,7 +152,8 @@ public final class SettingsAgent {
             }
             if (own.has(setting) && !own.get(setting).equals(now.get(setting))) {
                 LOG.warn(
-                        "The cluster's {} is {}, and this node's file says {}. See `weft admin settings`",
+                        "The cluster's {} is {}. This node's file says {}, which has no effect: files only seed a new"
+                                + " cluster. Change the value with `weft admin settings`, or correct the file",
                         setting.key(),
                         now.text(setting),
                         own.text(setting));

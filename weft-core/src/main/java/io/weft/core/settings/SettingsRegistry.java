@@ -34,22 +34,17 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The root's values of the {@link SharedSetting}s, and what each node's file says of them. It keeps true that no single
- * file lowers a value while other nodes use it, and that once the log has a message none raises it either.
+ * The root's values of the {@link SharedSetting}s, and what each node's file says of them. Files only seed them. It keeps
+ * true that once the log has a message, nothing but an admin's command changes a value.
  *
  * <ul>
- *   <li>A value begins as the largest in the files of the nodes that use it. If the log has messages already, as after an
- *       upgrade, it waits until all those have reported their files, and before format 3 for every member.
- *   <li>While the log is empty it follows from the set of files alone, and not from the order in which they came. The first
- *       message waits for the file of every node that is up and has a say.
- *   <li>It changes when the files of all those nodes state the same other value. From format 3 on, it falls only if one
- *       of them has just changed to that, and not because a node has left or joined.
- *   <li>An admin can set it, and then no file counts any more.
+ *   <li>While the log is empty a value is the largest in the files of the nodes that use it, whatever their order. The first message
+ *       waits for the file of every node that is up and has a say.
+ *   <li>A key that has no value by then, as after an upgrade from 0.1, gets it once all those nodes have reported their files.
  * </ul>
  *
  * <p>Values arrive parsed, so voters of different releases cannot read them differently.
@@ -65,6 +60,7 @@ public final class SettingsRegistry implements RootPart {
     private static final int LEAST_FOUNDERS = 3;
 
     private final RootState root;
+    private final LegacyFileRules legacy;
     private final SortedMap<String, Value> values = new TreeMap<>();
     private final SortedSet<String> setByAdmin = new TreeSet<>();
     /** Most nodes have the same file, so a large cluster costs little. */
@@ -88,10 +84,11 @@ public final class SettingsRegistry implements RootPart {
     private record SavedSettings(List<Value> values, List<String> setByAdmin, List<SavedFile> files) {}
 
     /** What some nodes' files give for one key. */
-    private record Vote(Value value, boolean stated, SortedSet<Integer> nodes) {}
+    record Vote(Value value, boolean stated, SortedSet<Integer> nodes) {}
 
     public SettingsRegistry(RootState root) {
         this.root = root;
+        this.legacy = new LegacyFileRules(root);
     }
 
     @Override
@@ -140,7 +137,6 @@ public final class SettingsRegistry implements RootPart {
                 .orElse(Setting.UNLIMITED);
     }
 
-    /** In format 2 the first file gave a new cluster's value, and later ones could only {@link #raise} it. */
     private boolean isNew() {
         return root.end() == 0 && root.view().hasFormat(3);
     }
@@ -159,33 +155,22 @@ public final class SettingsRegistry implements RootPart {
             throw new Refusal(Failure.Code.FENCED, "this incarnation of the node has ended");
         }
         if (!nodesByFile.getOrDefault(report.file, Collections.emptySortedSet()).contains(report.node)) {
-            Set<String> changed = changedKeys(report);
-            forgetFile(report.node);
+            Set<String> changed = LegacyFileRules.changedKeys(forgetFile(report.node), report.file);
             nodesByFile.computeIfAbsent(report.file, file -> new TreeSet<>()).add(report.node);
-            if (root.end() == 0 && !isNew()) {
-                report.file.stream()
-                        .filter(given -> given.stated || report.founder)
-                        .forEach(given -> raise(given.value));
-            }
+            legacy.raisers(report.file, report.founder).forEach(this::raise);
             followFiles(changed);
         }
         return new Done();
     }
 
-    /** Those for which the node's earlier file gave something else. */
-    private Set<String> changedKeys(ReportFile report) {
-        return nodesByFile.entrySet().stream()
-                .filter(file -> file.getValue().contains(report.node))
+    /** Returns what the node's file gave. */
+    private List<FileValue> forgetFile(int node) {
+        List<FileValue> earlier = nodesByFile.entrySet().stream()
+                .filter(file -> file.getValue().contains(node))
                 .flatMap(file -> file.getKey().stream())
-                .filter(was -> report.file.stream()
-                        .anyMatch(now -> now.value.key.equals(was.value.key)
-                                && (now.value.number != was.value.number || now.stated != was.stated)))
-                .map(was -> was.value.key)
-                .collect(Collectors.toSet());
-    }
-
-    private void forgetFile(int node) {
+                .toList();
         nodesByFile.values().removeIf(nodes -> nodes.remove(node) && nodes.isEmpty());
+        return earlier;
     }
 
     private void raise(Value value) {
@@ -207,12 +192,15 @@ public final class SettingsRegistry implements RootPart {
             Value largest = Collections.max(votes, Comparator.comparingLong(vote -> vote.value.number)).value;
             boolean allReported = everyMember || (root.view().hasFormat(3) && haveAllReported(key));
             boolean allStated = votes.stream().allMatch(Vote::stated);
-            boolean allSame = votes.stream().allMatch(vote -> vote.value.number == largest.number);
-            boolean adopts = values.containsKey(key) && !isNew()
-                    ? allStated
-                            && (isEmpty
-                                    || (allReported && allSame && (changed.contains(key) || !falls(largest, votes))))
-                    : isEmpty || allReported;
+            Value present = values.get(key);
+            boolean adopts = present == null || isNew()
+                    ? isEmpty || allReported
+                    : legacy.replaces(
+                            largest,
+                            votes,
+                            allReported,
+                            changed.contains(key),
+                            node -> node == 0 ? present : valueFor(node, present));
             if (adopts && !setByAdmin.contains(key)) {
                 put(largest);
                 if (key.equals(RETENTION_BYTES) && (allStated || !isEmpty)) {
@@ -221,15 +209,6 @@ public final class SettingsRegistry implements RootPart {
             }
         });
         publish();
-    }
-
-    private boolean falls(Value next, List<Vote> votes) {
-        Value common = values.getOrDefault(next.key, next);
-        return root.view().hasFormat(3)
-                && (common.number > next.number
-                        || votes.stream()
-                                .flatMap(vote -> vote.nodes.stream())
-                                .anyMatch(node -> valueFor(node, common).number > next.number));
     }
 
     /** Whether every first voter's file has the line. Then a node that joins without it changes nothing. */

@@ -4,6 +4,7 @@ import io.weft.core.broker.BrokerSettings;
 import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Setting;
+import io.weft.core.host.Settings;
 import io.weft.core.relay.RelaySettings;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.shard.ShardSettings;
@@ -43,6 +44,11 @@ public record SharedSetting(Setting<? extends Number> setting, Predicate<Member>
 
     public String key() {
         return setting.key();
+    }
+
+    /** Topics have partitions with or without a listener, so any file that states their number counts. */
+    boolean hasSay(Member node, Settings file) {
+        return usedBy.test(node) || (setting.equals(KafkaSettings.PARTITIONS) && file.has(setting));
     }
 
     private static SharedSetting of(Setting<? extends Number> setting, Role role) {

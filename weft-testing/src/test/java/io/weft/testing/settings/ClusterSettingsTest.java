@@ -13,6 +13,7 @@ import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
 import io.weft.testing.formats.StoredCluster;
+import io.weft.testing.formats.StoredKafkaCluster;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
 import java.util.List;
@@ -70,15 +71,46 @@ class ClusterSettingsTest {
     }
 
     @Test
-    void filesChangeAValueOnlyOnceAllOfThemStateIt() {
+    void filesChangeNothingOnceTheLogHasAMessage() {
         SimCluster cluster = new SimCluster(4, 1).start();
         publish(cluster, 10);
+        cluster.ids().forEach(node -> restart(cluster.set(node, "retention.time", "1s"), node));
+        cluster.world().run(ofSeconds(5));
+
+        assertThat(cluster.status().start()).isZero();
+        assertThat(settings(cluster).get("retention.time"))
+                .isEqualTo(new ClusterSetting("retention.time", "unlimited", false, List.of(1, 2, 3)));
+    }
+
+    /** Every voter must do what those of release 0.3 do, and replay it so afterwards. */
+    @Test
+    void untilAnUpgradeHasEndedTheyDoIfAllStateTheSame() throws IOException {
+        SimCluster cluster = new StoredKafkaCluster().load();
+        cluster.machine(3).speakRelease(3);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
         for (int node : cluster.ids()) {
-            assertThat(value(cluster, "retention.time")).isEqualTo("unlimited");
-            restart(cluster.set(node, "retention.time", "1s"), node);
+            assertThat(value(cluster, "retention.time")).isEqualTo("30d");
+            restart(cluster.set(node, "retention.time", "20d"), node);
         }
+        cluster.world().run(ofSeconds(1));
+        assertThat(value(cluster, "retention.time")).isEqualTo("20d");
+
+        cluster.machine(3).speakRelease(4);
+        restart(cluster, 3);
         cluster.world().run(ofSeconds(2));
-        assertThat(cluster.status().start()).isEqualTo(10);
+        cluster.ids().forEach(node -> restart(cluster.set(node, "retention.time", "10d"), node));
+
+        assertThat(value(cluster, "retention.time")).isEqualTo("20d");
+    }
+
+    @Test
+    void aFileSeedsTheNumberOfPartitionsWithoutAListener() {
+        SimCluster cluster =
+                new SimCluster(4, 1).set(2, "kafka.partitions", "6").start();
+        publish(cluster, 1);
+
+        assertThat(value(cluster, "kafka.partitions")).isEqualTo("6");
     }
 
     @Test
