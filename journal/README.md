@@ -114,11 +114,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [core6-deleted-group-takes-its-old-fence](core6-deleted-group-takes-its-old-fence.md) | A deleted group takes a commit under its old fence, if that was 0 |
 | [finished-member-keeps-keys](finished-member-keeps-keys.md) | A member that has finished and stays open is given keys that nobody then reads |
 | [fix16-kafkajs-sendbatch-stored-twice-at-move](fix16-kafkajs-sendbatch-stored-twice-at-move.md) | An idempotent kafkajs stores a `sendBatch()` twice if its home changes while it connects |
-| [fix18-kafkajs-runs-out-of-retries-after-upgrade](fix18-kafkajs-runs-out-of-retries-after-upgrade.md) | kafkajs runs out of retries after an upgrade |
 | [fix20-later-kafka-python-never-reaches-end](fix20-later-kafka-python-never-reaches-end.md) | kafka-python 2.0.6 with a client id of its own can stay short of a partition's latest offset |
 | [fix22-restore-on-new-host-revokes-voters-key](fix22-restore-on-new-host-revokes-voters-key.md) | A restore with one node on a new host revoked a key that another node had |
 | [fix27-trim-between-pieces-untold](fix27-trim-between-pieces-untold.md) | A trim just after an upgrade from 0.1 goes untold to consumers of many topics |
-| [fix7-kafkajs-loses-after-upgrade](fix7-kafkajs-loses-after-upgrade.md) | kafkajs lost sent records until it had fetched metadata after an upgrade |
 | [fix9-commit-after-trim-seek-stores-nothing](fix9-commit-after-trim-seek-stores-nothing.md) | Just after the seek that follows a trim, a commit of earlier work succeeded and stored nothing |
 | [forgotten-leader-of-replaced-voters](forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [interop-checks-fail-now-and-then](interop-checks-fail-now-and-then.md) | Two checks with other people's Kafka clients each failed once |
@@ -252,6 +250,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix17-empty-log-fills-disks-for-good](fix17-empty-log-fills-disks-for-good.md) | Commits on a log with no message filled the disks for good |
 | [fix17-large-batches-stall-retention](fix17-large-batches-stall-retention.md) | Retention all but stopped if one batch took the leader a second to read |
 | [fix18-commit-after-rewind-fenced](fix18-commit-after-rewind-fenced.md) | After a seek back to its last commit, a member's chosen position was refused or not stored |
+| [fix18-kafkajs-runs-out-of-retries-after-upgrade](fix18-kafkajs-runs-out-of-retries-after-upgrade.md) | kafkajs runs out of retries after an upgrade |
 | [fix18-member-widened-to-all-not-ended](fix18-member-widened-to-all-not-ended.md) | A member whose rights were widened to all topics went on, and its group later skipped a topic |
 | [fix20-large-table-stops-summaries](fix20-large-table-stops-summaries.md) | With a large table of Kafka's topics, new topics got no summaries, and their consumers passed trims untold |
 | [fix20-many-topics-in-one-request-time-out](fix20-many-topics-in-one-request-time-out.md) | One request that created thousands of topics with long names failed every time |
@@ -262,6 +261,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix29-refused-restore-marks-folder](fix29-refused-restore-marks-folder.md) | A restore that was refused for its id marked the folder, so its advice failed |
 | [fix6-one-thin-broker-holds-publisher](fix6-one-thin-broker-holds-publisher.md) | A thin link to one broker held a publisher for 15 s, and two lost its messages |
 | [fix7-kafkajs-equal-send-dropped](fix7-kafkajs-equal-send-dropped.md) | A new send of an idempotent kafkajs was dropped, if one that failed had equal records |
+| [fix7-kafkajs-loses-after-upgrade](fix7-kafkajs-loses-after-upgrade.md) | kafkajs lost sent records until it had fetched metadata after an upgrade |
 | [fix7-kafkajs-sends-nothing-after-hang](fix7-kafkajs-sends-nothing-after-hang.md) | After a listener hung and died, kafkajs reported thousands of sends as done, and none was stored |
 | [fix7-neighbour-reorders-producer](fix7-neighbour-reorders-producer.md) | An innocent producer made another's records fail, come twice or come out of order |
 | [fixes-without-tests](fixes-without-tests.md) | Three fixes had no test |

@@ -30,3 +30,5 @@ A failed send is reported and a lost record is not, so those refusals stay.
 **Test.** `KafkaJsUpgradeTest.aRetryAfterALongPauseIsAnsweredOnTheFirstConnectionToABroker` and the two after it. `StaleLeadersTest.aSendThatReachesANewHomeAtItsFourthAttemptIsAnsweredByItsSixth` is expected to fail.
 
 **Cost.** With a `requestTimeout` below 15 s, a first connection is not refused again after a fetch that hung. That loses a part only if a close then makes its broker the seed.
+
+**Since 0.4.** `StaleLeaders` and its tests are [deleted](old-releases.md), so no send is refused after an upgrade, and nothing is open.

@@ -48,3 +48,7 @@ so a listener that never acknowledged the one could not serve the other.
 
 **Cost.** In those 30 minutes each kafkajs connection's first send takes up to three retries and a few seconds, or 4.5 s if it was busy at the end. With `retries: 0` it fails. Parts of that send can be stored twice,
 with idempotence only if the client was busy or has several under way. Otherwise an idempotent one [fails, though it is stored](clients3-kafkajs-equal-sends-lost-at-restart.md). Other clients that ask for metadata as kafkajs does see node 1's rack too. For 15 s, a request that the network holds up is not known as late.
+
+**Since 0.4.** Nodes of 0.1 and 0.2 [no longer run beside newer ones](old-releases.md), so all of the above is deleted, with its tests, except that any listener takes kafkajs's batches.
+What is left is the client's own fault: a process that keeps old leaders through the stop of the cluster can lose a part of its first sends. The upgrade's steps say to stop it.
+`KafkaJsTest.aSendThatGoesToEarlierLeadersIsStoredWhole` still holds.

@@ -109,12 +109,6 @@ public final class Weft implements AutoCloseable {
 
     public CompletableFuture<String> historyAsync() {
         History known = binding.history();
-        if (known.equals(History.UNNAMED)) {
-            return admin().status().thenApply(report -> {
-                binding.meet(History.inherited(report.clusterId()));
-                return binding.history().toString();
-            });
-        }
         if (known.equals(History.NONE)) {
             throw new IllegalStateException("a client within a node has no history of its own");
         }

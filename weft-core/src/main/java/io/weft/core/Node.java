@@ -146,11 +146,6 @@ public final class Node {
         return agent.format();
     }
 
-    /** The time of day at which that became the format of a log with messages, or 0. For any thread. */
-    public long upgradeEndedMs() {
-        return agent.upgradeEndedMs();
-    }
-
     /** Runs a task once on a loop, when the node has joined. */
     public void onJoined(Loop loop, Runnable task) {
         agent.onJoined(() -> loop.execute(task));

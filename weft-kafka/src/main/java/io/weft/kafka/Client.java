@@ -268,7 +268,6 @@ final class Client extends ChannelInboundHandlerAdapter {
             framer.release(frame);
             throw e;
         }
-        producer.onRequest(header.apiKey(), header.correlationId());
         Exchange exchange = new Exchange(header, frame);
         exchanges.add(exchange);
         holding = exchange;

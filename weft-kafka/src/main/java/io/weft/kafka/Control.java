@@ -58,8 +58,7 @@ final class Control {
     Control(Loop loop, KafkaListener.Options options) {
         Weft weft = Weft.inNode(List.of(loop), options.nodeAddress());
         contact = new Contact(loop, weft.log());
-        listeners = new Listeners(
-                loop, weft, options.nodeId(), () -> options.epochs().get().areInUse(), options.format());
+        listeners = new Listeners(loop, weft, options.nodeId());
         this.loop = loop;
         topics = new TopicTable(loop, weft);
         discovery = new Discovery(options.clusterId(), options.epochs(), listeners, topics);

@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +64,6 @@ public final class KafkaListener {
      * @param shared is cheap, and any thread may ask it
      * @param epochs the same
      * @param format the same. It is the newest that the cluster may use
-     * @param upgradeEndedMs the same. It is the time of day at which that became the format of a log with messages, or 0
      */
     public record Options(
             String clusterId,
@@ -81,8 +79,7 @@ public final class KafkaListener {
             long cacheBytes,
             Supplier<SharedSettings> shared,
             Supplier<LeaderEpochs> epochs,
-            IntSupplier format,
-            LongSupplier upgradeEndedMs) {}
+            IntSupplier format) {}
 
     /** Binds the port, and serves it for as long as the loops run. */
     public KafkaListener(Options options, Function<String, NettyLoop> newLoop) throws IOException {

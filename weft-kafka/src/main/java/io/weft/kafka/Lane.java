@@ -52,7 +52,6 @@ record Lane(
                         new Budget(loop, requests, 2 * options.threads()),
                         new OpenQueues(producers, producers.limitBytes() / 16 * 11 / options.threads()),
                         options.shared(),
-                        options.upgradeEndedMs(),
                         control.contact::hasJustWoken),
                 new Fetcher.Context(
                         loop,

@@ -87,7 +87,8 @@ final class BoundLoop implements Loop {
                 receiver.onWelcome(met);
                 return;
             }
-            String message = address + " has " + describe(met) + ", and this client has " + describe(binding.history());
+            String message =
+                    address + " has the history " + met + ", and this client has the history " + binding.history();
             Objects.requireNonNull(connection).close();
             onStranger.accept(message);
             onClose(new Failure(Failure.Code.UNAVAILABLE, message));
@@ -112,9 +113,5 @@ final class BoundLoop implements Loop {
         public void onClose(Failure cause) {
             receiver.onClose(binding.ended().getNow(cause));
         }
-    }
-
-    private static String describe(History history) {
-        return history.equals(History.UNNAMED) ? "a history of release 0.1" : "the history " + history;
     }
 }

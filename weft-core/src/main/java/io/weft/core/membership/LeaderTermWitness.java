@@ -27,7 +27,7 @@ final class LeaderTermWitness {
 
     /** The leader may be long gone, in which case nothing comes of it. */
     void onHeardOf(Leader leader, ClusterView view) {
-        if (showing || leader.leaderTerm() == 0 || leader.leaderTerm() >= view.leaderTerm() || !view.hasFormat(3)) {
+        if (showing || leader.leaderTerm() == 0 || leader.leaderTerm() >= view.leaderTerm()) {
             return;
         }
         Origin origin = Origin.of(view);

@@ -155,12 +155,6 @@ public final class NodeAgent implements Agent {
         return knowledge.view().format();
     }
 
-    /** See {@link Upgrade.Ended}, or 0. Any thread may ask. */
-    public long upgradeEndedMs() {
-        Upgrade.Ended ended = knowledge.view().fact(Upgrade.Ended.class);
-        return ended == null ? 0 : ended.wallMs();
-    }
-
     /** For any thread. Null until the cluster has one, which is after its upgrade. */
     public @Nullable Lineage lineage() {
         return knowledge.view().fact(Lineage.class);

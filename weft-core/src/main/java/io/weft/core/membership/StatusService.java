@@ -111,7 +111,7 @@ public final class StatusService {
     /** To the root, a copy whose end is still in a journal is missing. Giving it up would be the wrong advice. */
     private void addUnreplayedJournals(Status.Report report, Consumer<Status.Report> onReport) {
         if (!report.waitingFor().contains("`weft admin recover`")
-                || !cluster.view().upgraded()) {
+                || cluster.self().incarnation() == 0) {
             onReport.accept(report);
             return;
         }

@@ -182,6 +182,9 @@ final class Members implements RootPart {
 
     private Done raiseFormat(RaiseFormat command) {
         if (machine.view().format() == command.format - 1 && incarnations().equals(command.incarnations)) {
+            if (command.format == 3 && machine.end() > 0) {
+                machine.change(ViewChange.FactSet.of(new Upgrade.Ended(machine.wallMs())));
+            }
             raiseTo(command.format);
         }
         return new Done();
@@ -196,9 +199,6 @@ final class Members implements RootPart {
     }
 
     private void raiseTo(int format) {
-        if (format == 3 && machine.end() > 0) {
-            machine.change(ViewChange.FactSet.of(new Upgrade.Ended(machine.wallMs())));
-        }
         machine.change(ViewChange.FactSet.of(new Upgrade.Finished(format)));
         machine.parts().forEach(part -> part.onFormatRaised(format));
     }

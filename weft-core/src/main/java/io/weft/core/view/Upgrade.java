@@ -38,7 +38,7 @@ public final class Upgrade {
     @Tag(0xDBB32492)
     public record Finished(int format) {}
 
-    /** When the cluster got format 3, if its log had messages by then. Clients may remember what they were told before. */
+    /** When the cluster got format 3, if its log had messages by then. Only release 0.3 reads it. */
     @Tag(0x5E1A93C4)
     public record Ended(long wallMs) {}
 

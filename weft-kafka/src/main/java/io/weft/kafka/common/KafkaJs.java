@@ -16,12 +16,6 @@ public final class KafkaJs {
     /** The id that the home leads under, whichever node it is. No node has a lower one. */
     public static final int LEADER_ID = 1;
 
-    /**
-     * Node 1's rack in its metadata. Earlier releases named none, so it takes node 1 for another broker, and sends it the whole of a
-     * send whose part the earlier one has acknowledged. Only its seed stays the same broker.
-     */
-    public static final String HOME_RACK = "home";
-
     private static final short METADATA = 6;
     private static final short PRODUCE = 7;
 

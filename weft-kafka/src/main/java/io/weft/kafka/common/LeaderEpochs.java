@@ -7,15 +7,11 @@ import org.apache.kafka.common.protocol.Errors;
  * A leader epoch stands for one of the cluster's histories. A batch carries the one in which it was fetched, so a consumer can
  * ask how much of what it has read still holds. The epoch stays when a partition moves, since all listeners have one log.
  *
- * @param current negative until the upgrade has ended, since listeners of release 0.1 have no epochs
+ * @param current negative until the node has joined
  * @param sharedEnds for each earlier history, the offset below which it agrees with this one
  */
 public record LeaderEpochs(int current, Map<Integer, Long> sharedEnds) {
     public static final LeaderEpochs NONE = new LeaderEpochs(-1, Map.of());
-
-    public boolean areInUse() {
-        return current >= 0;
-    }
 
     /** Whether a client must first look at the metadata again, or wait for this listener to hear of a new history. */
     public Errors check(int believed) {

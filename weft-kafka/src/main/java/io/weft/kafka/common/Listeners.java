@@ -11,8 +11,6 @@ import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
 import org.apache.kafka.common.Node;
 
 /**
@@ -30,19 +28,13 @@ public final class Listeners {
     private final Loop loop;
     private final Weft weft;
     private final int selfId;
-    private final BooleanSupplier upgraded;
-    private final IntSupplier format;
     private final FirstVisits firstVisits = new FirstVisits();
     private volatile List<Node> nodes = List.of();
-    private volatile boolean onRing;
-    private volatile boolean sparesLeaderId;
     private long version;
     private long changedVersion;
     private long changedNs;
 
-    public Listeners(Loop loop, Weft weft, int selfId, BooleanSupplier upgraded, IntSupplier format) {
-        this.format = format;
-        this.upgraded = upgraded;
+    public Listeners(Loop loop, Weft weft, int selfId) {
         this.loop = loop;
         this.weft = weft;
         this.selfId = selfId;
@@ -62,12 +54,9 @@ public final class Listeners {
      * Only batches without a producer id must go there. For all else this is advice, which spreads the load.
      *
      * <p>A topic's partitions lie evenly on a ring, and each goes to the nearest listener. So one moves only when its own
-     * listener goes, or a nearer one comes. During an upgrade the choice must agree with that of release 0.1.
+     * listener goes, or a nearer one comes.
      */
     public Node leader(List<Node> among, String topic, int partition, int partitions) {
-        if (!onRing) {
-            return among.get(Math.floorMod((long) topic.hashCode() + partition, among.size()));
-        }
         int place = topic.hashCode() * GOLDEN_STEP + (int) (((long) partition << Integer.SIZE) / partitions);
         return Collections.min(
                 among, Comparator.comparingLong(node -> Math.abs((long) (node.id() * GOLDEN_STEP - place))));
@@ -76,11 +65,6 @@ public final class Listeners {
     public boolean leads(String topic, int partition, int partitions) {
         List<Node> now = nodes;
         return !now.isEmpty() && leader(now, topic, partition, partitions).id() == selfId;
-    }
-
-    /** Whether every listener treats {@link KafkaJs} apart, which those before release 0.3 do not. */
-    public boolean knowKafkaJs() {
-        return format.getAsInt() >= 3;
     }
 
     /** Whether this is the first listener, which leads every partition for {@link KafkaJs}. */
@@ -96,7 +80,7 @@ public final class Listeners {
     /** Not node 1 if there is another, since kafkajs may still know a stand-in by that id, and would look for no other. */
     public Node coordinator(String group) {
         List<Node> now = nodes;
-        boolean spared = sparesLeaderId && now.size() > 1 && now.get(0).id() == KafkaJs.LEADER_ID;
+        boolean spared = now.size() > 1 && now.get(0).id() == KafkaJs.LEADER_ID;
         return chosen(spared ? now.subList(1, now.size()) : now, group);
     }
 
@@ -133,16 +117,11 @@ public final class Listeners {
                         .map(Listeners::node)
                         .toList();
                 version = topology.version();
-                boolean spares = knowKafkaJs();
-                boolean changed = !now.equals(nodes) || spares != sparesLeaderId;
-                sparesLeaderId = spares;
-                if (changed) {
+                if (!now.equals(nodes)) {
                     changedVersion = version;
                     changedNs = System.nanoTime() - (hasSelf(now) && hasSelf(nodes) ? SKEW_NS : 0);
+                    nodes = now;
                 }
-                boolean wasOnRing = onRing;
-                onRing = upgraded.getAsBoolean();
-                nodes = !changed && onRing == wasOnRing ? nodes : now;
                 if (!isHome()) {
                     firstVisits.clear();
                 }

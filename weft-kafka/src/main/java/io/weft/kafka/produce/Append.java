@@ -46,9 +46,6 @@ final class Append {
     /** Whether any listener must take it, since its client might not send it again if it were refused. */
     boolean goesAnywhere;
 
-    /** Whether its connection is left open if it is refused as late. See {@link StaleLeaders#isMoving}. */
-    boolean keepsConnection;
-
     /** That of its whole request. */
     Ending ending = new Ending(0);
 

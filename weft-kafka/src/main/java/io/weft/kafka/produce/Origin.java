@@ -4,10 +4,9 @@ import java.util.function.LongSupplier;
 
 /** The connection that a batch came on, as any loop may see it. */
 public final class Origin {
-    /** Whatever lies before this position was in the log before the connection was accepted or renewed. On its own loop. */
-    private long logEnd;
+    /** Whatever lies before this position was in the log before the connection was accepted. */
+    private final long logEnd;
 
-    private final LongSupplier knownEnd;
     private final LongSupplier settledEnd;
 
     /** Has the connection answer the requests that it has begun, and then close. */
@@ -28,14 +27,8 @@ public final class Origin {
      */
     public Origin(LongSupplier knownEnd, LongSupplier settledEnd, Runnable retire) {
         this.logEnd = knownEnd.getAsLong();
-        this.knownEnd = knownEnd;
         this.retire = retire;
         this.settledEnd = settledEnd;
-    }
-
-    /** Lets it count as accepted just now, in place of closing it. */
-    void renew() {
-        logEnd = Math.max(logEnd, knownEnd.getAsLong());
     }
 
     /**

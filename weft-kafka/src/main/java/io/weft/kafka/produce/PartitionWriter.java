@@ -89,7 +89,6 @@ final class PartitionWriter extends AppendQueue {
             return true;
         } else if (append.isAwaited && !newcomers.admit(append, () -> firstDigest(append))) {
             append.origin.closed = true;
-            append.keepsConnection = false;
             refuseAsLate();
             return true;
         }

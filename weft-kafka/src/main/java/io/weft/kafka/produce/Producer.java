@@ -24,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -36,7 +35,6 @@ import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
@@ -51,22 +49,16 @@ public final class Producer {
     private final Context context;
     private final PartitionWriters writers;
     private final Origin origin;
-    private final boolean beganInUpgrade;
     private final Map<Key, Sequence> sequences = new HashMap<>();
-    private final StaleLeaders staleLeaders = new StaleLeaders();
     /** Hashes of the partitions whose last batch was sent back for a retry before it reached its sequence. */
     private final Set<Integer> refused = new HashSet<>();
 
     private int unansweredRequests;
-    private boolean hasBeenAsked;
-    /** Whether kafkajs has had another connection to this broker. It numbers each broker's requests from 0, across connections. */
-    private boolean hasReconnected;
 
     /**
      * What the connections of one loop share.
      *
      * @param unanswered the batches that have been published and have no outcome yet
-     * @param upgradeEndedMs when the cluster's upgrade ended, or 0
      * @param hasJustWoken whether a request that is read now may have waited out a pause
      */
     public record Context(
@@ -79,7 +71,6 @@ public final class Producer {
             Budget unanswered,
             OpenQueues open,
             Supplier<SharedSettings> shared,
-            LongSupplier upgradeEndedMs,
             BooleanSupplier hasJustWoken) {}
 
     private record Key(long producerId, String topic, int partition, boolean renumbered) {}
@@ -88,7 +79,6 @@ public final class Producer {
         this.context = context;
         this.writers = writers;
         this.origin = origin;
-        this.beganInUpgrade = !context.listeners().knowKafkaJs();
     }
 
     /** Opens a publisher for its identity, and closes it at once. */
@@ -110,72 +100,34 @@ public final class Producer {
     /** The request's bytes are in use until the result is complete, which it always becomes. */
     public CompletableFuture<ProduceResponseData> produce(Caller caller, ProduceRequestData request) {
         Recreation recreation = new Recreation(context.topics(), request);
-        return storeOrRedirect(caller, request).thenApply(recreation::check);
+        return storeOrHangUp(caller, request).thenApply(recreation::check);
     }
 
-    private CompletableFuture<ProduceResponseData> storeOrRedirect(Caller caller, ProduceRequestData request) {
-        long nowNs = context.loop().nowNs();
-        Optional<DefaultRecordBatch> ofKafkaJs = firstBatchOfKafkaJs(caller, request);
-        if (ofKafkaJs.filter(DefaultRecordBatch::hasProducerId).isPresent()
-                && context.listeners().isHome()) {
-            // If it may know old leaders it is disconnected once, and then waits for new metadata however long that
-            // takes.
-            staleLeaders.allowLongPauses();
-        }
-        StaleLeaders.Step step = ofKafkaJs.isPresent()
-                ? staleLeaders.next(context.listeners().isHome(), sinceUpgradeMs(), nowNs)
-                : StaleLeaders.Step.ANSWER;
-        if (ofKafkaJs.filter(this::mustStartAfresh).isPresent()) {
+    private CompletableFuture<ProduceResponseData> storeOrHangUp(Caller caller, ProduceRequestData request) {
+        if (firstBatchOfKafkaJs(caller, request).filter(this::mustStartAfresh).isPresent()) {
             caller.hangUp().run();
             return CompletableFuture.failedFuture(Errors.REQUEST_TIMED_OUT.exception());
         }
-        Ending ending = new Ending(nowNs);
-        if (step == StaleLeaders.Step.ANSWER) {
-            boolean waited = mayBeHeldUp();
-            return store(caller, request, ending).thenApply(response -> {
-                ending.onAnswer(response, context.loop().nowNs(), waited || mayBeHeldUp());
-                return response;
-            });
-        }
-        CompletableFuture<Boolean> held = new CompletableFuture<>();
-        context.loop().schedule(staleLeaders.holdNs(nowNs), () -> held.complete(true));
-        return (step == StaleLeaders.Step.REFUSE
-                        ? held
-                        : store(caller, request, ending).thenCompose(stored -> held))
-                .thenApply(waited -> {
-                    throw Errors.REQUEST_TIMED_OUT.exception("the cluster has been upgraded: fetch metadata");
-                });
+        Ending ending = new Ending(context.loop().nowNs());
+        boolean waited = mayBeHeldUp();
+        return store(caller, request, ending).thenApply(response -> {
+            ending.onAnswer(response, context.loop().nowNs(), waited || mayBeHeldUp());
+            return response;
+        });
     }
 
     /**
      * Whether the home closes the connection in place of an answer. kafkajs then drops that broker with all that it has acknowledged,
-     * picks another seed if it was that, and begins no send until it has new metadata. That is needed in two cases:
-     *
-     * <ul>
-     *   <li>It may know leaders from before an upgrade, so this request may be a part of a send. Without a producer id, that is told
-     *       by the connection. A first one needs no close, since its broker is not the seed, and {@link KafkaJs#HOME_RACK} drops it.
-     *   <li>This listener stands in for node 1, and its seed may be this broker, known by the leader's id alone. When node 1 returns,
-     *       it could give the seed this listener's own id during a request, and so never release an idempotent producer's lock.
-     * </ul>
+     * picks another seed if it was that, and begins no send until it has new metadata. That is needed while this listener
+     * stands in for node 1, since its seed may be this broker, known by the leader's id alone. When node 1 returns, it could give the
+     * seed this listener's own id during a request, and so never release an idempotent producer's lock.
      */
     private boolean mustStartAfresh(DefaultRecordBatch batch) {
         Listeners listeners = context.listeners();
-        if (!listeners.isHome()) {
-            return false;
-        }
-        boolean standsIn = listeners.selfId() != KafkaJs.LEADER_ID;
-        if (!batch.hasProducerId()) {
-            // A stand-in has two ids, and a close drops only one. So its seed could reconnect until no retry was left.
-            return beganInUpgrade || (hasReconnected && !standsIn && StaleLeaders.isWatched(sinceUpgradeMs()));
-        }
-        return (standsIn
-                        || ProducerIds.mayPredate(
-                                batch.producerId(), context.upgradeEndedMs().getAsLong()))
+        return listeners.isHome()
+                && listeners.selfId() != KafkaJs.LEADER_ID
+                && batch.hasProducerId()
                 && listeners.firstVisits().add(batch.producerId());
-    }
-
-    private long sinceUpgradeMs() {
-        return context.loop().wallMs() - context.upgradeEndedMs().getAsLong();
     }
 
     /** An idempotent kafkajs has two requests under way on a connection only after a timeout. */
@@ -185,9 +137,7 @@ public final class Producer {
 
     /** With acks=0 it would not hear of an error. */
     private Optional<DefaultRecordBatch> firstBatchOfKafkaJs(Caller caller, ProduceRequestData request) {
-        if (caller.software() != Software.PERHAPS_KAFKAJS
-                || request.acks() == 0
-                || !context.listeners().knowKafkaJs()) {
+        if (caller.software() != Software.PERHAPS_KAFKAJS || request.acks() == 0) {
             return Optional.empty();
         }
         return request.topicData().stream()
@@ -198,10 +148,6 @@ public final class Producer {
     }
 
     private CompletableFuture<ProduceResponseData> store(Caller caller, ProduceRequestData request, Ending ending) {
-        boolean moving = staleLeaders.isMoving(context.loop().nowNs());
-        if (moving) {
-            origin.renew();
-        }
         ProduceResponseData response = new ProduceResponseData();
         CompletableFuture<ProduceResponseData> answered = new CompletableFuture<>();
         AtomicInteger left = new AtomicInteger(1);
@@ -226,7 +172,6 @@ public final class Producer {
                     Append append = new Append(
                             origin, topic.name(), context.topics().partitions(topic.name()), data, answer, onAnswered);
                     append.follows = origin.follows(request.acks());
-                    append.keepsConnection = moving;
                     append.ending = ending;
                     append.isAwaited = request.acks() != 0;
                     append.timeoutMs = request.timeoutMs();
@@ -262,19 +207,6 @@ public final class Producer {
         }
     }
 
-    /**
-     * Any request has arrived. A retry with the old leaders loses nothing at a broker that is not the client's seed, which a first
-     * connection shows. And a client that fetches metadata here does not wait for that at a listener that hangs.
-     */
-    public void onRequest(ApiKeys api, int correlationId) {
-        hasReconnected |= !hasBeenAsked && correlationId != 0;
-        hasBeenAsked = true;
-        if ((!hasReconnected && !beganInUpgrade)
-                || (api == ApiKeys.METADATA && context.listeners().knowKafkaJs())) {
-            staleLeaders.allowLongPauses();
-        }
-    }
-
     /** A response to any request is about to be sent. */
     public void onAnswer() {
         origin.answeredNs = System.nanoTime();
@@ -297,8 +229,7 @@ public final class Producer {
     }
 
     private Consumer<Append> writer(Caller caller, Append append) {
-        boolean apart =
-                KafkaJs.mayHaveHome(caller, append.batch) && context.listeners().knowKafkaJs();
+        boolean apart = KafkaJs.mayHaveHome(caller, append.batch);
         boolean ofKafkaJs = apart && KafkaJs.sent(caller, append.batch);
         append.goesAnywhere = ofKafkaJs && append.isAwaited;
         PartitionWriter.Key key =
@@ -308,8 +239,7 @@ public final class Producer {
 
     private Sequence sequence(Caller caller, Append append) {
         context.ids().check(append.batch.producerId());
-        boolean renumbered =
-                KafkaJs.sent(caller, append.batch) && context.listeners().knowKafkaJs();
+        boolean renumbered = KafkaJs.sent(caller, append.batch);
         Key key = new Key(append.batch.producerId(), append.topic, append.partition, renumbered);
         Sequence known = sequences.get(key);
         if (known != null) {
@@ -319,9 +249,6 @@ public final class Producer {
         String name = name(caller.principal(), key);
         Sequence sequence =
                 renumbered ? new RenumberedSequence(context, name) : new Sequence(context, name, caller.software());
-        // Until the upgrade ended, this connection may have written the name through a plain sequence.
-        Sequence plain = sequences.get(new Key(key.producerId, key.topic, key.partition, false));
-        sequence.ownEnd = plain == null ? 0 : plain.ownEnd;
         if (!context.open().add(sequence, () -> {
             sequences.remove(key);
             sequence.close();

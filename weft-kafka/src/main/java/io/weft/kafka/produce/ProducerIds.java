@@ -12,7 +12,6 @@ import io.weft.protocol.publish.Stamps;
 final class ProducerIds {
     private static final int HIGH_SHIFT = 59;
     private static final int SERIAL_BITS = HIGH_SHIFT - Buckets.BITS - Buckets.SLOT_BITS;
-    private static final long SKEW_MS = HOUR_MS / 12;
 
     private ProducerIds() {}
 
@@ -36,11 +35,6 @@ final class ProducerIds {
     static int stamp(long id, long timestampMs) {
         long made = (timestampMs + HOUR_MS * Buckets.ofPublisher(id) / Buckets.COUNT) / HOUR_MS;
         return (int) Math.max(Math.max(1, hourOfIssue(id)), made > Stamps.MAX ? 0 : made);
-    }
-
-    /** Whether it may have been issued before an upgrade ended, by its hour and with clocks that differ. 0 stands for no upgrade. */
-    static boolean mayPredate(long id, long upgradeEndedMs) {
-        return upgradeEndedMs != 0 && hourOfIssue(id) * HOUR_MS <= upgradeEndedMs + SKEW_MS;
     }
 
     private static int hourOfIssue(long id) {

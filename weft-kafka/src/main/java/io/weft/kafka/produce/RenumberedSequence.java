@@ -50,8 +50,7 @@ final class RenumberedSequence extends Sequence {
         } else if (current == null || (append.batch.baseSequence() > next && append.opensBefore == opens)) {
             open(append);
             return false;
-        } else if (foundEnd > Math.max(append.follows, ownEnd)
-                && !(append.batch.baseSequence() == next && hasOneLeader(append))) {
+        } else if (foundEnd > Math.max(append.follows, ownEnd) && !(append.batch.baseSequence() == next)) {
             refuseAsLate();
             return true;
         } else if (append != numbered) {
@@ -109,15 +108,10 @@ final class RenumberedSequence extends Sequence {
 
     /**
      * Whether a number comes back only if its own request has failed. kafkajs has one request under way for each leader's id, so that
-     * holds unless it knew other leaders before an upgrade. Its number then never runs ahead of what is stored, either.
+     * holds unless it knew other leaders. Otherwise its number never runs ahead of what is stored.
      */
     private boolean sendsInTurn(Append append) {
-        return append.batch.baseSequence() + (long) append.count() <= next && hasOneLeader(append);
-    }
-
-    private boolean hasOneLeader(Append append) {
-        return !ProducerIds.mayPredate(
-                append.batch.producerId(), context.upgradeEndedMs().getAsLong());
+        return append.batch.baseSequence() + (long) append.count() <= next;
     }
 
     private void refuseAsRepeat() {

@@ -155,7 +155,7 @@ public final class Discovery {
             Caller caller, MetadataRequestData request, Collection<String> topics, Errors ifUnknown) {
         Principal principal = caller.principal();
         List<Node> nodes = listeners.all();
-        Node home = KafkaJs.asksForMetadata(caller) && listeners.knowKafkaJs() && !nodes.isEmpty()
+        Node home = KafkaJs.asksForMetadata(caller) && !nodes.isEmpty()
                 ? new Node(KafkaJs.LEADER_ID, nodes.get(0).host(), nodes.get(0).port())
                 : null;
         int epoch = epochs.get().current();
@@ -164,8 +164,7 @@ public final class Discovery {
             response.setClusterAuthorizedOperations(Operations.ON_CLUSTER);
         }
         for (Node node : nodes) {
-            boolean hasRack = home != null && node.id() == KafkaJs.LEADER_ID;
-            response.brokers().add(broker(node).setRack(hasRack ? KafkaJs.HOME_RACK : null));
+            response.brokers().add(broker(node));
             if (response.controllerId() < 0 || node.id() == listeners.selfId()) {
                 response.setControllerId(node.id());
             }

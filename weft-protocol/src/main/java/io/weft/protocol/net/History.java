@@ -22,9 +22,6 @@ public record History(long log, int branch) {
     /** Expected by a client that will keep to whichever it meets first. */
     public static final History FIRST_MET = new History(0, ANY_BRANCH);
 
-    /** That of a node of release 0.1, which names none. It fits the first history of any cluster of that release. */
-    public static final History UNNAMED = new History(Long.MIN_VALUE, 0);
-
     /** The history that a cluster of release 0.1 has, before and after its upgrade. */
     public static History inherited(String clusterId) {
         return new History(UUID.nameUUIDFromBytes(clusterId.getBytes(UTF_8)).getLeastSignificantBits() | 1, 0);
@@ -42,11 +39,6 @@ public record History(long log, int branch) {
         return log != 0;
     }
 
-    /** Whether this may be the history with which release 0.1 created its cluster. */
-    public boolean isInherited() {
-        return log < 0 && (branch == 0 || branch == ANY_BRANCH);
-    }
-
     /** What nodes expect of each other. They stay together through a recovery that gives out no position again. */
     public History anyBranch() {
         return isKnown() ? new History(log, ANY_BRANCH) : NONE;
@@ -56,9 +48,6 @@ public record History(long log, int branch) {
     public boolean excludes(History other) {
         if (!isKnown() || !other.isKnown()) {
             return false;
-        }
-        if (log == UNNAMED.log || other.log == UNNAMED.log) {
-            return !isInherited() || !other.isInherited();
         }
         return log != other.log || (branch != other.branch && branch != ANY_BRANCH && other.branch != ANY_BRANCH);
     }

@@ -10,17 +10,7 @@ class HistoryIdTest {
     private final History drawn = new History(7, 0);
 
     @Test
-    void anUpgradedNodeAndItsClientsFitTheOldNodesOfItsCluster() {
-        assertThat(inherited.excludes(History.UNNAMED)).isFalse();
-        assertThat(inherited.anyBranch().excludes(History.UNNAMED)).isFalse();
-        assertThat(History.UNNAMED.excludes(inherited)).isFalse();
-    }
-
-    @Test
-    void anOldNodeIsInNoLaterHistory() {
-        assertThat(drawn.excludes(History.UNNAMED)).isTrue();
-        assertThat(drawn.anyBranch().excludes(History.UNNAMED)).isTrue();
-        assertThat(new History(inherited.log(), 5).excludes(History.UNNAMED)).isTrue();
+    void clustersThatTheFirstReleaseCreatedDifferByTheirIds() {
         assertThat(inherited.excludes(History.inherited("another"))).isTrue();
     }
 

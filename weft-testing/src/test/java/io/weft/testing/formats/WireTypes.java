@@ -3,6 +3,7 @@ package io.weft.testing.formats;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.weft.core.view.Upgrade;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Request;
@@ -67,6 +68,8 @@ public final class WireTypes {
         add(FrameType.class, found);
         add(Entry.class, found);
         add(Epoch.class, found);
+        // Only release 0.3 reads it.
+        add(Upgrade.Ended.class, found);
         for (JavaClass user : new ClassFileImporter()
                 .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
                 .importPackages("io.weft.protocol", "io.weft.client", "io.weft.core", "io.weft.node")) {

@@ -42,7 +42,7 @@ class GroupExpiryTest {
         Coordinator coordinator = new Coordinator(
                 loop,
                 weft.groups(),
-                new Listeners(loop, weft, 1, () -> true, () -> 3),
+                new Listeners(loop, weft, 1),
                 host.historyGate(),
                 host.memory().share(MemoryUse.KAFKA_GROUPS));
         loop.execute(new Sweeper(loop, weft.groups(), coordinator, this::settings)::sweepLater);

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.kafka.common.Software;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.kafka.SimListener.Connection;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -61,15 +60,6 @@ class KafkaJsRetryTest {
 
         assertThat(send(0, "a")).isEqualTo(DUPLICATE_SEQUENCE_NUMBER);
         assertThat(listener.values("t")).containsExactly("a", "later");
-    }
-
-    /** It may have had requests under way at two leaders, so one's failure can bring back a number that was acknowledged. */
-    @Test
-    void norIsOneOfAProducerFromBeforeAnUpgrade() {
-        listener.upgradeEndedMs = listener.wallMs() - Duration.ofHours(1).toMillis();
-        listener.listeners.firstVisits().add(ID);
-
-        assertThat(send(0, "a")).isEqualTo(DUPLICATE_SEQUENCE_NUMBER);
     }
 
     @Test

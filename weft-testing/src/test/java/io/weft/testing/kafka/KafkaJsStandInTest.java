@@ -112,13 +112,6 @@ class KafkaJsStandInTest extends OnThreeListeners {
         assertThat(cluster.values("visits")).containsExactly("a", "b");
     }
 
-    /** It then takes node 1 for another broker than an earlier release named, and forgets what that one has acknowledged. */
-    @Test
-    void nodeOneAloneHasARack() {
-        assertThat(before.brokers()).allMatch(each -> (each.rack() != null) == (each.nodeId() == 1));
-        assertThat(after.brokers()).allMatch(each -> each.rack() == null);
-    }
-
     /** One try of a send, which gives a broker what was found under its id. Its first topic was looked up before the move. */
     private static boolean isAcknowledged(MetadataResponseBroker broker, String value) throws IOException {
         ProduceRequestData request = new ProduceRequestData().setAcks((short) -1);

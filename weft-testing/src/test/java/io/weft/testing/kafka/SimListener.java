@@ -31,7 +31,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
@@ -39,7 +38,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 final class SimListener {
     final Listeners listeners;
     int format = 3;
-    long upgradeEndedMs;
     boolean hasJustWoken;
 
     private final SimCluster cluster;
@@ -54,7 +52,7 @@ final class SimListener {
         SimHost host = Objects.requireNonNull(cluster.machine(node).host());
         loop = host.newLoop("kafka");
         weft = Weft.on(List.of(loop), List.of(cluster.machine(node).address()));
-        listeners = new Listeners(loop, weft, node, () -> true, () -> format);
+        listeners = new Listeners(loop, weft, node);
         long none = Long.MAX_VALUE;
         SharedSettings settings = new SharedSettings(1, 1, none, none, none, none, 1 << 20);
         MemoryShare share = host.memory().share(MemoryUse.KAFKA_PRODUCERS);
@@ -68,7 +66,6 @@ final class SimListener {
                 new Budget(loop, share, 1),
                 new OpenQueues(share, 1 << 20),
                 () -> settings,
-                () -> upgradeEndedMs,
                 () -> hasJustWoken);
         writers = new PartitionWriters(List.of(context), share);
         cluster.world().run(ofSeconds(1));
@@ -111,12 +108,6 @@ final class SimListener {
 
         private Connection(Software software) {
             caller = new Caller(Principal.TRUSTED, software, (short) 7, "test", "", 0, () -> closed = true);
-        }
-
-        /** Tells of a request, as a connection with a socket does. kafkajs numbers those to a broker from 0, across connections. */
-        Connection asking(ApiKeys api, int correlationId) {
-            producer.onRequest(api, correlationId);
-            return this;
         }
 
         /** The batch's offset, or its error. */
