@@ -150,6 +150,9 @@ public final class Assembler implements ChunkSource {
         boolean heard = entries.tick();
         boolean waiting = !pending.isEmpty() || !(heard || hasWork());
         stalledTicks = waiting ? stalledTicks + 1 : 0;
+        if (stalledTicks > 1 && !pending.isEmpty()) {
+            pending.element().excuseIfProgressing();
+        }
         List<String> silent = pushes.takeSilent();
         if (!heard) {
             // The order has stalled. If a frozen broker is why, its last batches must not be fetched from it.
@@ -319,6 +322,14 @@ public final class Assembler implements ChunkSource {
                     .takeWhile(earlier -> earlier != this)
                     .filter(earlier -> earlier.worker == worker)
                     .forEach(earlier -> earlier.setLoad(0));
+        }
+
+        void excuseIfProgressing() {
+            onWorker(() -> {
+                if (window.isProgressing()) {
+                    onAssembler(() -> stalledTicks = 0);
+                }
+            });
         }
 
         void abandon() {

@@ -10,7 +10,7 @@ public interface ChunkSource {
     /** How often sources look for silence. They count these ticks, so that their own pauses accuse nobody. */
     long TICK_NS = 50_000_000;
 
-    /** For how many ticks it has wanted more, and has neither got it nor heard that there is no more. */
+    /** For how many ticks it has wanted more, and has neither got any of it nor heard that there is no more, or that it must wait. */
     int stalledTicks();
 
     /** No call to the listener follows. Chunks that were delivered stay valid. */
@@ -20,6 +20,9 @@ public interface ChunkSource {
     interface Listener {
         /** Takes over a chunk. */
         void onChunk(Chunk chunk);
+
+        /** A tick has brought no chunk, but bytes of one, or word that its turn will come. Only a pull tells this. */
+        default void onProgress() {}
 
         /** The source has closed itself, after delivering all that lay before the failure. */
         void onFailure(Failure failure);

@@ -40,6 +40,7 @@ final class EntryFollower {
     private final Routes routes = new Routes()
             .onFrame(FrameType.EPOCHS, this::onEntries)
             .onNotice(FollowFailed.class, (session, notice) -> onEnd(session, notice.failure()))
+            .onArriving(this::onArriving)
             .onClose(this::onEnd);
     private final Delays delays;
     private final ByteBuf queue = Unpooled.buffer(0);
@@ -252,6 +253,12 @@ final class EntryFollower {
             disconnect();
         }
         grantCredit();
+    }
+
+    private void onArriving(Session sender) {
+        if (sender == session) {
+            patience.onHeard();
+        }
     }
 
     private void enqueue(long firstPosition, ByteBuf entries) {

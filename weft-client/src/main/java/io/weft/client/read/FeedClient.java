@@ -81,6 +81,11 @@ public final class FeedClient {
         slow.watch(server, ring, onSlow);
     }
 
+    /** See {@link SlowRelays#onReceiving}. */
+    void onReceiving() {
+        slow.onReceiving();
+    }
+
     /** Avoids a server, and fails the pulls that it has. */
     public void leave(String server) {
         if (isUsable(server)) {

@@ -5,6 +5,7 @@ import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Stripes;
+import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
@@ -31,6 +32,9 @@ final class FeedFollower implements ChunkSource {
     private static final int MOST_WAITING = 4;
 
     private static final int MOST_PATIENCE = 8;
+
+    /** How long a frame counts as on its way after its last bytes. */
+    private static final int PROGRESS_TICKS = (int) (Connection.WAITING_NS / TICK_NS);
 
     /** This many always fit the buffer. */
     private static final int USUAL_LEGS = 10;
@@ -286,6 +290,10 @@ final class FeedFollower implements ChunkSource {
         private @Nullable Failure failure;
         private long heldBytes;
         private int ticks;
+
+        /** The last of its ticks at which a frame was on its way. */
+        private int progressTick = -PROGRESS_TICKS;
+
         private int longestBatch;
 
         /** Doubles each time it leaves a slow server, in case the stripe takes that long on any. */
@@ -314,6 +322,7 @@ final class FeedFollower implements ChunkSource {
             if (chosen != null) {
                 server = chosen;
                 ticks = 0;
+                progressTick = -PROGRESS_TICKS;
                 worker = quick ? (worker + 1) % workers.size() : 0;
                 long from = deliveredPosition;
                 int credit = creditBytes;
@@ -362,7 +371,10 @@ final class FeedFollower implements ChunkSource {
                 return;
             }
             boolean overtaken = legs.stream().anyMatch(leg -> leg.receivedBytes > 0 && !leg.server.equals(server));
-            if (laggard.isSlow(server, overtaken && heldBytes < creditBytes / 2) && hasOtherInRing()) {
+            // Another server would begin the same frame again. If it is this one's link that is thin, its echoes show
+            // that.
+            boolean blocks = overtaken && heldBytes < creditBytes / 2 && ticks - progressTick >= PROGRESS_TICKS;
+            if (laggard.isSlow(server, blocks) && hasOtherInRing()) {
                 patience = Math.min(MOST_PATIENCE, 2 * patience);
                 leave(server);
             }
@@ -376,6 +388,7 @@ final class FeedFollower implements ChunkSource {
         @Override
         public void onChunk(Chunk chunk) {
             receivedBytes += cost(chunk);
+            progressTick = -PROGRESS_TICKS;
             flowing = true;
             if (chunk.batches() > 0) {
                 batch.wrapChecked(chunk.buffer(0), chunk.index(0), chunk.length(0));
@@ -391,6 +404,16 @@ final class FeedFollower implements ChunkSource {
                 charge(creditBytes + receivedBytes);
             }
             deliver();
+        }
+
+        @Override
+        public void onProgress() {
+            if (this == legs.peek()) {
+                progressTick = ticks;
+                stalledTicks = 0;
+                flowing = true;
+                client.onReceiving();
+            }
         }
 
         @Override

@@ -91,6 +91,11 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
     }
 
     @Override
+    public void onProgress() {
+        stalledTicks = 0;
+    }
+
+    @Override
     public void onFailure(Failure failure) {
         pull = null;
         if (Pull.isLasting(failure)) {

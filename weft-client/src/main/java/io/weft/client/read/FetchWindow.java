@@ -86,6 +86,11 @@ final class FetchWindow {
         new Filling(context, filter, ahead, onProgress, onChunk, onFailure).fill(0, order.length, true);
     }
 
+    /** Whether bytes of it are on their way, or a replica has said that its turn will come. */
+    boolean isProgressing() {
+        return !over && fetches.stream().anyMatch(Fetcher.Fetch::isProgressing);
+    }
+
     void cancel() {
         if (!over) {
             over = true;

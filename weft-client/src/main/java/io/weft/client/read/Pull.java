@@ -185,6 +185,7 @@ public final class Pull implements ChunkSource {
         if ((link.frames == linkFrames && receivedBytes > receivedBefore) || connection.isKeptWaiting()) {
             // The next server would begin the same frame again.
             linkSilentTicks = 0;
+            listener.onProgress();
             return;
         }
         silentTicks = hasCredit() ? silentTicks + 1 : 0;

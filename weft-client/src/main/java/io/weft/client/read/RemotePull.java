@@ -51,6 +51,15 @@ final class RemotePull implements ChunkSource.Listener {
     }
 
     @Override
+    public void onProgress() {
+        hop(home, () -> {
+            if (!closed) {
+                listener.onProgress();
+            }
+        });
+    }
+
+    @Override
     public void onFailure(Failure failure) {
         hop(home, () -> {
             if (!closed) {

@@ -1,6 +1,7 @@
 package io.weft.client.read;
 
 import io.weft.protocol.net.Backoff;
+import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
@@ -42,6 +43,7 @@ final class SlowRelays {
     private final boolean surveys;
     private List<String> ring = List.of();
     private long watchedNs;
+    private long receivingUntilNs;
     private boolean probing;
     private int turn;
 
@@ -51,6 +53,7 @@ final class SlowRelays {
         this.loop = loop;
         this.sessions = new Sessions(loop, new Routes());
         this.delays = new Delays(loop);
+        this.receivingUntilNs = loop.nowNs();
     }
 
     /** Says that one of some servers is being pulled from. The listener hears of a slow one at each probe while it rests. */
@@ -65,6 +68,11 @@ final class SlowRelays {
         if (!probing) {
             probe();
         }
+    }
+
+    /** A large frame is on its way. Leaving would waste it, and if the reader's own link is full, any echo may be late. */
+    void onReceiving() {
+        receivingUntilNs = loop.nowNs() + Connection.WAITING_NS;
     }
 
     void close() {
@@ -105,7 +113,8 @@ final class SlowRelays {
         Long untilNs = restingUntilNs.get(server);
         boolean mayLeave = restingUntilNs.size() < Math.max(1, ring.size() / 3) || !ring.contains(server);
         // A subscriber's move is much work for the next server, so in an overload each move would cause more.
-        if (untilNs == null && mayLeave && (surveys ? delays.isSlow(server) : delays.isAloneSlow(server))) {
+        boolean strict = !surveys || receivingUntilNs - loop.nowNs() > 0;
+        if (untilNs == null && mayLeave && (strict ? delays.isAloneSlow(server) : delays.isSlow(server))) {
             Backoff rest = rests.computeIfAbsent(server, unused -> new Backoff(FIRST_REST_NS, LONGEST_REST_NS));
             restingUntilNs.put(server, loop.nowNs() + rest.nextNs());
         } else if (untilNs != null && untilNs - loop.nowNs() <= 0 && delays.lateEchoes(server) == 0) {

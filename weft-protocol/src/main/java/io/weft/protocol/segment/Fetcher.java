@@ -211,6 +211,13 @@ public final class Fetcher {
             done = true;
         }
 
+        /** Whether a replica that it has asked is sending an answer just now, or has said to wait. */
+        public boolean isProgressing() {
+            return !done
+                    && sources.values().stream()
+                            .anyMatch(from -> from.health.isBusy(loop.nowNs()) && from.isAsked(this));
+        }
+
         /** The most bytes that it has asked a replica for and has no answer to. A large record makes that more than its length. */
         public int awaitedBytes() {
             return sources.values().stream()

@@ -47,6 +47,10 @@ final class SourceHealth {
         receivedBytes = connection.receivedBytes();
     }
 
+    boolean isBusy(long nowNs) {
+        return begun && quietNs(nowNs) < Connection.WAITING_NS;
+    }
+
     long quietNs(long nowNs) {
         return nowNs - aliveNs;
     }

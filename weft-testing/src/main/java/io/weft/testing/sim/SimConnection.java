@@ -172,7 +172,7 @@ final class SimConnection implements Connection {
             frame.release();
             reset();
         }
-        loop().execute(onDone);
+        whenSent(onDone);
     }
 
     private void post(long extraNs, FrameType type, byte[] body, @Nullable Failure end) {
@@ -194,7 +194,7 @@ final class SimConnection implements Connection {
         }
     }
 
-    private long unsentBytes() {
+    long unsentBytes() {
         SimStream out = peer().inbox.stream();
         return out == null ? 0 : out.writtenBytes() - out.sentBytes();
     }
@@ -216,11 +216,17 @@ final class SimConnection implements Connection {
 
     @Override
     public void releaseWhenSent(Reservation room) {
+        if (room != Reservation.NONE) {
+            whenSent(room::release);
+        }
+    }
+
+    private void whenSent(Runnable task) {
         SimStream out = peer().inbox.stream();
-        if (out == null || room == Reservation.NONE) {
-            room.release();
+        if (out == null || closed) {
+            loop().execute(task);
         } else {
-            out.whenSent(() -> loop().execute(room::release));
+            out.whenSent(() -> loop().execute(task));
         }
     }
 
@@ -291,6 +297,10 @@ final class SimConnection implements Connection {
         closed = true;
         onShut.run();
         inbox.close();
+        SimStream out = peer().inbox.stream();
+        if (out != null) {
+            out.abandonMarks();
+        }
         if (flow != null) {
             flow.close();
         }

@@ -124,6 +124,13 @@ public final class SimHost implements Host {
         return machine;
     }
 
+    /** How many of its connections to a machine have bytes that the thin link or the reader has not taken. */
+    public int stalledSends(SimMachine to) {
+        return (int) connections().stream()
+                .filter(connection -> connection.peer().machine() == to && connection.unsentBytes() > 0)
+                .count();
+    }
+
     boolean isNode() {
         return !services.isEmpty();
     }

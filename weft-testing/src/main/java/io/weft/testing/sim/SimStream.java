@@ -81,6 +81,13 @@ final class SimStream {
         return writtenBytes;
     }
 
+    /** The sender has closed, so what waited for its bytes to leave waits no longer. */
+    void abandonMarks() {
+        while (!marks.isEmpty()) {
+            marks.remove().onSent.run();
+        }
+    }
+
     /** The receiver has gone, so nothing more takes the links. */
     void close() {
         closed = true;

@@ -1,0 +1,155 @@
+package io.weft.testing.read;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.ReaderBuilder;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.testing.sim.SimMachine;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** More readers want large messages over thin links than the nodes have memory for. */
+class CrowdedReadersTest {
+    private static final int VALUE_BYTES = 1_000_000;
+    private static final int MESSAGES = 2;
+    private static final int READERS = 12;
+    private static final long THIN_BYTES_PER_S = 300_000;
+
+    enum Way {
+        DIRECT(0, reader -> reader),
+        FILTERED(0, reader -> reader.topics("topic-1")),
+        RELAYED(2, reader -> reader),
+        SUBSCRIBED(0, reader -> reader.topics("topic-1"));
+
+        final int relays;
+        final UnaryOperator<ReaderBuilder> settings;
+
+        Way(int relays, UnaryOperator<ReaderBuilder> settings) {
+            this.relays = relays;
+            this.settings = settings;
+        }
+    }
+
+    private Scene scene;
+    private Duration stallTimeout = ofSeconds(2);
+
+    @ParameterizedTest
+    @EnumSource
+    void eachFrameCrossesAReadersThinLinkOnceAndNoReaderCallsItAStall(Way way) {
+        start(way);
+        List<App> apps = IntStream.range(0, READERS)
+                .mapToObj(number -> {
+                    scene.cluster
+                            .world()
+                            .network()
+                            .shape(scene.cluster.clientMachine("app-" + number), THIN_BYTES_PER_S);
+                    return app(way, number);
+                })
+                .toList();
+
+        assertAllReadWithin(apps, 1.05);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void soItDoesIfTheNodesLinksAreThin(Way way) {
+        // A reader does not see how far the relays have got among themselves.
+        stallTimeout = stallTimeout.plusSeconds(way.relays);
+        start(way);
+        scene.cluster.machines().forEach(node -> scene.cluster.world().network().shape(node, 4 * THIN_BYTES_PER_S));
+
+        // A reader may give up one frame of a relay whose link is full, for a relay whose echoes show that it is idle.
+        double mostCopies = way.relays > 0 ? 1 + 1.0 / MESSAGES : 1.25;
+        assertAllReadWithin(
+                IntStream.range(0, READERS).mapToObj(number -> app(way, number)).toList(), mostCopies);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void readersThatStopInTheMiddleOfAFrameLoseTheirRoomToOthers(Way way) {
+        start(way);
+        pauseReadersInAFrame(way);
+
+        App healthy = app(way, READERS);
+        scene.assertReadAll(healthy);
+    }
+
+    @Test
+    void aReaderThatStopsIsLeftAloneUntilItKeepsATrimmedCopyOnTheDisk() {
+        start(Way.DIRECT);
+        SimMachine machine = scene.cluster.clientMachine("app-0");
+        scene.cluster.world().network().shape(machine, THIN_BYTES_PER_S);
+        app(Way.DIRECT, 0);
+        scene.run(500);
+        machine.pause();
+        scene.run(30_000);
+        assertThat(sendingReplicas(machine)).isPositive();
+
+        scene.cluster.await(scene.cluster.client("admin").admin().trim(scene.end()));
+
+        scene.runUntil("no replica sends to it", () -> sendingReplicas(machine) == 0);
+    }
+
+    private int sendingReplicas(SimMachine reader) {
+        return scene.cluster.machines().stream()
+                .mapToInt(node -> node.host().stalledSends(reader))
+                .sum();
+    }
+
+    private void start(Way way) {
+        scene = new Scene(1, way.relays)
+                .valueBytes(VALUE_BYTES)
+                .batchMessages(1)
+                .topics(batch -> "topic-1");
+        scene.cluster.set("segment.bytes", "8MiB").set("relay.cache.bytes", "16MiB");
+        for (SimMachine node : scene.cluster.machines()) {
+            node.limitMemory(MemoryUse.UNSENT_READS, 5 * VALUE_BYTES / 2);
+            node.limitMemory(MemoryUse.UNSENT_FRAMES, VALUE_BYTES / 2);
+        }
+        scene.start();
+        for (int message = 0; message < MESSAGES; message++) {
+            scene.startLoad(ofSeconds(100));
+            scene.stopLoad();
+        }
+    }
+
+    private App app(Way way, int number) {
+        if (way == Way.SUBSCRIBED) {
+            scene.cluster.clientMachine("app-" + number).actAs(new Limited("topic-1", "none"));
+        }
+        return scene.app(
+                "app-" + number,
+                reader -> way.settings.apply(reader).fromStart().stallTimeout(stallTimeout));
+    }
+
+    private void pauseReadersInAFrame(Way way) {
+        List<App> apps = IntStream.range(0, READERS)
+                .mapToObj(number -> {
+                    scene.cluster
+                            .world()
+                            .network()
+                            .shape(scene.cluster.clientMachine("app-" + number), THIN_BYTES_PER_S);
+                    return app(way, number);
+                })
+                .toList();
+        scene.run(500);
+        apps.forEach(app -> app.machine.pause());
+    }
+
+    private void assertAllReadWithin(List<App> apps, double mostCopies) {
+        scene.runUntil(
+                "all have read all, or one has failed",
+                () -> apps.stream().anyMatch(app -> app.failure != null)
+                        || apps.stream().allMatch(app -> app.messages.size() == MESSAGES));
+        assertThat(apps).allSatisfy(app -> assertThat(app.failure).isNull());
+        apps.forEach(scene::assertReadAll);
+        assertThat(apps.stream().mapToLong(App::bytesReceived).sum() / (double) (READERS * MESSAGES * VALUE_BYTES))
+                .isBetween(1.0, mostCopies);
+    }
+}
