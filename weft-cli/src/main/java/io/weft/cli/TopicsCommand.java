@@ -3,32 +3,62 @@ package io.weft.cli;
 import io.weft.cli.common.Output;
 import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.UsageException;
+import io.weft.client.TopicAdmin;
+import io.weft.client.TopicInfo;
 import io.weft.client.TopicTotal;
 import io.weft.client.Weft;
 import io.weft.protocol.batch.Topics;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topic.TopicChange;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-        description =
-                "Lists the topics, or deletes those that hold no messages. A topic is created by its first message.")
+        description = "Lists, creates, describes, changes and deletes topics. A first message creates its topic too.",
+        customSynopsis = {
+            "weft topics [list] [--rates]",
+            "       weft topics create TOPIC [--partitions N] [--set KEY=VALUE]...",
+            "       weft topics describe TOPIC",
+            "       weft topics set TOPIC KEY=VALUE... | --partitions N",
+            "       weft topics delete TOPIC... [--with-messages] | --empty"
+        },
+        footer =
+                "%nA topic's settings are retention.time, retention.bytes for each partition, and max.message.bytes for"
+                        + " Kafka's clients. The value `default` takes one off.")
 final class TopicsCommand implements Callable<Integer> {
     @Mixin
     private ServerOptions server = new ServerOptions();
 
-    @Parameters(index = "0", arity = "0..1", paramLabel = "list|delete", description = "Default: list.")
+    @Parameters(index = "0", arity = "0..1", hidden = true)
     private String action = "list";
 
-    @Parameters(index = "1..*", paramLabel = "TOPIC", description = "The topics to delete.")
+    @Parameters(index = "1..*", hidden = true)
     private List<String> named = new ArrayList<>();
+
+    @Option(
+            names = "--partitions",
+            paramLabel = "N",
+            description = "How many Kafka's clients see. Default: kafka.partitions. With set it can only rise.")
+    private @Nullable Integer partitions;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "With create: a setting.")
+    private List<String> settings = new ArrayList<>();
+
+    @Option(
+            names = "--with-messages",
+            description = "With delete: also topics that hold messages, which are hidden for good.")
+    private boolean withMessages;
 
     @Option(names = "--empty", description = "With delete: every topic that holds no messages.")
     private boolean empty;
@@ -49,24 +79,77 @@ final class TopicsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        boolean deletes = action.equals("delete");
         UsageException.require(
-                deletes || action.equals("list"), "topics can be listed or deleted: publish to one to create it");
+                isWellFormed(),
+                "use `weft topics list`, `create TOPIC`, `describe TOPIC`, `set TOPIC KEY=VALUE...`, `delete TOPIC...` or"
+                        + " `delete --empty`: see `weft topics --help`");
+        List<String> topics = action.equals("set") ? named.subList(0, 1) : named;
+        UsageException.require(topics.stream().allMatch(Topics::isValid), "that is no topic's name: see `weft topics`");
         UsageException.require(
-                deletes ? named.isEmpty() == empty : named.isEmpty() && !empty,
-                "use `weft topics list`, `weft topics delete TOPIC...` or `weft topics delete --empty`");
-        UsageException.require(named.stream().allMatch(Topics::isValid), "that is no topic's name: see `weft topics`");
+                partitions == null || (partitions >= 1 && partitions <= Topic.MAX_PARTITIONS),
+                "--partitions takes 1 to " + Topic.MAX_PARTITIONS);
+        Map<String, String> given = pairs(action.equals("set") ? named.subList(1, named.size()) : settings);
         try (Weft weft = server.connect()) {
-            List<String> topics = weft.topics();
-            if (deletes) {
-                delete(weft, topics);
+            if (action.equals("delete")) {
+                delete(weft, weft.topics());
+            } else if (!topics.isEmpty()) {
+                change(weft.admin().topics(), topics.get(0), given);
+                print(weft.admin().topics().describe(topics.get(0)).join());
             } else if (rates) {
                 printRates(weft);
             } else {
-                print(topics);
+                print(weft.topics());
             }
         }
         return 0;
+    }
+
+    private boolean isWellFormed() {
+        boolean optionsFit = (settings.isEmpty() || action.equals("create"))
+                && (partitions == null || action.equals("create") || action.equals("set"))
+                && (!(empty || withMessages) || action.equals("delete"));
+        return optionsFit
+                && switch (action) {
+                    case "list" -> named.isEmpty();
+                    case "create", "describe" -> named.size() == 1;
+                    case "set" -> partitions == null ? named.size() > 1 : named.size() == 1;
+                    case "delete" -> named.isEmpty() == empty && !(empty && withMessages);
+                    default -> false;
+                };
+    }
+
+    private static Map<String, String> pairs(List<String> texts) {
+        Map<String, String> pairs = new TreeMap<>();
+        for (String text : texts) {
+            String[] pair = text.split("=", 2);
+            UsageException.require(pair.length == 2, "give a setting as KEY=VALUE");
+            pairs.put(pair[0], pair[1]);
+        }
+        return pairs;
+    }
+
+    private void change(TopicAdmin admin, String topic, Map<String, String> given) {
+        if (action.equals("create")) {
+            admin.create(topic, partitions == null ? TopicChange.DEFAULT_PARTITIONS : partitions, given)
+                    .join();
+        } else if (action.equals("set")) {
+            (partitions == null ? admin.set(topic, given) : admin.setPartitions(topic, partitions)).join();
+        }
+    }
+
+    private void print(TopicInfo info) throws IOException {
+        if (json) {
+            Output.json(info);
+            return;
+        }
+        System.out.println("topic " + info.name());
+        System.out.println("partitions " + info.partitions());
+        info.settings().forEach((key, value) -> System.out.println(key + " " + value));
+        long lowest = Collections.min(info.floors());
+        long highest = Collections.max(info.floors());
+        if (highest > 0) {
+            System.out.println("hidden below position " + (lowest < highest ? lowest + " to " : "") + highest);
+        }
     }
 
     private void printRates(Weft weft) throws IOException, InterruptedException {
@@ -93,14 +176,19 @@ final class TopicsCommand implements Callable<Integer> {
         if (!unknown.isEmpty()) {
             throw new IllegalStateException("there is no topic " + String.join(", ", unknown) + ": see `weft topics`");
         }
+        if (withMessages) {
+            List<String> distinct = named.stream().distinct().toList();
+            distinct.forEach(topic -> weft.admin().topics().delete(topic).join());
+            print(distinct);
+            return;
+        }
         List<String> deleted =
                 weft.admin().deleteEmptyTopics(empty ? listed : named).join();
         print(deleted);
         List<String> kept = without(named, deleted);
         if (!kept.isEmpty()) {
-            throw new IllegalStateException(
-                    "the log may still hold messages of " + String.join(", ", kept)
-                            + ", or Kafka's clients still use them: stop those, and wait for retention or run `weft admin trim`");
+            throw new IllegalStateException("the log may still hold messages of " + String.join(", ", kept)
+                    + ": add --with-messages, wait for retention, or run `weft admin trim`");
         }
     }
 

@@ -77,6 +77,21 @@ public final class MessageBatch {
             byte @Nullable [] value,
             int offset,
             int length) {
+        return add(topic, routing, partition, 0, timestampMs, key, headers, value, offset, length);
+    }
+
+    /** {@code padding} goes into the bits of a pinned message's routing number that mean nothing. */
+    MessageBatch add(
+            String topic,
+            int routing,
+            int partition,
+            int padding,
+            long timestampMs,
+            byte @Nullable [] key,
+            List<Header> headers,
+            byte @Nullable [] value,
+            int offset,
+            int length) {
         Objects.checkFromIndexSize(offset, length, value == null ? 0 : value.length);
         boolean pinned = Publisher.checkPartition(partition, key);
         int mostBytes = publisher.measure(topic, key, headers, length);
@@ -91,7 +106,7 @@ public final class MessageBatch {
         try {
             builder.add(
                     topic,
-                    pinned ? Batches.pin(chosenRouting, partition) : chosenRouting,
+                    pinned ? Batches.pin(chosenRouting, partition) | padding : chosenRouting,
                     pinned,
                     timestampMs,
                     key,

@@ -1,8 +1,8 @@
 package io.weft.client;
 
 import io.weft.client.context.Call;
-import io.weft.client.read.Chunk;
 import io.weft.client.read.Ending;
+import io.weft.client.read.Floors;
 import io.weft.client.read.Inbox;
 import io.weft.client.read.Membership;
 import io.weft.client.read.ReadLoop;
@@ -39,9 +39,6 @@ import org.jspecify.annotations.Nullable;
  * sees no message that another such member sees, unless one of them fails between its work and its commit.
  */
 public final class Reader implements AutoCloseable {
-    /** A poll returns once it has gone through about this much of the log, or has copied as much, even if there is more. */
-    private static final int POLL_BYTES = 4 << 20;
-
     private static final long NOWHERE = -1;
 
     private final Weft weft;
@@ -52,6 +49,8 @@ public final class Reader implements AutoCloseable {
     private final Inbox inbox = new Inbox(() -> onNews.run());
     private final Cursor cursor = new Cursor();
     private final Share share;
+    private final Floors floors;
+    private final Delivery delivery;
     private final Announcer announcer;
     private final @Nullable Membership membership;
     private @Nullable Subscription subscription;
@@ -73,19 +72,27 @@ public final class Reader implements AutoCloseable {
     private boolean closing;
     private boolean closed;
 
-    private Reader(Weft weft, ReadLoop home, ReadOptions options, GroupListener listener, long until) {
+    private Reader(Weft weft, ReadLoop home, ReadOptions options, Floors floors, GroupListener listener, long until) {
+        this.floors = floors;
         this.weft = weft;
         this.home = home;
         this.options = options;
         this.until = until;
         this.share = new Share(options.slots());
+        this.delivery = new Delivery(inbox, cursor, share, floors, kept -> keptPosition = kept);
         this.announcer = new Announcer(this, listener);
         this.membership = options.group().isEmpty() ? null : new Membership(home, options, inbox, until);
     }
 
     static CompletableFuture<Reader> open(
-            Weft weft, ReadLoop home, ReadOptions options, GroupListener listener, long from, long until) {
-        Reader reader = new Reader(weft, home, options, listener, until);
+            Weft weft,
+            ReadLoop home,
+            ReadOptions options,
+            Floors floors,
+            GroupListener listener,
+            long from,
+            long until) {
+        Reader reader = new Reader(weft, home, options, floors, listener, until);
         if (reader.membership == null) {
             reader.share.seek(options.slots(), from, 0);
             reader.subscribe(from, false);
@@ -101,7 +108,7 @@ public final class Reader implements AutoCloseable {
      * Returns the next messages, a few MiB at most, and waits up to the timeout if there are none yet. If it throws, the
      * next poll begins with the same message.
      *
-     * @throws TrimmedException if the next position has been deleted
+     * @throws TrimmedException if the next position has been deleted, or the next message of a topic that it names
      * @throws UnreadableException if the next message was published damaged
      * @throws WeftException if it lacks a right, or was sent past the end of the log
      */
@@ -118,7 +125,7 @@ public final class Reader implements AutoCloseable {
         PolledMessages messages = new PolledMessages();
         Predicate<MessageView> gather = view -> {
             messages.gather(copier.apply(view));
-            return messages.heapBytes() < POLL_BYTES;
+            return messages.heapBytes() < Delivery.POLL_BYTES;
         };
         try {
             read(timeout, maxMessages, gather);
@@ -183,14 +190,15 @@ public final class Reader implements AutoCloseable {
                     stop(until);
                 }
                 boolean held = membership != null && !membership.hasLease();
-                int count = held ? 0 : deliver(maxMessages, taker);
+                boolean waits = held || floors.isAwaited();
+                int count = waits ? 0 : delivery.deliver(maxMessages, taker);
                 if (count > 0 || isAtEnd()) {
                     return count;
                 }
                 checkEnding();
                 long leftNs = timeoutNs - (home.loop().nowNs() - startNs);
                 long patienceNs = checkGroupAnswers(held);
-                if (leftNs <= 0 || !inbox.await(Math.min(leftNs, patienceNs), held)) {
+                if (leftNs <= 0 || !inbox.await(Math.min(leftNs, patienceNs), waits)) {
                     return 0;
                 }
             }
@@ -240,7 +248,9 @@ public final class Reader implements AutoCloseable {
             share.repeatUncommitted(position);
             subscribe(position, true);
         } else {
-            seek(share.slots(), position, keptPosition != NOWHERE && position >= keptPosition);
+            boolean pastTrim = keptPosition != NOWHERE && position >= keptPosition;
+            seek(share.slots(), position, pastTrim);
+            floors.onSeek(pastTrim, inbox);
             share.tell(position);
         }
     }
@@ -252,11 +262,13 @@ public final class Reader implements AutoCloseable {
             throw new IllegalArgumentException("this reader does not have all of those slots: see slots()");
         }
         seek(moved, position, false);
+        floors.onSeek(false, inbox);
     }
 
     /** Goes on from the first message that was ordered at or after a time. */
     public void seek(Instant time) {
         seek(share.slots(), weft.log().positionAt(time), false);
+        floors.onSeek(true, inbox);
     }
 
     /**
@@ -376,29 +388,6 @@ public final class Reader implements AutoCloseable {
         return cursor.position() >= until && !share.awaitsSlotsBelow(until, inbox.peekAssignment());
     }
 
-    private int deliver(int maxMessages, Predicate<MessageView> taker) {
-        int count = 0;
-        int bytes = 0;
-        boolean room = true;
-        while (room && count < maxMessages) {
-            if (cursor.find()) {
-                if (share.wants(cursor.routing(), cursor.position())) {
-                    room = taker.test(cursor);
-                    count++;
-                }
-                cursor.pass();
-                continue;
-            }
-            Chunk chunk = bytes < POLL_BYTES ? inbox.takeChunk() : null;
-            if (chunk == null) {
-                break;
-            }
-            bytes += chunk.bytes();
-            cursor.begin(chunk);
-        }
-        return count;
-    }
-
     private void adoptAssignment() {
         Assignment next = membership == null ? null : inbox.takeAssignment();
         if (membership == null || next == null) {
@@ -411,6 +400,7 @@ public final class Reader implements AutoCloseable {
         announcer.revoke(share.revokedBy(next));
         if (share.adopt(next, cursor.position())) {
             subscribe(share.lowest(), share.lowest() <= soughtPosition);
+            floors.onNewSlots(inbox);
         }
         if (!next.revoked().isEmpty()) {
             Weft.start(home.loop(), membership.release(next));

@@ -1,5 +1,6 @@
 package io.weft.client;
 
+import io.weft.client.read.Floors;
 import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
 import io.weft.client.read.RelayUse;
@@ -31,6 +32,10 @@ public final class ReaderBuilder {
     private int bufferBytes = 64 << 20;
     private long stallTimeoutNs = Long.MAX_VALUE;
     private Start from = at(Bounds::start);
+
+    /** Whether it asks for whatever is kept from there on, and not for a position. */
+    private boolean fromKept = true;
+
     private ToLongFunction<Bounds> until = bounds -> Long.MAX_VALUE;
 
     ReaderBuilder(Weft weft) {
@@ -84,12 +89,14 @@ public final class ReaderBuilder {
     /** Starts at the first position that is kept, which is the default. In a group, a start counts only if it is new. */
     public ReaderBuilder fromStart() {
         this.from = at(Bounds::start);
+        this.fromKept = true;
         return this;
     }
 
     /** Starts after everything that was acknowledged before it was opened. */
     public ReaderBuilder fromEnd() {
         this.from = at(Bounds::end);
+        this.fromKept = true;
         return this;
     }
 
@@ -97,12 +104,14 @@ public final class ReaderBuilder {
     public ReaderBuilder from(long position) {
         check(position >= 0, "a position cannot be negative");
         this.from = (log, bounds, groupName) -> checkStart(groupName, bounds, position);
+        this.fromKept = false;
         return this;
     }
 
     /** Starts at the first message that was ordered at or after a time, or at the end if there is none yet. */
     public ReaderBuilder from(Instant time) {
         this.from = (log, bounds, groupName) -> log.positionAtAsync(time);
+        this.fromKept = true;
         return this;
     }
 
@@ -162,15 +171,21 @@ public final class ReaderBuilder {
         ReadOptions options =
                 new ReadOptions(topics, slots, group, shared, sessionTimeoutMs, relays, bufferBytes, stallTimeoutNs);
         Start first = from;
+        boolean kept = fromKept;
         GroupListener told = listener == null ? new GroupListener() {} : listener;
         ToLongFunction<Bounds> end = until;
         ReadLoop home = weft.nextReadLoop();
         Log log = new Log(weft, home);
         CompletableFuture<Reader> opened = new CompletableFuture<>();
+        Floors floors = new Floors(home, weft.isInNode() ? List.of() : topics);
         log.boundsAsync()
+                .thenCombine(Weft.start(home.loop(), floors.load()), (bounds, loaded) -> bounds)
                 .thenCompose(bounds -> first.find(log, bounds, options.group())
-                        .thenCompose(
-                                position -> Reader.open(weft, home, options, told, position, end.applyAsLong(bounds))))
+                        .thenCompose(position -> kept
+                                ? passHidden(floors, options.group(), position, bounds)
+                                : CompletableFuture.completedFuture(position))
+                        .thenCompose(position ->
+                                Reader.open(weft, home, options, floors, told, position, end.applyAsLong(bounds))))
                 .whenComplete((reader, failure) -> {
                     if (failure != null) {
                         opened.completeExceptionally(failure);
@@ -179,6 +194,19 @@ public final class ReaderBuilder {
                     }
                 });
         return opened;
+    }
+
+    /** A reader that begins anew has lost nothing. One whose group has a position goes on from there, and may have. */
+    private CompletableFuture<Long> passHidden(Floors floors, String groupName, long position, Bounds bounds) {
+        CompletableFuture<Boolean> resumes = groupName.isEmpty() || floors.end() == 0
+                ? CompletableFuture.completedFuture(false)
+                : weft.groups().hasPositionAsync(groupName);
+        return resumes.thenApply(has -> {
+            if (!has) {
+                floors.accept();
+            }
+            return Math.max(position, Math.min(floors.lowest(), bounds.end()));
+        });
     }
 
     private CompletableFuture<Long> checkStart(String groupName, Bounds bounds, long position) {

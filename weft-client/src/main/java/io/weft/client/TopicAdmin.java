@@ -84,7 +84,8 @@ public final class TopicAdmin {
     /** For Weft's own use: the root's records of some topics, also of deleted ones. */
     public CompletableFuture<List<Topic>> records(List<String> topics) {
         return inPieces(
-                topics, (first, piece) -> weft.ask(new DescribeTopics(piece)).thenApply(Described::topics));
+                topics,
+                (first, piece) -> weft.ask(new DescribeTopics(piece, false)).thenApply(Described::topics));
     }
 
     /** For the Kafka listener: creates those of the topics that are missing and fit, as their first messages would. */

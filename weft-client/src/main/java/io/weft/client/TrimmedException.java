@@ -16,7 +16,15 @@ public final class TrimmedException extends WeftException {
         this.start = start;
     }
 
-    /** The first position that is kept. */
+    TrimmedException(String topic, long position, long start, long hiddenEnd) {
+        super(
+                Failure.Code.TRIMMED,
+                "the message of " + topic + " at position " + position + " has been trimmed from its topic: seek to "
+                        + start + " to go on with what is kept, or begin again at " + hiddenEnd + " or later");
+        this.start = start;
+    }
+
+    /** The first position that is kept. A seek to it goes on with every message that the reader's topics keep. */
     public long start() {
         return start;
     }

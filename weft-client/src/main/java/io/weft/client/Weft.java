@@ -265,6 +265,11 @@ public final class Weft implements AutoCloseable {
         return readLoops.get(0);
     }
 
+    /** A node's own readers see the log as it is stored. */
+    boolean isInNode() {
+        return binding.history().equals(History.NONE);
+    }
+
     boolean isClosed() {
         return closed.isDone();
     }

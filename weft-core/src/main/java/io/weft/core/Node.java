@@ -42,6 +42,7 @@ import io.weft.core.summary.SummaryService;
 import io.weft.core.summary.SummaryTable;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.topic.TopicRegistry;
+import io.weft.core.topic.TopicRetention;
 import io.weft.core.topic.TopicRoutes;
 import io.weft.core.topicindex.IndexerDirectory;
 import io.weft.core.topicindex.Indexers;
@@ -202,6 +203,7 @@ public final class Node {
         EpochLog log = root.add(new EpochLog(host, agent, root, catalog, checkpoints::lowestReplayEpoch));
         TopicRegistry topics = root.add(new TopicRegistry(root.state()));
         root.add(new UserTable(host.settings())).setTopics(() -> topics.names().topics());
+        root.add(new TopicRetention(root.state(), topics, NodeSettings.address(host.settings())));
         root.add(new NodeKeys(root.state()));
         SettingsRegistry registry = root.add(new SettingsRegistry(root.state()));
         catalog.retention().setInterim(registry::interimRetentionNs);

@@ -50,6 +50,7 @@ final class Apis {
             Map.entry(ApiKeys.API_VERSIONS, 4),
             Map.entry(ApiKeys.CREATE_TOPICS, 6),
             Map.entry(ApiKeys.DELETE_TOPICS, 5),
+            Map.entry(ApiKeys.DELETE_RECORDS, 2),
             Map.entry(ApiKeys.CREATE_PARTITIONS, 3),
             Map.entry(ApiKeys.ALTER_CONFIGS, 2),
             Map.entry(ApiKeys.INCREMENTAL_ALTER_CONFIGS, 1),

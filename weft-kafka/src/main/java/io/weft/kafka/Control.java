@@ -13,6 +13,7 @@ import io.weft.kafka.group.Sweeper;
 import io.weft.kafka.group.Takeovers;
 import io.weft.kafka.topic.ConfigRequests;
 import io.weft.kafka.topic.Discovery;
+import io.weft.kafka.topic.RecordDeletion;
 import io.weft.kafka.topic.TopicRequests;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.memory.MemoryUse;
@@ -23,6 +24,7 @@ import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -51,6 +53,7 @@ final class Control {
     private final Discovery discovery;
     private final TopicRequests topicRequests;
     private final ConfigRequests configs;
+    private final RecordDeletion records;
     private final Coordinator coordinator;
     private final Offsets offsets;
     private final GroupAdmin groupAdmin;
@@ -63,6 +66,7 @@ final class Control {
         topics = new TopicTable(loop, weft);
         discovery = new Discovery(options.clusterId(), options.epochs(), listeners, topics);
         topicRequests = new TopicRequests(topics, options.shared());
+        records = new RecordDeletion(topics, weft.log());
         configs = new ConfigRequests(topics, options.shared());
         coordinator = new Coordinator(
                 loop,
@@ -90,6 +94,7 @@ final class Control {
             case CREATE_TOPICS -> topicRequests.create(caller, (CreateTopicsRequestData) data);
             case CREATE_PARTITIONS -> topicRequests.addPartitions(caller, (CreatePartitionsRequestData) data);
             case DELETE_TOPICS -> topicRequests.delete(caller, (DeleteTopicsRequestData) data);
+            case DELETE_RECORDS -> records.delete(caller, (DeleteRecordsRequestData) data);
             case ALTER_CONFIGS -> configs.replace(caller, (AlterConfigsRequestData) data);
             case INCREMENTAL_ALTER_CONFIGS -> configs.alter(caller, (IncrementalAlterConfigsRequestData) data);
             case DESCRIBE_CONFIGS -> configs.describe(caller, (DescribeConfigsRequestData) data);

@@ -166,10 +166,15 @@ final class TopicEditor {
     private Topic raiseFloors(Topic topic, TopicChange.RaiseFloors raise) {
         unless(raise.created() == topic.created(), Reason.NOT_FOUND, "the topic was deleted meanwhile");
         unless(raise.floors().length <= topic.partitions(), Reason.PARTITIONS, "the topic has fewer partitions");
-        long floor = Math.max(topic.floor(), Math.min(root.end(), raise.floor()));
-        long[] floors = Arrays.copyOf(topic.floors(), Math.max(topic.floors().length, raise.floors().length));
-        for (int i = 0; i < raise.floors().length; i++) {
-            floors[i] = Math.max(floors[i], Math.min(root.end(), raise.floors()[i]));
+        return raised(topic, raise.floor(), raise.floors());
+    }
+
+    /** No floor falls, or passes the log's end. */
+    Topic raised(Topic topic, long ofAll, long[] ofEach) {
+        long floor = Math.max(topic.floor(), Math.min(root.end(), ofAll));
+        long[] floors = Arrays.copyOf(topic.floors(), Math.max(topic.floors().length, ofEach.length));
+        for (int i = 0; i < ofEach.length; i++) {
+            floors[i] = Math.max(floors[i], Math.min(root.end(), ofEach[i]));
         }
         return topic.withFloors(floor, Arrays.stream(floors).allMatch(own -> own <= floor) ? new long[0] : floors);
     }

@@ -217,7 +217,16 @@ public final class TopicRegistry implements RootPart {
         }
     }
 
-    private TopicEditor editor() {
+    Collection<Topic> withRetention() {
+        return store == null ? List.of() : store.withRetention();
+    }
+
+    @Nullable
+    Topic find(String name) {
+        return store().find(name);
+    }
+
+    TopicEditor editor() {
         return new TopicEditor(root, store());
     }
 

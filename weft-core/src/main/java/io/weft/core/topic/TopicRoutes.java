@@ -85,6 +85,10 @@ public final class TopicRoutes {
 
     private void describe(Cluster cluster, DescribeTopics request, Reply<Described> reply) {
         MalformedException.require(request.topics().size() <= TOPICS_AT_ONCE, "too many topics");
+        if (request.onlyWithFloors() && !cluster.view().hasFormat(4)) {
+            reply.send(new Described(List.of()));
+            return;
+        }
         TopicFollower table = follower = follower == null
                 ? new TopicFollower((ask, onPage, onFailure) -> page(cluster, ask, onPage, onFailure))
                 : follower;
@@ -94,6 +98,8 @@ public final class TopicRoutes {
                         .filter(topic -> maySee(reply, topic))
                         .map(table::topic)
                         .filter(Objects::nonNull)
+                        .filter(topic -> !request.onlyWithFloors()
+                                || topic.highestFloor() > cluster.view().start())
                         .toList())),
                 reply::fail);
     }

@@ -40,6 +40,7 @@ final class TopicStore {
     private final SortedMap<String, Topic> byName = new TreeMap<>();
     private final NavigableMap<Long, Topic> byVersion = new TreeMap<>();
     private final NavigableMap<Long, Topic> deletedByVersion = new TreeMap<>();
+    private final SortedMap<String, Topic> withRetention = new TreeMap<>();
     private final LongSet ids = new LongOpenHashSet();
     private final BitSet usedNames = new BitSet();
     private long version = 1;
@@ -78,6 +79,10 @@ final class TopicStore {
     /** By name, with the deleted ones. */
     Collection<Topic> all() {
         return Collections.unmodifiableCollection(byName.values());
+    }
+
+    Collection<Topic> withRetention() {
+        return Collections.unmodifiableCollection(withRetention.values());
     }
 
     int liveTopics() {
@@ -162,6 +167,8 @@ final class TopicStore {
         ids.add(topic.id());
         if (topic.isDeleted()) {
             deletedByVersion.put(topic.version(), topic);
+        } else if (topic.settings().limitsRetention()) {
+            withRetention.put(topic.name(), topic);
         }
         count(topic, 1);
     }
@@ -170,6 +177,7 @@ final class TopicStore {
         byName.remove(topic.name());
         byVersion.remove(topic.version());
         ids.remove(topic.id());
+        withRetention.remove(topic.name());
         deletedByVersion.remove(topic.version());
         count(topic, -1);
     }

@@ -1,11 +1,11 @@
 package io.weft.kafka.produce;
 
 import com.github.luben.zstd.Zstd;
+import io.weft.client.KafkaPartitions;
 import io.weft.client.MessageBatch;
 import io.weft.client.Publisher;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Routing;
-import io.weft.protocol.feed.Slots;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -29,7 +29,6 @@ import org.xerial.snappy.SnappyError;
 
 /** Turns Kafka's record batches into Weft's, for one loop. However well a batch is compressed, it expands only so far. */
 public final class Unpacker {
-    private static final int NO_NUMBER = -1;
     /** Starts the framing that Java's clients put around Snappy's blocks. Others send one bare block. */
     private static final long SNAPPY_MAGIC = 0x82534E4150505900L;
 
@@ -38,6 +37,7 @@ public final class Unpacker {
     private final BufferSupplier buffers = BufferSupplier.create();
     private final IntSupplier format;
     private byte[] plain = new byte[0];
+    private Pins pins = new Pins(1);
     private int keylessHash;
 
     /** {@code format} gives the newest that the cluster may use. */
@@ -73,7 +73,8 @@ public final class Unpacker {
             throw tooLarge();
         }
         ByteBuffer records = expand(append);
-        MessageBatch batch = publisher.newBatch(records.remaining() + 24 * append.count() + 2 * append.topic.length());
+        MessageBatch batch = publisher.newBatch(records.remaining() + 28 * append.count() + 2 * append.topic.length());
+        pins = pins.partitions == append.partitions ? pins : new Pins(append.partitions);
         keylessHash += 0x9E3779B9;
         try {
             for (int i = 0; i < append.count(); i++) {
@@ -109,19 +110,6 @@ public final class Unpacker {
         return (int) (routing > Integer.MAX_VALUE ? routing - partitions : routing);
     }
 
-    /** A number that lies in both the partition and the hash's slot, or {@link #NO_NUMBER} if none does. */
-    private static int routingInSlot(int hash, int partition, int partitions) {
-        int slot = Slots.ofRouting(hash);
-        if ((slot - partition) % Math.min(Integer.lowestOneBit(partitions), Slots.COUNT) != 0) {
-            return NO_NUMBER;
-        }
-        int routing = partition;
-        while (Slots.ofRouting(routing) != slot) {
-            routing += partitions;
-        }
-        return routing;
-    }
-
     private void add(MessageBatch batch, Append append, KafkaRecord record) {
         byte[] key = Utils.toNullableArray(record.key());
         int hash = key == null ? keylessHash >>> 1 : Routing.ofKey(key);
@@ -131,23 +119,18 @@ public final class Unpacker {
         byte[] array = value == null ? null : value.array();
         int offset = value == null ? 0 : value.arrayOffset() + value.position();
         int length = value == null ? 0 : value.remaining();
-        if (key != null && routing != hash && key.length <= Batches.MAX_PINNED_KEY_BYTES && format.getAsInt() >= 3) {
-            routing = routingInSlot(hash, append.partition, append.partitions);
-        }
         try {
-            if (key != null && routing == NO_NUMBER) {
-                batch.add(
-                        append.topic,
-                        hash,
-                        append.partition,
-                        timestampMs,
-                        key,
-                        record.headers(),
-                        array,
-                        offset,
-                        length);
-            } else {
+            if (key != null && key.length > Batches.MAX_PINNED_KEY_BYTES) {
+                batch.add(append.topic, append.partition, timestampMs, key, record.headers(), array, offset, length);
+            } else if (format.getAsInt() < 4 && (key == null || routing == hash)) {
                 batch.add(append.topic, routing, timestampMs, key, record.headers(), array, offset, length);
+            } else {
+                int slotHash = key == null ? routing : hash;
+                int pin = format.getAsInt() < 4
+                        ? Batches.pin(slotHash, append.partition)
+                        : pins.of(slotHash, append.partition);
+                KafkaPartitions.addPinned(
+                        batch, append.topic, pin, timestampMs, key, record.headers(), array, offset, length);
             }
         } catch (IllegalArgumentException | IllegalStateException e) {
             throw tooLarge();

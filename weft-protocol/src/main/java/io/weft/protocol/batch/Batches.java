@@ -19,6 +19,7 @@ import io.netty.buffer.ByteBuf;
  *
  * <p>From format 3 on, a message is <i>pinned</i> if its key's length, even a null's, is padded to four bytes, which readers of every release
  * pass over. Its routing number is then its Kafka partition, above the eight bits of its slot. Its batch is not compressed.
+ * From format 4 on the bits above those twenty may be set, and mean nothing.
  */
 public final class Batches {
     public static final int HEADER_BYTES = 28;
@@ -53,7 +54,7 @@ public final class Batches {
 
     /** The number whose remainder is the Kafka partition of a message with this routing number. */
     public static int partitioning(int routing, boolean pinned) {
-        return pinned ? routing >>> Byte.SIZE : routing;
+        return pinned ? routing >>> Byte.SIZE & MAX_PARTITIONS - 1 : routing;
     }
 
     /** The routing number of a message that is pinned to a partition, and keeps the slot of another number. */

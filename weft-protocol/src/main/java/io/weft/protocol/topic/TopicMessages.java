@@ -10,7 +10,7 @@ import java.util.List;
 /** How any node's {@code FRONT} service shows and changes topics. */
 public final class TopicMessages {
     /** The most topics or changes in one request. So many fit, whatever their names. */
-    public static final int TOPICS_AT_ONCE = 1000;
+    public static final int TOPICS_AT_ONCE = 1024;
 
     private static final int FIRST_RELEASE = 4;
 
@@ -53,9 +53,11 @@ public final class TopicMessages {
     /**
      * Asks for the records of those of the topics that the sender may read or publish to, deleted ones too. The answer has every
      * change that was answered before this was sent.
+     *
+     * @param onlyWithFloors leaves out those that hide nothing, for a reader
      */
     @Tag(0x70C1A012)
-    public record DescribeTopics(List<String> topics) implements Request<Described> {
+    public record DescribeTopics(List<String> topics, boolean onlyWithFloors) implements Request<Described> {
         @Override
         public int release() {
             return FIRST_RELEASE;

@@ -47,6 +47,10 @@ public record TopicSettings(List<SettingText> values) {
         return limit(RETENTION_BYTES);
     }
 
+    public boolean limitsRetention() {
+        return retentionMs() != UNLIMITED || retentionBytes() != UNLIMITED;
+    }
+
     public long maxBatchBytes() {
         return limit(MAX_BATCH_BYTES);
     }

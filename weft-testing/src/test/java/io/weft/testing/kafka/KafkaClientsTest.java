@@ -37,6 +37,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidTopicException;
@@ -325,7 +326,8 @@ class KafkaClientsTest extends OnThreeListeners {
                             () -> admin.createTopics(List.of(compacted)).all().get())
                     .hasCauseInstanceOf(InvalidConfigurationException.class);
             assertThatThrownBy(() -> cluster.create("taken", 3)).hasCauseInstanceOf(TopicExistsException.class);
-            assertThatThrownBy(() -> admin.deleteTopics(List.of("taken")).all().get())
+            assertThatThrownBy(() ->
+                            admin.describeAcls(AclBindingFilter.ANY).values().get())
                     .hasCauseInstanceOf(UnsupportedVersionException.class);
             assertThatThrownBy(transactional::initTransactions).hasMessageContaining("does not offer transactions");
             assertThatThrownBy(() -> producer.send(new ProducerRecord<>("__weft_log", "v"))

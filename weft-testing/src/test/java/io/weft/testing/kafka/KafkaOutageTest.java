@@ -86,9 +86,10 @@ class KafkaOutageTest extends OnThreeListeners {
         Layout apart = new Layout();
         IntStream.of(1, 2).forEach(node -> apart.set(node, "roles", "root,broker"));
         try (KafkaCluster split = new KafkaCluster(folder, 3, apart)) {
+            split.create("g", 1);
             split.nodes.node(3).kill();
             try (Line fetching = new Line(split.port(1));
-                    Line committing = new Line(split.port(1));
+                    Line committing = new Line(split.port(2));
                     Line listing = new Line(split.port(1));
                     Line looking = new Line(split.port(1));
                     Line seeking = new Line(split.port(1))) {
@@ -123,7 +124,7 @@ class KafkaOutageTest extends OnThreeListeners {
                 assertThat(seeking.isClosedByListener()).isTrue();
                 assertThat(looking.receive(MetadataResponseData.class).topics())
                         .extracting(found -> Errors.forCode(found.errorCode()))
-                        .containsExactly(Errors.LEADER_NOT_AVAILABLE);
+                        .containsExactly(Errors.NONE);
             }
         }
     }
@@ -161,11 +162,11 @@ class KafkaOutageTest extends OnThreeListeners {
         IntStream.of(1, 2).forEach(node -> apart.set(node, "roles", "root,broker"));
         try (KafkaCluster split = new KafkaCluster(folder, 3, apart);
                 Line line = new Line(split.port(1))) {
+            split.create("unseen", 1);
             long id = newProducer(line);
             split.nodes.node(3).kill();
             assertThat(line.append("unseen", batch(id, 0, 0))).isEqualTo(Errors.REQUEST_TIMED_OUT);
             split.nodes.up();
-            split.create("unseen", 1);
 
             assertThat(line.append("unseen", batch(id, 0, 2))).isEqualTo(Errors.REQUEST_TIMED_OUT);
             appendSurely(line, "unseen", batch(id, 0, 0));

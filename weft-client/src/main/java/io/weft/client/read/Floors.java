@@ -1,0 +1,161 @@
+package io.weft.client.read;
+
+import io.weft.client.context.Call;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topic.TopicMessages.DescribeTopics;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Which messages of a reader's topics are hidden. They are still in the log, so the reader finds out what it has lost by meeting
+ * one. It passes over those that it has <i>accepted</i>: that were hidden when it asked for whatever is kept, or when it was told.
+ *
+ * <p>It belongs to the application's thread, except that answers arrive on the reader's loop. It asks only while there is something
+ * to deliver, so an idle reader costs nothing.
+ */
+public final class Floors {
+    /** For about so long, a running reader may still deliver a message that has been hidden. */
+    private static final long REFRESH_NS = 1_000_000_000L;
+
+    private final ReadLoop home;
+    private final List<String> topics;
+    private final AtomicInteger awaited = new AtomicInteger();
+    private volatile Table latest = Table.NONE;
+    private volatile Table accepted = Table.NONE;
+    private volatile long dueNs;
+
+    /** What a reader must do with a message. */
+    public enum Fate {
+        KEPT,
+        PASSED,
+        LOST
+    }
+
+    /** The topics that have floors. Nothing from {@code end} on is hidden. */
+    private record Table(Map<String, Topic> topics, long end) {
+        static final Table NONE = new Table(Map.of(), 0);
+
+        boolean hides(String name, long position, int partitioning) {
+            Topic topic = topics.get(name);
+            return topic != null && topic.hides(position, partitioning);
+        }
+    }
+
+    /** With no topics, nothing is ever hidden. */
+    public Floors(ReadLoop home, List<String> topics) {
+        this.home = home;
+        this.topics = topics;
+    }
+
+    /** The first question, on the reader's loop. */
+    public Call<Floors> load() {
+        return (onLoaded, onFailure) -> ask(() -> onLoaded.accept(this), onFailure);
+    }
+
+    /** No message from this position on is hidden. */
+    public long end() {
+        return latest.end;
+    }
+
+    /** Below this position, every message of its topics is hidden. */
+    public long lowest() {
+        Table table = latest;
+        return topics.stream()
+                .map(table.topics::get)
+                .flatMapToLong(topic -> topic == null
+                        ? LongStream.of(0)
+                        : IntStream.range(0, topic.partitions()).mapToLong(topic::floor))
+                .min()
+                .orElse(0);
+    }
+
+    public Fate fate(String topic, long position, int partitioning) {
+        if (!latest.hides(topic, position, partitioning)) {
+            return Fate.KEPT;
+        }
+        return accepted.hides(topic, position, partitioning) ? Fate.PASSED : Fate.LOST;
+    }
+
+    public void accept() {
+        accepted = latest;
+    }
+
+    /** Whether nothing may be delivered until an answer has come. */
+    public boolean isAwaited() {
+        return awaited.get() > 0;
+    }
+
+    /** A seek may go back to what has just been hidden. {@code toKept} is for one that asks for whatever is kept from there. */
+    public void onSeek(boolean toKept, Inbox inbox) {
+        await(() -> accepted = toKept ? latest : Table.NONE, inbox);
+    }
+
+    /** So may the slots that a member takes over after a long wait. */
+    public void onNewSlots(Inbox inbox) {
+        if (home.loop().nowNs() >= dueNs) {
+            await(() -> {}, inbox);
+        }
+    }
+
+    private void await(Runnable then, Inbox inbox) {
+        if (!topics.isEmpty()) {
+            awaited.incrementAndGet();
+            Runnable release = () -> {
+                then.run();
+                awaited.decrementAndGet();
+                inbox.signal();
+            };
+            home.loop().execute(() -> ask(release, failure -> release.run()));
+        }
+    }
+
+    public void onDelivered() {
+        if (!topics.isEmpty() && home.loop().nowNs() >= dueNs) {
+            dueNs = Long.MAX_VALUE;
+            home.loop().execute(() -> ask(() -> {}, failure -> {}));
+        }
+    }
+
+    /** While a node of release 0.3 runs, no topic has a floor. */
+    private void ask(Runnable onAnswered, Consumer<Failure> onFailure) {
+        if (topics.isEmpty()) {
+            onAnswered.run();
+            return;
+        }
+        home.askFront(
+                new DescribeTopics(topics, true),
+                described -> {
+                    take(described.topics());
+                    onAnswered.run();
+                },
+                failure -> {
+                    take(List.of());
+                    if (failure.equals(Request.TOO_NEW)) {
+                        onAnswered.run();
+                    } else {
+                        onFailure.accept(failure);
+                    }
+                });
+    }
+
+    /** Answers may overtake each other. */
+    private void take(List<Topic> records) {
+        Map<String, Topic> newest = Stream.concat(latest.topics.values().stream(), records.stream())
+                .collect(Collectors.toMap(
+                        Topic::name, topic -> topic, BinaryOperator.maxBy(Comparator.comparingLong(Topic::version))));
+        latest = new Table(
+                newest,
+                newest.values().stream().mapToLong(Topic::highestFloor).max().orElse(0));
+        dueNs = home.loop().nowNs() + REFRESH_NS;
+    }
+}

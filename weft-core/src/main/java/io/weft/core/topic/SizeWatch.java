@@ -1,0 +1,115 @@
+package io.weft.core.topic;
+
+import static io.weft.protocol.topic.TopicMessages.TOPICS_AT_ONCE;
+import static io.weft.protocol.topic.TopicSettings.UNLIMITED;
+
+import io.weft.client.Weft;
+import io.weft.core.root.Leadership;
+import io.weft.core.topic.TopicRetention.Shrink;
+import io.weft.core.topic.TopicRetention.ShrinkTopics;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topicindex.AskPlaces;
+import io.weft.protocol.topicindex.AskPlaces.Answer;
+import io.weft.protocol.topicindex.AskPlaces.Question;
+import io.weft.protocol.topicindex.Lookup;
+import io.weft.protocol.topicindex.Place;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's rounds over the topics that have a {@code retention.bytes}. It asks the topic index where each partition should begin. */
+final class SizeWatch {
+    /** A question can make an indexer read digests again, so a pause follows that is this many times as long. */
+    private static final int PAUSE_MULTIPLE = 8;
+
+    private final Leadership leadership;
+    private final TopicRegistry topics;
+    private final String address;
+    private final Deque<Topic> round = new ArrayDeque<>();
+    private @Nullable Weft client;
+
+    SizeWatch(Leadership leadership, TopicRegistry topics, String address) {
+        this.leadership = leadership;
+        this.topics = topics;
+        this.address = address;
+    }
+
+    void start() {
+        leadership.onEnd(() -> {
+            if (client != null) {
+                client.closeAsync();
+            }
+        });
+        askLater(0);
+    }
+
+    private void askLater(long tookNs) {
+        long pauseNs = PAUSE_MULTIPLE * tookNs + (round.isEmpty() ? 2 * TopicRetention.TICK_NS : 0);
+        leadership.loop().schedule(pauseNs, this::ask);
+    }
+
+    private void ask() {
+        if (!leadership.isActive()) {
+            return;
+        }
+        List<Topic> asked = next();
+        if (asked.isEmpty()) {
+            askLater(0);
+            return;
+        }
+        client = client == null ? Weft.inNode(List.of(leadership.loop()), address) : client;
+        long askedNs = leadership.loop().nowNs();
+        client.log()
+                .placesAsync(
+                        AskPlaces.FRESH, asked.stream().map(SizeWatch::question).toList())
+                .whenComplete((answers, failure) -> {
+                    if (answers != null) {
+                        answers.ifPresent(all -> shrink(asked, all));
+                    }
+                    askLater(Math.min(TopicRetention.TICK_NS, leadership.loop().nowNs() - askedNs));
+                });
+    }
+
+    private List<Topic> next() {
+        if (round.isEmpty()) {
+            topics.withRetention().stream()
+                    .filter(topic -> topic.settings().retentionBytes() != UNLIMITED)
+                    .forEach(round::add);
+        }
+        List<Topic> next = new ArrayList<>();
+        for (int partitions = 0; !round.isEmpty() && partitions < TOPICS_AT_ONCE; ) {
+            partitions += round.element().partitions();
+            next.add(round.remove());
+        }
+        return next;
+    }
+
+    private static Question question(Topic topic) {
+        return new Question(
+                topic.name(),
+                IntStream.range(0, topic.partitions())
+                        .mapToObj(partition ->
+                                Lookup.keeping(partition, topic.settings().retentionBytes()))
+                        .toList());
+    }
+
+    private void shrink(List<Topic> asked, List<Answer> answers) {
+        List<Shrink> shrinks = new ArrayList<>();
+        for (int i = 0; i < asked.size(); i++) {
+            Topic topic = asked.get(i);
+            Answer answer = answers.get(i);
+            long[] floors = answer.places().stream().mapToLong(Place::lastEnd).toArray();
+            if (IntStream.range(0, floors.length)
+                    .anyMatch(partition -> floors[partition] > Math.max(answer.start(), topic.floor(partition)))) {
+                shrinks.add(new Shrink(
+                        topic.name(), topic.created(), topic.settings().retentionBytes(), floors));
+            }
+        }
+        if (!shrinks.isEmpty()) {
+            leadership.submit(new ShrinkTopics(shrinks));
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package io.weft.core.topic;
+
+import static io.weft.protocol.topic.TopicMessages.TOPICS_AT_ONCE;
+import static io.weft.protocol.topic.TopicSettings.UNLIMITED;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.root.Leadership;
+import io.weft.core.root.Requests;
+import io.weft.core.root.RootPart;
+import io.weft.core.root.RootState;
+import io.weft.core.topic.AgeMarks.SavedMarks;
+import io.weft.core.view.Upgrade;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Tag;
+import io.weft.protocol.wire.Wire;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Raises the floors of topics that keep less than the log does. That hides messages, and frees no space.
+ *
+ * <p>As for the log, age is no time of day. Each leader advances a clock by its own monotonic one, while some topic has a
+ * {@code retention.time}. So a message may be hidden late, but never early. Each command goes by the settings that it finds.
+ */
+public final class TopicRetention implements RootPart {
+    static final long TICK_NS = 500_000_000L;
+
+    private final RootState root;
+    private final TopicRegistry topics;
+    private final String address;
+    private AgeMarks marks = new AgeMarks();
+
+    /** The log had this end before the clock showed this time. */
+    @Tag(0x70C1A030)
+    record AgeTopics(long clockMs, long end) implements Request<Done>, Upgrade.Format4 {}
+
+    @Tag(0x70C1A031)
+    record ShrinkTopics(List<Shrink> topics) implements Request<Done>, Upgrade.Format4 {}
+
+    /** The floors at which the partitions of the topic that was {@code created} then still keep so many bytes each. */
+    @Sized
+    record Shrink(String topic, long created, long bytes, long[] floors) {}
+
+    /** {@code address} is this node's. */
+    public TopicRetention(RootState root, TopicRegistry topics, String address) {
+        this.root = root;
+        this.topics = topics;
+        this.address = address;
+    }
+
+    @Override
+    public String name() {
+        return "topic-retention";
+    }
+
+    @Override
+    public void register(Requests requests) {
+        requests.command(AgeTopics.class, this::age);
+        requests.command(ShrinkTopics.class, this::shrink);
+    }
+
+    @Override
+    public void save(ByteBuf out) {
+        Wire.write(out, SavedMarks.class, marks.save());
+    }
+
+    @Override
+    public void load(ByteBuf in) {
+        marks = new AgeMarks(Wire.read(in, SavedMarks.class));
+    }
+
+    @Override
+    public void lead(Leadership leadership) {
+        leadership.every(TICK_NS, new Clock(leadership)::tick);
+        new SizeWatch(leadership, topics, address).start();
+    }
+
+    /** A command changes only so many topics, so that epochs are not held up. Those that are furthest behind go first. */
+    private Done age(AgeTopics command) {
+        marks.add(command.clockMs, command.end);
+        TopicEditor editor = topics.editor();
+        topics.withRetention().stream()
+                .filter(topic ->
+                        due(topic) > Math.max(topic.floor(), root.view().start()))
+                .sorted(Comparator.comparingLong(Topic::version))
+                .limit(TOPICS_AT_ONCE)
+                .toList()
+                .forEach(topic -> editor.put(editor.raised(topic, due(topic), new long[0])));
+        return new Done();
+    }
+
+    private long due(Topic topic) {
+        long due = marks.olderThan(topic.settings().retentionMs());
+        return due > topic.created() ? due : 0;
+    }
+
+    private Done shrink(ShrinkTopics command) {
+        TopicEditor editor = topics.editor();
+        for (Shrink shrink : command.topics) {
+            Topic topic = topics.find(shrink.topic);
+            if (topic != null
+                    && !topic.isDeleted()
+                    && topic.created() == shrink.created
+                    && topic.partitions() >= shrink.floors.length
+                    && topic.settings().retentionBytes() <= shrink.bytes) {
+                editor.put(editor.raised(topic, 0, shrink.floors));
+            }
+        }
+        return new Done();
+    }
+
+    private final class Clock {
+        private final Leadership leadership;
+        private long clockNs = TimeUnit.MILLISECONDS.toNanos(marks.clockMs());
+        private long tickedNs;
+
+        Clock(Leadership leadership) {
+            this.leadership = leadership;
+            this.tickedNs = leadership.loop().nowNs();
+        }
+
+        /** A long gap between ticks is a pause, in which nobody could read. */
+        void tick() {
+            long nowNs = leadership.loop().nowNs();
+            if (topics.withRetention().stream()
+                    .anyMatch(topic -> topic.settings().retentionMs() != UNLIMITED)) {
+                clockNs += Math.min(nowNs - tickedNs, 2 * TICK_NS);
+                leadership.submit(new AgeTopics(TimeUnit.NANOSECONDS.toMillis(clockNs), root.end()));
+            }
+            tickedNs = nowNs;
+        }
+    }
+}
