@@ -2,7 +2,7 @@ package io.weft.core.topicindex;
 
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.topic.Topic;
-import java.util.Map;
+import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +12,7 @@ final class Delta {
     private final long from;
     private final SortedMap<Integer, SortedMap<Long, TopicCounts>> byBucket = new TreeMap<>();
     private long to = Long.MAX_VALUE;
+    private long memoryBytes;
 
     Delta(long from) {
         this.from = from;
@@ -30,25 +31,35 @@ final class Delta {
         to = position;
     }
 
-    /** By bucket and topic id. A bucket is removed once it is stored. */
-    SortedMap<Integer, SortedMap<Long, TopicCounts>> byBucket() {
-        return byBucket;
+    long memoryBytes() {
+        return memoryBytes;
+    }
+
+    /** Some of its counts take so much more memory. */
+    void onGrown(int bytes) {
+        memoryBytes += bytes;
+    }
+
+    /** By id. Do not change it. */
+    SortedMap<Long, TopicCounts> topicsOf(int bucket) {
+        return byBucket.getOrDefault(bucket, Collections.emptySortedMap());
     }
 
     @Nullable
     TopicCounts countsOf(long id, Topic topic) {
-        Map<Long, TopicCounts> topics = byBucket.get(Topics.bucket(id));
-        TopicCounts counts = topics == null ? null : topics.get(id);
+        TopicCounts counts = topicsOf(Topics.bucket(id)).get(id);
         return counts != null && counts.isOf(topic) ? counts : null;
     }
 
-    /** The counts to which a message at a position is to be added. */
-    TopicCounts countsFor(long id, Topic topic, long position) {
-        return byBucket.computeIfAbsent(Topics.bucket(id), bucket -> new TreeMap<>())
-                .compute(
-                        id,
-                        (key, counts) -> counts != null && counts.isOf(topic)
-                                ? counts
-                                : new TopicCounts(topic.created(), position));
+    void put(long id, TopicCounts counts) {
+        TopicCounts replaced = byBucket.computeIfAbsent(Topics.bucket(id), bucket -> new TreeMap<>())
+                .put(id, counts);
+        memoryBytes += counts.memoryBytes() - (replaced == null ? 0 : replaced.memoryBytes());
+    }
+
+    /** The bucket's sample has taken its counts in. */
+    void remove(int bucket) {
+        topicsOf(bucket).values().forEach(counts -> memoryBytes -= counts.memoryBytes());
+        byBucket.remove(bucket);
     }
 }

@@ -44,6 +44,8 @@ final class Indexer {
     /** Between samples, unless memory or a trim asks for them. */
     private static final int LEAST_SAMPLE_TICKS = 2;
 
+    private static final int BYTES_A_POSITION = 2;
+
     private final Cluster cluster;
     private final Loop loop;
     private final IndexerState state;
@@ -67,7 +69,6 @@ final class Indexer {
     private final Map<String, Long> unrevived = new TreeMap<>();
 
     private @Nullable Delta ended;
-    private long endedBytes;
     private Runnable onProgress = () -> {};
     private long lastRoundBytes;
     private long preparedTrim = -1;
@@ -90,7 +91,7 @@ final class Indexer {
         this.root = root;
         this.onVoid = onVoid;
         this.sampleMessages = host.settings().get(Indexers.SAMPLE_MESSAGES);
-        this.mostDeltaBytes = memoryBytes / 4;
+        this.mostDeltaBytes = memoryBytes / 2;
         this.feeds = new DigestFeeds(epochs, loop, state::listedTopics);
         this.samples = new Samples(loop, new Fetcher(loop, epochs.locator(loop)).forRepair(), memoryBytes / 4);
         this.replays = new Replays(loop, feeds, host.metrics().counter("weft.indexer.replayed"));
@@ -114,7 +115,7 @@ final class Indexer {
     }
 
     long memoryBytes() {
-        return tail.memoryBytes() + endedBytes + samples.memoryBytes();
+        return deltaBytes() + samples.memoryBytes();
     }
 
     /** Someone waits for a position. */
@@ -156,7 +157,7 @@ final class Indexer {
         if (stopped) {
             return;
         }
-        for (Digest next = feed.peek(); next != null && tail.memoryBytes() <= mostDeltaBytes; next = feed.peek()) {
+        for (Digest next = feed.peek(); next != null && deltaBytes() <= mostDeltaBytes; next = feed.peek()) {
             if (next.isMarker() && next.epoch() >= root.nextEpoch()) {
                 root.refresh();
                 break;
@@ -184,7 +185,6 @@ final class Indexer {
         boolean trimWaits = plan.trimPoint() > state.start() && plan.trimNumber() != preparedTrim;
         boolean lacksSamples = trimWaits && plan.trimPoint() > tail.delta().from();
         if (ended == null && (isRoundDue(position) || (lacksSamples && position >= plan.trimPoint()))) {
-            endedBytes = tail.memoryBytes();
             ended = tail.cut(position);
             ticksSinceRound = 0;
             loop.execute(this::pull);
@@ -194,7 +194,6 @@ final class Indexer {
             await(sampler.store(ended), () -> {
                 lastRoundBytes = sampler.writtenBytes() - bytesBefore;
                 ended = null;
-                endedBytes = 0;
             });
         } else if (lacksSamples) {
             feed.hurry();
@@ -203,11 +202,16 @@ final class Indexer {
         }
     }
 
-    /** Large samples are taken less often, so that they come to a byte for each position at most. */
+    /** Large samples are taken less often, so that they come to a few bytes for each position. */
     private boolean isRoundDue(long position) {
-        return tail.memoryBytes() > mostDeltaBytes
+        return deltaBytes() > mostDeltaBytes / 4 * 3
                 || (ticksSinceRound > LEAST_SAMPLE_TICKS
-                        && position - tail.delta().from() >= Math.max(sampleMessages, lastRoundBytes));
+                        && position - tail.delta().from()
+                                >= Math.max(sampleMessages, lastRoundBytes / BYTES_A_POSITION));
+    }
+
+    private long deltaBytes() {
+        return tail.delta().memoryBytes() + (ended == null ? 0 : ended.memoryBytes());
     }
 
     private void await(CompletableFuture<?> work, Runnable onDone) {

@@ -73,7 +73,7 @@ public final class Indexers {
         this.epochs = epochs;
         this.memory = host.memory().share(MemoryUse.TOPIC_INDEX);
         this.memoryBytes = Math.min(MOST_MEMORY_BYTES, memory.limitBytes());
-        this.questions = new Questions(cluster.loop(), memoryBytes / 4);
+        this.questions = new Questions(cluster.loop(), memoryBytes / 8);
         this.topics = new TopicFollower(cluster::askRoot);
     }
 

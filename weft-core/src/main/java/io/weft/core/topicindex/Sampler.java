@@ -12,6 +12,7 @@ import io.weft.core.topicindex.IndexMessages.RecordTrimPoint;
 import io.weft.core.topicindex.IndexMessages.Stored;
 import io.weft.core.topicindex.Sample.Link;
 import io.weft.core.writer.SegmentWriter;
+import io.weft.protocol.batch.Topics;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.Lookup;
@@ -77,13 +78,13 @@ final class Sampler {
 
     /** Takes each bucket out of the delta in the moment in which its new sample counts. After a failure, call it again. */
     CompletableFuture<?> store(Delta delta) {
-        Predicate<Bucket> changes = bucket -> delta.byBucket().containsKey(bucket.number());
+        Predicate<Bucket> changes = bucket -> !delta.topicsOf(bucket.number()).isEmpty();
         return countSlots(delta)
                 .thenCompose(counted -> inSteps(changes, bucket -> next(bucket, delta), (buckets, stored) -> {
                     RecordSamples command = new RecordSamples(state.plan().generation(), delta.to(), buckets, stored);
                     return commit(command, stored).thenRun(() -> {
                         state.onRecorded(command);
-                        stored.forEach(each -> delta.byBucket().remove(each.bucket()));
+                        stored.forEach(each -> delta.remove(each.bucket()));
                     });
                 }));
     }
@@ -136,8 +137,8 @@ final class Sampler {
 
     private CompletableFuture<?> countSlots(Delta delta) {
         List<CompletableFuture<?>> recounts = new ArrayList<>();
-        for (SortedMap<Long, TopicCounts> topics : delta.byBucket().values()) {
-            topics.forEach((id, counts) -> {
+        for (int bucket = 0; bucket < Topics.BUCKETS; bucket++) {
+            delta.topicsOf(bucket).forEach((id, counts) -> {
                 Topic topic = state.topicOf(id);
                 if (counts.lacksSlots() && topic != null && counts.isOf(topic)) {
                     Numbering numbering = state.plan().numberingOf(topic);
@@ -147,7 +148,7 @@ final class Sampler {
                                     counts.changedFrom(),
                                     delta.to(),
                                     all -> all.after(null, numbering))
-                            .thenAccept(all -> topics.put(id, all)));
+                            .thenAccept(all -> delta.put(id, all)));
                 }
             });
         }
@@ -158,7 +159,7 @@ final class Sampler {
         Link last = bucket.last();
         return samples.load(bucket.newest()).thenApply(before -> {
             SortedMap<Long, TopicCounts> topics = ofPresentTopics(before.topics());
-            ofPresentTopics(Objects.requireNonNull(delta.byBucket().get(bucket.number())))
+            ofPresentTopics(delta.topicsOf(bucket.number()))
                     .forEach((id, added) -> topics.put(id, added.after(topics.get(id), numberingOf(id))));
             Sample next = new Sample(last == null ? List.of() : before.linksOfNext(last, state.start()), topics);
             return new Unstored(bucket.number(), next, last == null ? 0 : last.number() + 1, delta.to());

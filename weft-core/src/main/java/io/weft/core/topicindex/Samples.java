@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads samples from the store, through a cache. A sample is fetched once however many wait for it, and only a few at a time. */
 final class Samples {
-    /** Decoded, a sample is up to so many times as large. */
-    static final int EXPANSION = 16;
+    /** Decoded, a sample is about so many times as large, at most. */
+    static final int EXPANSION = 8;
 
     private final Loop loop;
     private final Fetcher fetcher;

@@ -26,7 +26,6 @@ final class Tail implements DigestRows.Visitor {
     private final Long2ObjectMap<Counted> known = new Long2ObjectOpenHashMap<>();
     private @Nullable RecentBatches recent;
     private Delta delta;
-    private long memoryBytes;
     private long batchPosition;
     private long messages;
 
@@ -63,10 +62,6 @@ final class Tail implements DigestRows.Visitor {
         return delta;
     }
 
-    long memoryBytes() {
-        return memoryBytes;
-    }
-
     /** How many messages it has counted since the last call. */
     long takeMessages() {
         long taken = messages;
@@ -95,7 +90,6 @@ final class Tail implements DigestRows.Visitor {
         Delta ended = delta;
         ended.end(position);
         delta = new Delta(position);
-        memoryBytes = 0;
         known.clear();
         return ended;
     }
@@ -134,7 +128,7 @@ final class Tail implements DigestRows.Visitor {
             return;
         }
         messages += batch.messages();
-        memoryBytes -= counts.memoryBytes();
+        int bytesBefore = counts.memoryBytes();
         counts.add(
                 partition,
                 header.slot(),
@@ -143,7 +137,7 @@ final class Tail implements DigestRows.Visitor {
                 header.bodyBytes(),
                 header.latestMs(),
                 counted.base);
-        memoryBytes += counts.memoryBytes();
+        delta.onGrown(counts.memoryBytes() - bytesBefore);
     }
 
     @Override
@@ -152,9 +146,9 @@ final class Tail implements DigestRows.Visitor {
         if (position >= counted.from) {
             TopicCounts counts = enter(counted, topic, position);
             messages++;
-            memoryBytes -= counts.memoryBytes();
+            int bytesBefore = counts.memoryBytes();
             counts.add(partitioning % counted.partitions, slot, position, 1, bodyBytes, timestampMs, counted.base);
-            memoryBytes += counts.memoryBytes();
+            delta.onGrown(counts.memoryBytes() - bytesBefore);
         }
     }
 
@@ -179,9 +173,10 @@ final class Tail implements DigestRows.Visitor {
             counted.batchPosition = batchPosition;
             counted.partitions = topic.partitionsAt(position);
             counted.base = counted.numbering.baseAt(position);
+            counted.counts = counted.counts == null ? delta.countsOf(id, topic) : counted.counts;
             if (counted.counts == null) {
-                counted.counts = delta.countsFor(id, topic, position);
-                memoryBytes += counted.counts.changedFrom() == position ? counted.counts.memoryBytes() : 0;
+                counted.counts = new TopicCounts(topic.created(), position);
+                delta.put(id, counted.counts);
             }
             if (topic.isDeleted() && position >= topic.deleted()) {
                 onDeleted.accept(topic);

@@ -32,7 +32,7 @@ public enum MemoryUse {
     PUBLISHERS(Pool.HEAP, 14, "publishers and their names"),
     NAME_HISTORY(Pool.HEAP, 2, "outcomes of temporary names' earlier publishers"),
     GROUPS(Pool.HEAP, 21, "groups"),
-    TOPIC_INDEX(Pool.HEAP, 6, "counts of the topic index"),
+    TOPIC_INDEX(Pool.HEAP, 10, "counts of the topic index"),
     ROOT_LOG(Pool.HEAP, 4, "entries of the root's log"),
     CATALOG(Pool.HEAP, 4, "segments in the catalog"),
     SUMMARIES(Pool.HEAP, 6, "summaries of Kafka's partitions"),
