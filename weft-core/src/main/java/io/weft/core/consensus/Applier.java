@@ -21,10 +21,6 @@ final class Applier {
         return applied;
     }
 
-    boolean allowsOverlap() {
-        return machine.allowsOverlap();
-    }
-
     void apply(long index, byte[] entry) {
         if (index > applied) {
             applied = index;

@@ -89,11 +89,6 @@ public interface Consensus {
             return List.of();
         }
 
-        /** Whether every voter knows what to do when a spare is seated beside the voter that it replaces. */
-        default boolean allowsOverlap() {
-            return true;
-        }
-
         /** Replaces the whole state. */
         void load(ByteBuf in);
 

@@ -73,7 +73,7 @@ final class Leader {
         this.context = context;
         this.instance = instance;
         this.onChange = onChange;
-        this.seats = new Seats(instance, this, context.applier());
+        this.seats = new Seats(instance, this);
         this.eagerFollowers = new EagerFollowers(context, instance);
         this.readyIndex = instance.lastIndex();
         this.broadcast = new OncePerTurn(context.loop(), instance::broadcast);

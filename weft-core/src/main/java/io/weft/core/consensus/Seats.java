@@ -27,7 +27,6 @@ final class Seats {
 
     private final RaftInstance instance;
     private final Leader leader;
-    private final Applier applier;
 
     /** By node: those admitted but not yet learners. There are at most two for each seat. */
     private final SortedMap<Integer, Identity> admitted = new TreeMap<>();
@@ -38,8 +37,7 @@ final class Seats {
     /** The nodes for whose seats no spare is wanted any more. */
     private final Set<Integer> kept = new HashSet<>();
 
-    Seats(RaftInstance instance, Leader leader, Applier applier) {
-        this.applier = applier;
+    Seats(RaftInstance instance, Leader leader) {
         this.instance = instance;
         this.leader = leader;
     }
@@ -159,7 +157,7 @@ final class Seats {
         long others = members.seats().stream()
                 .filter(voter -> !voter.equals(seat) && leader.isLive(voter))
                 .count();
-        if (seat.node() != learner.node() && leader.isLive(seat) && applier.allowsOverlap()) {
+        if (seat.node() != learner.node() && leader.isLive(seat)) {
             return others < members.faults() ? null : members.withOverlap(seat, learner);
         }
         if (seat.equals(instance.self())) {

@@ -242,11 +242,6 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     }
 
     @Override
-    public boolean allowsOverlap() {
-        return view.hasFormat(3);
-    }
-
-    @Override
     public void save(ByteBuf out) {
         List<String> names = savedParts().stream().map(RootPart::name).toList();
         out.writeByte(view.format());

@@ -34,12 +34,7 @@ public final class AdminMessages {
 
     /** Lets a cold start go on without the voters that it waits for. The revision stands for the running voters' present waits. */
     @Tag(0x6C1A7E05)
-    public record RecoverAt(long revision) implements Request<Consented>, Guarded {
-        @Override
-        public int release() {
-            return 3;
-        }
-    }
+    public record RecoverAt(long revision) implements Request<Consented>, Guarded {}
 
     public record Consented(boolean made, long revision) implements Guarded.Answer {}
 }

@@ -28,11 +28,6 @@ public final class ChangeMessages {
         public long revision() {
             return ticket.revision();
         }
-
-        @Override
-        public int release() {
-            return 3;
-        }
     }
 
     /** What became of a ticket. */

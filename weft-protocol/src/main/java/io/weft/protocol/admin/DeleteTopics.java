@@ -12,9 +12,4 @@ public record DeleteTopics(List<String> topics, int ticket, boolean second)
         implements AdminChange<DeleteTopics.Outcome> {
     /** Which topics are gone, and which need the second step. */
     public record Outcome(List<String> deleted, List<String> marked) {}
-
-    @Override
-    public int release() {
-        return 2;
-    }
 }

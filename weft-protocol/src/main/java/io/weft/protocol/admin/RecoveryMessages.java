@@ -16,12 +16,7 @@ public final class RecoveryMessages {
      * @param ticket a random number that names one such inquiry
      */
     @Tag(0x517389FE)
-    public record PlanRecovery(long ticket, Consent consent) implements Request<RecoveryState> {
-        @Override
-        public int release() {
-            return 2;
-        }
-    }
+    public record PlanRecovery(long ticket, Consent consent) implements Request<RecoveryState> {}
 
     /** How much of what an inquiry's plan gives up the operator has agreed to. */
     public enum Consent {
@@ -80,24 +75,14 @@ public final class RecoveryMessages {
 
     /** Asks what the voters that wait for an operator have. */
     @Tag(0x5280242C)
-    public record AskRootRemains() implements Request<RootRemains> {
-        @Override
-        public int release() {
-            return 2;
-        }
-    }
+    public record AskRootRemains() implements Request<RootRemains> {}
 
     /** The best log's last term and entry, the next position by it, and the time of its last entry. */
     public record RootRemains(int term, long index, long end, long wallMs) {}
 
     /** Asks for a part of the root's state. A new ticket takes a new snapshot, which is kept for some seconds. */
     @Tag(0xC485F19A)
-    public record ReadSnapshot(long ticket, int offset) implements Request<SnapshotPage> {
-        @Override
-        public int release() {
-            return 2;
-        }
-    }
+    public record ReadSnapshot(long ticket, int offset) implements Request<SnapshotPage> {}
 
     /** Part of an encoded {@link Snapshot}. */
     public record SnapshotPage(int totalBytes, byte[] bytes) {}

@@ -13,21 +13,11 @@ public final class SettingsMessages {
 
     /** Asks for the cluster's settings. Any client may. */
     @Tag(0x9FE7A701)
-    public record ListSettings() implements Request<SettingsList> {
-        @Override
-        public int release() {
-            return 2;
-        }
-    }
+    public record ListSettings() implements Request<SettingsList> {}
 
     /** Changes all of these at once, or none. It needs the admin right. */
     @Tag(0x08C45013)
-    public record ChangeSettings(List<SettingText> changes) implements AdminChange<SettingsList> {
-        @Override
-        public int release() {
-            return 2;
-        }
-    }
+    public record ChangeSettings(List<SettingText> changes) implements AdminChange<SettingsList> {}
 
     /** In order of their keys. A key is missing until a node that uses it has joined. */
     public record SettingsList(List<ClusterSetting> settings) {}

@@ -74,12 +74,7 @@ public final class FeedMessages {
     @Tag(0x91D0A6C3)
     public record Interest(
             int reader, Filter filter, boolean maySubscribe, String server, long bytesPerS, long batchesPerS)
-            implements Request<Advice> {
-        @Override
-        public int release() {
-            return 2;
-        }
-    }
+            implements Request<Advice> {}
 
     /** @param shared whether other readers want the same messages, so that relays would spare the brokers bytes */
     public record Advice(boolean shared, boolean subscribe) {}
@@ -96,12 +91,7 @@ public final class FeedMessages {
 
     /** Is answered at once by a feed server, or by an index server, which every node has, so that a reader can time the way there and back. A relay that is losing packets refuses it as unavailable. */
     @Tag(0x0020DE45)
-    public record Echo() implements Request<Done> {
-        @Override
-        public int release() {
-            return 2;
-        }
-    }
+    public record Echo() implements Request<Done> {}
 
     /** Ends a pull. After a passing failure, another server may do better. */
     @Tag(0xBB558302)

@@ -8,9 +8,4 @@ import io.weft.protocol.wire.Tag;
 public record AskPin(int shard) implements Request<AskPin.Pin> {
     /** The node is 0 if the shard may run anywhere. */
     public record Pin(int node) {}
-
-    @Override
-    public int release() {
-        return 3;
-    }
 }

@@ -21,9 +21,4 @@ public record ListUnfitBrokers() implements Request<ListUnfitBrokers.UnfitBroker
             return nodes.contains(node) || barred.contains(node);
         }
     }
-
-    @Override
-    public int release() {
-        return 3;
-    }
 }

@@ -86,11 +86,6 @@ public final class GroupMessages {
         public String group() {
             return join.group();
         }
-
-        @Override
-        public int release() {
-            return 3;
-        }
     }
 
     /**

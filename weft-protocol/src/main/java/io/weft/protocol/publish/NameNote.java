@@ -31,22 +31,12 @@ public record NameNote(long publisher, long serial, byte @Nullable [] bytes) imp
         return Buckets.ofPublisher(publisher);
     }
 
-    @Override
-    public int release() {
-        return 2;
-    }
-
     /** The name's note now, or null if it has none. */
     public record Kept(byte @Nullable [] bytes) {}
 
     /** Asks how far the name had got when the identity that kept its note ended. It fails as a note does, until format 3. */
     @Tag(0x5C19E4A7)
-    public record AskReach(long publisher) implements Request<Reach> {
-        @Override
-        public int release() {
-            return 3;
-        }
-    }
+    public record AskReach(long publisher) implements Request<Reach> {}
 
     /** Negative if no note is there, its identity has not ended, or a shard of an earlier release ended it. */
     public record Reach(long ordered) {}

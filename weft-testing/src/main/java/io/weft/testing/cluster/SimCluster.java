@@ -208,7 +208,7 @@ public final class SimCluster {
 
     /** Asks one node a client's question, which it must answer. */
     public <R> R ask(int id, Request<R> request) {
-        Object outcome = outcomeOf(id, request);
+        Object outcome = AdminCalls.ask(request, sent -> outcomeOf(id, sent));
         if (outcome instanceof Failure failure) {
             throw new AssertionError(failure);
         }

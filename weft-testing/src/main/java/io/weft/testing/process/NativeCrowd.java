@@ -3,7 +3,6 @@ package io.weft.testing.process;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofSeconds;
 
-import io.weft.cli.common.Caller;
 import io.weft.cli.local.LocalCluster;
 import io.weft.cli.local.LocalNode;
 import io.weft.client.BatchCallback;
@@ -192,13 +191,11 @@ final class NativeCrowd {
                 16,
                 ZERO,
                 round -> done(tables.publisher().name(longName("name", round)).openAsync()));
-        Caller caller = crowd.keep(new Caller(cluster.credentials()));
         List<String> rights = IntStream.range(0, 200).mapToObj(i -> "t" + i).toList();
         crowd.repeat("users", 2, ZERO, round -> {
             User user = new User(
                     "user-" + round, AccessMessages.hash("" + round), new Rights(rights, List.of(), List.of(), false));
-            caller.askAny(cluster.servers(), new AddUser(user, 0), ofSeconds(10));
-            return 1;
+            return done(tables.admin().change(new AddUser(user, 0)));
         });
     }
 

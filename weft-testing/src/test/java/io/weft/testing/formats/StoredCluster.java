@@ -15,12 +15,6 @@ import io.weft.core.host.Disk;
 import io.weft.protocol.admin.AccessMessages;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Header;
-import io.weft.protocol.net.Endpoint;
-import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.Routes;
-import io.weft.protocol.net.Service;
-import io.weft.protocol.net.Session;
-import io.weft.protocol.wire.Request;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimDisk;
 import java.io.IOException;
@@ -33,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
@@ -75,7 +68,7 @@ public final class StoredCluster {
                     .openAsync()));
         }
         publish(cluster, publishers, 0, MESSAGES - 30);
-        ask(cluster, new AccessMessages.AddUser(USER, 0));
+        cluster.ask(3, new AccessMessages.AddUser(USER, 0));
         cluster.await(weft.admin().trim(TRIMMED));
         cluster.await(weft.groups().resetAsync("early", 100));
         cluster.await(weft.groups().commitOffsetsAsync("early", 7, OFFSETS));
@@ -183,7 +176,7 @@ public final class StoredCluster {
                         .position())
                 .hasValue(590);
         assertThat(cluster.await(weft.topicsAsync())).containsExactly("topic-0", "topic-1");
-        assertThat(ask(cluster, new AccessMessages.ListUsers(-1)).users()).containsExactly(USER);
+        assertThat(cluster.ask(3, new AccessMessages.ListUsers(-1)).users()).containsExactly(USER);
     }
 
     private static String topic(int message) {
@@ -210,18 +203,5 @@ public final class StoredCluster {
 
     private static Disk folderOf(SimDisk disk, String path) throws IOException {
         return disk.folder(path.substring(0, path.lastIndexOf('/')));
-    }
-
-    private static <R> R ask(SimCluster cluster, Request<R> request) {
-        CompletableFuture<R> answer = new CompletableFuture<>();
-        Loop loop = cluster.clientMachine("admin").newLoop();
-        loop.execute(() -> Session.connect(
-                        loop, new Endpoint(cluster.machine(3).address(), Service.FRONT), new Routes())
-                .call(
-                        request,
-                        Duration.ofSeconds(10).toNanos(),
-                        answer::complete,
-                        failure -> answer.completeExceptionally(new AssertionError(failure))));
-        return cluster.await(answer);
     }
 }

@@ -28,6 +28,7 @@ import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import io.weft.testing.cluster.AdminCalls;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
@@ -352,6 +353,10 @@ class MemorySharesTest {
     }
 
     private Object ask(Request<?> request) {
+        return AdminCalls.ask(request, this::send);
+    }
+
+    private Object send(Request<?> request) {
         CompletableFuture<Object> answer = new CompletableFuture<>();
         Loop loop = cluster.clientMachine("asker").newLoop();
         Endpoint front = new Endpoint(cluster.machine(1).address(), Service.FRONT);

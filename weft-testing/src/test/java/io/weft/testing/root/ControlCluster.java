@@ -17,6 +17,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Request;
+import io.weft.testing.cluster.AdminCalls;
 import io.weft.testing.sim.SimHost;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimWorld;
@@ -175,6 +176,10 @@ final class ControlCluster {
 
     /** Returns the reply or the failure. */
     Object ask(int node, Request<?> request) {
+        return AdminCalls.ask(request, sent -> send(node, sent));
+    }
+
+    private Object send(int node, Request<?> request) {
         List<Object> outcome = new ArrayList<>();
         Endpoint front = new Endpoint(machine(node).address(), Service.FRONT);
         client.execute(() -> OneCall.send(client, front, request, 10_000_000_000L, outcome::add, outcome::add));
