@@ -12,6 +12,8 @@ The message is stored and can be read by its topic's name, but the topic is not 
 topic's first batch on every lane is then sent twice, also after a failover, and clients of 0.2 and 0.1 take that for overload. Six cases of `BrokerChoiceTest` failed, five of them
 on resends in a healthy cluster, and so did one of `SlowSourceTest`.
 
-**Left to try.** Keep the batch at the lane, or store it and hold back only its descriptor, until the root has answered. That needs no resend.
+**Fix.** The batch is stored at once, and only its descriptor waits for the root's answer. That needs no resend, and `BrokerChoiceTest` and `SlowSourceTest` pass unchanged.
 
-**Test.** `TopicFloodTest.norDoesOneWhoseLaneIsOvertaken`, which is expected to fail.
+**Left.** A message that is on its way while its topic is deleted [brings the topic back](root-topics.md#deletion), even beyond the quota. It is listed.
+
+**Test.** `TopicFloodTest.norDoesOneWhoseLaneIsOvertaken`.

@@ -97,10 +97,10 @@ class KafkaFaultsTest extends OnThreeListeners {
     }
 
     @Test
-    void nobodyCanChangeOrDeleteTheNumberOfPartitions() throws Exception {
-        cluster.create("fixed", 3);
+    void nobodyCanChangeOrDeleteAnEntryOfTheTableThatRelease3Keeps() {
         Groups groups = cluster.weft.groups();
         String table = "__weft_partitions";
+        groups.commitOffsets(table, 1, Map.of("fixed", new Offset(3, "")));
         List<ThrowingCallable> changes = List.of(
                 () -> groups.delete(table),
                 () -> groups.reset(table, 0),
@@ -112,7 +112,7 @@ class KafkaFaultsTest extends OnThreeListeners {
                     .isInstanceOfSatisfying(
                             WeftException.class, e -> assertThat(e.code()).isEqualTo(Failure.Code.DENIED));
         }
-        cluster.create("later", 2);
+        groups.commitOffsets(table, 2, Map.of("later", new Offset(2, "")));
         assertThat(groups.describe(table).offsets())
                 .containsEntry("fixed", new Offset(3, ""))
                 .containsEntry("later", new Offset(2, ""));

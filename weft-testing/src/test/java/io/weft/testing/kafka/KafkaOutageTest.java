@@ -111,10 +111,11 @@ class KafkaOutageTest extends OnThreeListeners {
                 OffsetFetchResponseData fetched = fetching.receive(OffsetFetchResponseData.class);
                 assertThat(List.of(
                                 Errors.forCode(fetched.errorCode()),
-                                error(committing.receive(OffsetCommitResponseData.class)),
                                 Errors.forCode(listing.receive(ListGroupsResponseData.class)
                                         .errorCode())))
                         .containsOnly(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+                assertThat(error(committing.receive(OffsetCommitResponseData.class)))
+                        .isIn(Errors.COORDINATOR_NOT_AVAILABLE, Errors.NOT_COORDINATOR);
                 assertThat(Errors.forCode(
                                 fetched.topics().get(0).partitions().get(0).errorCode()))
                         .isEqualTo(Errors.UNSTABLE_OFFSET_COMMIT);

@@ -6,11 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Publisher;
+import io.weft.client.TopicInfo;
 import io.weft.client.Weft;
+import io.weft.protocol.admin.DeleteTopics;
+import io.weft.protocol.net.FrameType;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +60,37 @@ class TopicDeletionTest {
             cluster.world().run(ofSeconds(2));
             assertThat(topics()).as("after " + micros + " us").containsExactly("a");
         }
+    }
+
+    @Test
+    void oneThatIsOrderedAfterTheDeletionBringsItsTopicBackAsItWas() {
+        cluster.await(weft.admin().topics().create("a", 5, Map.of("retention.time", "1h")));
+        long hidden = publish("a");
+        cluster.world()
+                .network()
+                .intercept(frame ->
+                        frame.type() == FrameType.DESCRIPTORS ? Verdict.delay(ofMillis(200)) : Verdict.DELIVER);
+        CompletableFuture<Long> late = publisher.publish("a", new byte[1]);
+        cluster.world().run(ofMillis(20));
+        cluster.await(weft.admin().topics().delete("a"));
+        assertThat(late).isNotDone();
+        cluster.await(late);
+        cluster.world().run(ofSeconds(1));
+
+        assertThat(cluster.await(weft.admin().topics().describe("a")))
+                .isEqualTo(new TopicInfo("a", 5, Map.of("retention.time", "1h"), Collections.nCopies(5, hidden + 1)));
+    }
+
+    @Test
+    void aClientOfRelease3DeletesInOneStepAndHidesNothing() {
+        cluster.await(weft.admin().trim(publish("a") + 1));
+        publish("b");
+
+        assertThat(cluster.await(weft.admin().change(new DeleteTopics(List.of("a", "b"), 7, false)))
+                        .marked())
+                .isEmpty();
+        cluster.world().run(ofSeconds(1));
+        assertThat(topics()).containsExactly("b");
     }
 
     private long publish(String topic) {
