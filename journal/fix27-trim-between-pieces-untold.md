@@ -8,8 +8,7 @@ and a consumer passed a trimmed record with no error. It did not show with 200 t
 **Cause.** The root of 0.1 knows no numbers of partitions. It learns them from the listeners after the upgrade, and no trim waits for that. A topic that it has not heard of is taken to have `kafka.partitions`.
 The pieces lengthen that time. They stay, since without them a large table stopped all new topics' summaries for good.
 
-**Open.** No fix was built. Waiting for a listener would hold up every trim of a cluster that has none any more.
+**Fix.** In 0.4 the root adopts every topic with its partitions before the index counts, and [a trim waits for the index](one-trim.md). In 0.3 no fix was built, since waiting for a listener would
+have held up every trim of a cluster that has none any more.
 
-**Left to try.** Have the first trim after an upgrade read the table itself, as `PartitionSetter` does, and note the numbers first.
-
-**Test.** `UntoldLossTest.aTrimFromBeforeAListenerHasPassedOnItsTableIsTold` is expected to fail.
+**Test.** `TrimInAnUpgradeTest`.

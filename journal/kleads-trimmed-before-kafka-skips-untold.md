@@ -11,7 +11,7 @@ the topic lost was only a doubt for each partition, and the listener refuses no 
 **Fix.** In a cluster that has had a listener, every trim writes down the losses of such a topic's `kafka.partitions` partitions, which is what it gets
 at first use. The numbers also serve any count that divides that one. These partitions have no tracks, so they take no room from Kafka's own topics.
 
-**Open**, if the topic gets some other number after the trim, or the cluster its first listener. To answer for every number from 1 to 4,096, the root would
+**Left open in 0.3**, if the topic gets some other number after the trim, or the cluster its first listener. To answer for every number from 1 to 4,096, the root would
 need one offset for each of their 8 million partitions, for each topic, and to read every message before its trim. Nothing less will do: for any two prime
 counts, the partitions of one say nothing about those of the other. Only a position from outside Kafka is affected, since these partitions had no consumer.
 
@@ -35,3 +35,7 @@ leaves the doubt for quiet partitions. Writing down a count with many divisors l
 They exist as soon as that is smaller than the routing numbers themselves. For some count, one has lost a record of a partition at an offset and the other has not. After the trim
 nothing tells them apart, so any answer is wrong for one: it skips a trimmed record untold, or resets a consumer that lost nothing. The same holds wherever nothing was written down:
 before release 0.3, for messages whose copies are all lost, and beyond any bound on the memory for deleted topics, whose names have no bound.
+
+**Fixed in 0.4.** A topic has partitions from its first message on, and adding some moves no record. So [the trim](one-trim.md) counts the partitions that the topic really has.
+Where an earlier release left a doubt, its upper end becomes the partition's floor: a needless reset can be seen, and a silent skip cannot.
+`TrimTest` and `TrimInAnUpgradeTest` have replaced the tests above.

@@ -17,6 +17,7 @@ tests:
       - {series: 'weft_broker_wait_seconds_bucket{job="weft",stage="store",le="+Inf"}', values: 0+10x70}
       - {series: 'weft_broker_ring_use{job="weft",instance="a"}', values: 0.2x29 1x40}
       - {series: 'weft_group_lag{job="weft",group="billing"}', values: 10x29 2000000+1000x40}
+      - {series: 'weft_group_lost{job="weft",group="billing"}', values: 0x29 90x5 0x35}
     promql_expr_test:
       - expr: max_over_time(ALERTS[29m])
         eval_time: 29m
@@ -34,3 +35,4 @@ tests:
           - {labels: '{alertname="WeftAcknowledgementsSlow"}', value: 1}
           - {labels: '{alertname="WeftRingFull"}', value: 1}
           - {labels: '{alertname="WeftGroupFallingBehind"}', value: 1}
+          - {labels: '{alertname="WeftGroupLostMessages"}', value: 1}

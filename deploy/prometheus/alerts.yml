@@ -71,3 +71,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Group {{ $labels.group }} is over a million messages behind, and losing ground."
+
+      - alert: WeftGroupLostMessages
+        expr: max by (job, group) (max_over_time(weft_group_lost[1h])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Up to {{ $value }} messages were deleted before group {{ $labels.group }} had committed them. See `weft groups describe`."

@@ -40,7 +40,7 @@ import picocli.CommandLine.Parameters;
 final class GroupsCommand {
     private GroupsCommand() {}
 
-    @Command(name = "list", description = "Lists the groups, with their members and lag.")
+    @Command(name = "list", description = "Lists the groups, with their members, lag and lost messages.")
     static final class ListAll implements Callable<Integer> {
         /** Far below what a node lets wait. */
         private static final int AT_ONCE = 64;
@@ -224,6 +224,8 @@ final class GroupsCommand {
             long end,
             @Nullable Long lag,
             boolean lagIsExact,
+            @Nullable Long lost,
+            boolean lostIsExact,
             List<Member> members,
             Map<String, GroupInfo.Offset> offsets,
             Map<String, Long> offsetLags) {
@@ -245,6 +247,8 @@ final class GroupsCommand {
                     group.end(),
                     lag == null ? null : lag.messages(),
                     lag != null && lag.exact(),
+                    lag == null ? null : lag.lost(),
+                    lag != null && lag.lostIsExact(),
                     members,
                     shown(group.offsets()),
                     shares);
@@ -259,7 +263,7 @@ final class GroupsCommand {
 
         static void print(List<Summary> groups) {
             Output.table(
-                    "GROUP MODE MEMBERS POSITION LAG TOPICS",
+                    "GROUP MODE MEMBERS POSITION LAG LOST TOPICS",
                     groups.stream()
                             .map(group -> List.of(
                                     group.name,
@@ -267,6 +271,7 @@ final class GroupsCommand {
                                     group.members.size(),
                                     orDash(group.position),
                                     orDash(group.lag),
+                                    orDash(group.lost),
                                     group.topics.isEmpty() ? "*" : String.join(",", group.topics)))
                             .toList());
         }

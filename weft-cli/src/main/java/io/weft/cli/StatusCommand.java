@@ -144,7 +144,7 @@ final class StatusCommand implements Callable<Integer> {
         }
         if (behind) {
             System.out.println(
-                    "RETENTION IS BEHIND: the root's leader must read what it trims, and publishers go at that pace");
+                    "RETENTION IS BEHIND: a trim waits for the topic index. Start any nodes that are down, or see `weft admin trim --force`");
         }
         if (!history.isEmpty()) {
             System.out.println("History " + history);

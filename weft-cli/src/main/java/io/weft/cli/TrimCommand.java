@@ -15,10 +15,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,9 +33,6 @@ import picocli.CommandLine.Parameters;
 final class TrimCommand implements Runnable {
     private static final int GROUPS_AT_ONCE = 64;
 
-    /** Only Kafka's groups have such a name among their offsets, and their other offsets are positions. */
-    private static final List<String> KAFKA_MARKS = List.of("#members", "#idle");
-
     @Mixin
     private ServerOptions server = new ServerOptions();
 
@@ -46,6 +41,12 @@ final class TrimCommand implements Runnable {
 
     @Option(names = "--dry-run", description = "Only names those groups, and deletes nothing.")
     private boolean dryRun;
+
+    @Option(
+            names = "--force",
+            description =
+                    "Does not wait for the topic index. Kafka's offsets jump, and every reader below the position is told of a loss.")
+    private boolean force;
 
     @Override
     public void run() {
@@ -74,7 +75,13 @@ final class TrimCommand implements Runnable {
                     System.err.println("weft: cannot tell which groups lose unread messages: " + Output.describe(e));
                 }
             }
-            System.out.println(weft.admin().trim(position).join());
+            if (force && position > status.start() && position <= status.end()) {
+                System.err.printf(
+                        "Positions %d to %d go uncounted, so Kafka's offsets jump and every reader below them is told of a loss%n",
+                        status.start(), position - 1);
+            }
+            System.out.println(
+                    (force ? weft.admin().forceTrim(position) : weft.admin().trim(position)).join());
             if (position == status.end() && status.rootLeader() != 0 && !status.ready()) {
                 goOnAfterLoss(weft);
             }
@@ -142,25 +149,12 @@ final class TrimCommand implements Runnable {
     }
 
     private void name(GroupInfo group, long start, @Nullable Lag lag) {
-        Long exact = lag != null && lag.exact() ? lag.messages() : null;
-        if (exact == null || exact > 0) {
-            lowestCommit(group).stream()
-                    .filter(committed -> committed < position)
-                    .forEach(committed -> System.err.printf(
-                            "Group %s is at %d, and %s %s unread messages%n",
-                            group.name(),
-                            committed,
-                            dryRun ? "would lose" : "loses",
-                            exact != null ? exact : "up to " + (position - Math.max(start, committed))));
+        long lowest = group.end() - group.lag().orElse(0);
+        long lost = lag == null ? 0 : Math.min(lag.messages(), position - Math.max(start, lowest));
+        if (lag != null && lost > 0) {
+            System.err.printf(
+                    "Group %s is at %d, and %s %s%d unread messages%n",
+                    group.name(), lowest, dryRun ? "would lose" : "loses", lag.exact() ? "" : "up to ", lost);
         }
-    }
-
-    private static OptionalLong lowestCommit(GroupInfo group) {
-        LongStream partitions = KAFKA_MARKS.stream().anyMatch(group.offsets()::containsKey)
-                ? group.offsets().entrySet().stream()
-                        .filter(offset -> !offset.getKey().startsWith("#"))
-                        .mapToLong(offset -> offset.getValue().offset())
-                : LongStream.empty();
-        return LongStream.concat(group.position().stream(), partitions).min();
     }
 }

@@ -26,12 +26,15 @@ import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.protocol.admin.SettingsMessages.SettingsList;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.front.Status;
-import io.weft.protocol.summary.Summary;
-import io.weft.protocol.summary.SummaryMessages.AskGivenUp;
-import io.weft.protocol.summary.SummaryMessages.GivenUpTopics;
-import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.lag.LagMessages.AskGivenUp;
+import io.weft.protocol.lag.LagMessages.GivenUpTopics;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.protocol.topic.TopicMessages.Reason;
+import io.weft.protocol.topicindex.AskIndexers;
+import io.weft.protocol.topicindex.AskPlaces;
+import io.weft.protocol.topicindex.AskPlaces.Answer;
+import io.weft.protocol.topicindex.AskPlaces.Question;
+import io.weft.protocol.topicindex.Lookup;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -43,7 +46,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Watches and changes a cluster. Get it from {@link Weft#admin()}. No call blocks, each may be repeated safely, and a
@@ -98,12 +100,29 @@ public final class Admin {
                 .thenApply(SettingsList::settings);
     }
 
-    /** Deletes every message below a position, for good. The result is the first position that is kept. */
+    /**
+     * Deletes every message below a position, for good. The result is the first position that is kept. If it fails as {@code
+     * UNAVAILABLE}, the trim may still follow.
+     */
     public CompletableFuture<Long> trim(long position) {
-        // The root makes a long trim in steps, so that it never holds up the log.
-        return change(new Trim(position))
+        return trim(new Trim(position, false));
+    }
+
+    /**
+     * The same without waiting for the topic index. Kafka's offsets then jump, and it is not known which topics the deleted
+     * messages were of, so every reader below the position is told of a loss.
+     */
+    public CompletableFuture<Long> forceTrim(long position) {
+        return trim(new Trim(position, true));
+    }
+
+    /** The root makes a long trim in steps, so that it never holds up the log. */
+    private CompletableFuture<Long> trim(Trim trim) {
+        return change(trim)
                 .thenApply(Trimmed::start)
-                .thenCompose(start -> start < position ? trim(position) : CompletableFuture.completedFuture(start));
+                .thenCompose(start -> start < trim.position()
+                        ? trim(new Trim(trim.position()))
+                        : CompletableFuture.completedFuture(start));
     }
 
     public TopicAdmin topics() {
@@ -128,37 +147,24 @@ public final class Admin {
     }
 
     private CompletableFuture<List<TopicChange>> emptyAmong(List<String> topics) {
-        return weft.log()
-                .summarizeAsync(
-                        topics.stream().map(topic -> new Partitioned(topic, 1)).toList())
-                .thenCompose(summaries -> {
-                    Map<Boolean, List<String>> byEmptiness = IntStream.range(0, topics.size())
-                            .boxed()
-                            .collect(Collectors.partitioningBy(
-                                    i -> summaries.get(i).contents(0).countFrom(0) == 0,
-                                    Collectors.mapping(topics::get, Collectors.toList())));
-                    long end = summaries.stream().mapToLong(Summary::end).min().orElse(0);
-                    return givenUp(byEmptiness.getOrDefault(false, List.of()))
-                            .thenApply(givenUp ->
-                                    concat(byEmptiness.getOrDefault(true, List.of()), givenUp.topics()).stream()
-                                            .<TopicChange>map(topic -> new TopicChange.DeleteEmpty(topic, end))
-                                            .toList());
-                });
+        List<Lookup> bounds = List.of(Lookup.start(Lookup.WHOLE_TOPIC), Lookup.end(Lookup.WHOLE_TOPIC));
+        List<Question> questions =
+                topics.stream().map(topic -> new Question(topic, bounds)).toList();
+        return weft.log().placesAsync(AskPlaces.FRESH, questions).thenApply(counted -> {
+            List<Answer> answers = counted.orElseThrow(
+                    () -> new WeftException(Failure.Code.UNAVAILABLE, AskIndexers.NOT_COUNTED.message()));
+            return IntStream.range(0, topics.size())
+                    .filter(i -> answers.get(i).places().get(0).messages()
+                            == answers.get(i).places().get(1).messages())
+                    .<TopicChange>mapToObj(i -> new TopicChange.DeleteEmpty(
+                            topics.get(i), answers.get(i).through()))
+                    .toList();
+        });
     }
 
-    /** No message at or after this position has been given up by a recovery. It is 0 until every node runs release 0.3. */
+    /** No message at or after this position has been given up by a recovery. */
     public CompletableFuture<Long> endOfGivenUp() {
-        return givenUp(List.of()).thenApply(GivenUpTopics::end);
-    }
-
-    private CompletableFuture<GivenUpTopics> givenUp(List<String> topics) {
-        return weft.log()
-                .askIfUpgraded(new AskGivenUp(topics))
-                .thenApply(answer -> answer.orElse(new GivenUpTopics(0, List.of())));
-    }
-
-    private static List<String> concat(List<String> first, List<String> second) {
-        return Stream.concat(first.stream(), second.stream()).toList();
+        return weft.log().askLag(new AskGivenUp(List.of())).thenApply(GivenUpTopics::end);
     }
 
     /** Starts moving a node's shards, copies and vote to other nodes. {@link #status} shows what is left. */

@@ -13,8 +13,8 @@ import io.weft.protocol.group.GroupMessages.ListGroups;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
-import io.weft.protocol.summary.SummaryMessages;
-import io.weft.protocol.summary.SummaryMessages.AskLags;
+import io.weft.protocol.lag.LagMessages;
+import io.weft.protocol.lag.LagMessages.AskLags;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Names;
 import io.weft.protocol.wire.Request;
@@ -74,7 +74,7 @@ public final class Groups {
     }
 
     /**
-     * The same for many groups at little more cost, by name. Until the cluster is upgraded, these are {@link GroupInfo#lag}.
+     * The same for many groups at little more cost, by name. During an upgrade these are bounds, from {@link GroupInfo#lag}.
      * So is that of a group with more partitions than a node has the memory to count. One with too many members and topics
      * has no shares.
      *
@@ -84,16 +84,18 @@ public final class Groups {
         return lagsAsync(groups, withShares, Long.MAX_VALUE);
     }
 
-    /** The same, but once the cluster is upgraded only messages below a position count: those that a trim there would cost. */
+    /** The same, but only messages below a position count: those that a trim there would cost. */
     public CompletableFuture<Map<String, Lag>> lagsAsync(List<GroupInfo> groups, boolean withShares, long below) {
         if (groups.isEmpty()) {
             return CompletableFuture.completedFuture(new TreeMap<>());
         }
         List<GroupInfo> first =
-                groups.subList(0, Math.min(groups.size(), withShares ? 32 : SummaryMessages.MAX_GROUPS_ASKED));
+                groups.subList(0, Math.min(groups.size(), withShares ? 32 : LagMessages.MAX_GROUPS_ASKED));
         AskLags question = new AskLags(first.stream().map(GroupInfo::name).toList(), withShares, below);
         return log.askIfUpgraded(question)
-                .thenApply(answer -> answer.map(Lag::counted).orElseGet(() -> Lag.bounded(first)))
+                .thenCompose(answer -> answer.map(Lag::counted)
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> bounded(first)))
                 .exceptionallyCompose(thrown ->
                         thrown.getCause() instanceof WeftException refusal && refusal.code() == Failure.Code.FULL
                                 ? lagsInParts(first, withShares, below)
@@ -108,9 +110,7 @@ public final class Groups {
     /** For more than a node has the memory to count at once. One group that is too wide costs no other its lag. */
     private CompletableFuture<Map<String, Lag>> lagsInParts(List<GroupInfo> groups, boolean withShares, long below) {
         if (groups.size() == 1) {
-            return withShares
-                    ? lagsAsync(groups, false, below)
-                    : CompletableFuture.completedFuture(Lag.bounded(groups));
+            return withShares ? lagsAsync(groups, false, below) : bounded(groups);
         }
         int half = groups.size() / 2;
         return lagsAsync(groups.subList(0, half), withShares, below)
@@ -119,6 +119,10 @@ public final class Groups {
                             rest.putAll(lags);
                             return rest;
                         }));
+    }
+
+    private CompletableFuture<Map<String, Lag>> bounded(List<GroupInfo> groups) {
+        return log.boundsAsync().thenApply(bounds -> Lag.bounded(groups, bounds.start()));
     }
 
     /** Makes a group resume at a position, and creates it if need be. It must have no members. */

@@ -4,16 +4,15 @@ import io.weft.client.read.ReadLoop;
 import io.weft.protocol.index.IndexMessages.AskBounds;
 import io.weft.protocol.index.IndexMessages.Found;
 import io.weft.protocol.index.IndexMessages.SeekTime;
+import io.weft.protocol.lag.LagMessages.AskTopicCounts;
+import io.weft.protocol.lag.LagMessages.NamedCount;
+import io.weft.protocol.lag.LagMessages.TopicCounts;
 import io.weft.protocol.summary.Summary;
 import io.weft.protocol.summary.SummaryMessages;
 import io.weft.protocol.summary.SummaryMessages.AskSummaries;
-import io.weft.protocol.summary.SummaryMessages.AskTopicCounts;
 import io.weft.protocol.summary.SummaryMessages.AskTopicLosses;
-import io.weft.protocol.summary.SummaryMessages.AskTopicTotals;
-import io.weft.protocol.summary.SummaryMessages.NamedCount;
 import io.weft.protocol.summary.SummaryMessages.Partitioned;
 import io.weft.protocol.summary.SummaryMessages.SetPartitions;
-import io.weft.protocol.summary.SummaryMessages.TopicCounts;
 import io.weft.protocol.summary.SummaryMessages.TopicLosses;
 import io.weft.protocol.topicindex.AskIndexers;
 import io.weft.protocol.topicindex.AskPlaces;
@@ -111,35 +110,14 @@ public final class Log {
                                 .toList()));
     }
 
-    /**
-     * How many messages each topic has had, by name. Rates follow from two calls. After a failure it waits until all that are
-     * kept are counted. Until every node runs release 0.3, no total of a log that has been trimmed is known to be exact.
-     */
+    /** How many messages each topic has had, by name. Rates follow from two calls. */
     public CompletableFuture<Map<String, TopicTotal>> topicCountsAsync() {
-        return askIfUpgraded(new AskTopicCounts())
-                .thenCompose(answer -> answer.isPresent()
-                        ? CompletableFuture.completedFuture(totals(answer.get()))
-                        : askEarlierRelease()
-                                .thenCompose(totals -> boundsAsync()
-                                        .thenApply(bounds -> byName(
-                                                totals,
-                                                topic -> new TopicTotal(topic.messages(), bounds.start() == 0)))));
+        return askLag(new AskTopicCounts()).thenApply(Log::totals);
     }
 
     /** The numbers of {@link #topicCountsAsync}. It fails as {@code TRIMMED} if the cluster says that one is not exact. */
     public CompletableFuture<Map<String, Long>> topicTotalsAsync() {
-        return askIfUpgraded(new AskTopicCounts())
-                .thenCompose(answer -> answer.isPresent()
-                        ? CompletableFuture.completedFuture(requireExact(answer.get()))
-                        : askEarlierRelease())
-                .thenApply(totals -> byName(totals, NamedCount::messages));
-    }
-
-    private CompletableFuture<List<NamedCount>> askEarlierRelease() {
-        return askIfUpgraded(new AskTopicTotals())
-                .thenApply(answer -> answer.orElseThrow(
-                                () -> new WeftException(Request.TOO_NEW.code(), Request.TOO_NEW.message()))
-                        .topics());
+        return askLag(new AskTopicCounts()).thenApply(counts -> byName(requireExact(counts), NamedCount::messages));
     }
 
     private static Map<String, TopicTotal> totals(TopicCounts counts) {
@@ -174,12 +152,12 @@ public final class Log {
         return weft.admin()
                 .change(
                         request,
-                        (onSet, onFailure) -> home.loop().execute(() -> home.askSummaries(request, onSet, onFailure)));
+                        (onSet, onFailure) -> home.loop().execute(() -> home.askLag(request, onSet, onFailure)));
     }
 
     /** Empty if the cluster keeps no summaries yet. */
     <R> CompletableFuture<Optional<R>> askIfUpgraded(Request<R> request) {
-        return askSummaries(request)
+        return askLag(request)
                 .thenApply(Optional::of)
                 .exceptionallyCompose(thrown ->
                         thrown.getCause() instanceof WeftException refusal && refusal.code() == Failure.Code.INVALID
@@ -187,8 +165,8 @@ public final class Log {
                                 : CompletableFuture.failedFuture(thrown));
     }
 
-    private <R> CompletableFuture<R> askSummaries(Request<R> request) {
-        return Weft.start(home.loop(), (onReply, onFailure) -> home.askSummaries(request, onReply, onFailure));
+    <R> CompletableFuture<R> askLag(Request<R> request) {
+        return Weft.start(home.loop(), (onReply, onFailure) -> home.askLag(request, onReply, onFailure));
     }
 
     private <R> CompletableFuture<R> ask(Request<R> request) {

@@ -108,7 +108,7 @@ public final class Reader implements AutoCloseable {
      * Returns the next messages, a few MiB at most, and waits up to the timeout if there are none yet. If it throws, the
      * next poll begins with the same message.
      *
-     * @throws TrimmedException if the next position has been deleted, or the next message of a topic that it names
+     * @throws TrimmedException if a message that it has yet to return has been deleted
      * @throws UnreadableException if the next message was published damaged
      * @throws WeftException if it lacks a right, or was sent past the end of the log
      */
@@ -414,7 +414,7 @@ public final class Reader implements AutoCloseable {
             cursor.use(filter);
             long readScope = membership == null ? Principal.UNKNOWN_SCOPE : membership.readScope();
             subscription = new Subscription(home, options, filter, readScope, position, until, inbox);
-            subscription.open(check, Math.max(position, share.highest()));
+            subscription.open(check, share);
         }
     }
 

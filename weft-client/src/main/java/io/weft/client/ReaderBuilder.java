@@ -4,6 +4,7 @@ import io.weft.client.read.Floors;
 import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
 import io.weft.client.read.RelayUse;
+import io.weft.client.read.ResumePoint;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -103,14 +105,14 @@ public final class ReaderBuilder {
     /** The open fails if the position lies outside the log, unless the reader's group has a position of its own. */
     public ReaderBuilder from(long position) {
         check(position >= 0, "a position cannot be negative");
-        this.from = (log, bounds, groupName) -> checkStart(groupName, bounds, position);
+        this.from = at(bounds -> position);
         this.fromKept = false;
         return this;
     }
 
     /** Starts at the first message that was ordered at or after a time, or at the end if there is none yet. */
     public ReaderBuilder from(Instant time) {
-        this.from = (log, bounds, groupName) -> log.positionAtAsync(time);
+        this.from = (log, bounds) -> log.positionAtAsync(time);
         this.fromKept = true;
         return this;
     }
@@ -180,10 +182,10 @@ public final class ReaderBuilder {
         Floors floors = new Floors(home, weft.isInNode() ? List.of() : topics);
         log.boundsAsync()
                 .thenCombine(Weft.start(home.loop(), floors.load()), (bounds, loaded) -> bounds)
-                .thenCompose(bounds -> first.find(log, bounds, options.group())
+                .thenCompose(bounds -> first.find(log, bounds)
                         .thenCompose(position -> kept
                                 ? passHidden(floors, options.group(), position, bounds)
-                                : CompletableFuture.completedFuture(position))
+                                : checkStart(home, options, bounds, position))
                         .thenCompose(position ->
                                 Reader.open(weft, home, options, floors, told, position, end.applyAsLong(bounds))))
                 .whenComplete((reader, failure) -> {
@@ -209,18 +211,28 @@ public final class ReaderBuilder {
         });
     }
 
-    private CompletableFuture<Long> checkStart(String groupName, Bounds bounds, long position) {
-        if (groupName.isEmpty() || (position >= bounds.start() && position <= bounds.end())) {
-            return CompletableFuture.completedFuture(bounds.check(position));
+    /** A start outside the log will do for a group that has a position, and a trimmed one if none of the reader's messages is gone. */
+    private CompletableFuture<Long> checkStart(ReadLoop home, ReadOptions options, Bounds bounds, long position) {
+        if (position >= bounds.start() && position <= bounds.end()) {
+            return CompletableFuture.completedFuture(position);
         }
+        Filter filter = new Filter(options.topics(), options.slots());
+        Supplier<CompletableFuture<Long>> resumed = () -> position > bounds.end()
+                ? CompletableFuture.completedFuture(bounds.check(position))
+                : Weft.start(home.loop(), ResumePoint.find(home, filter, position, slot -> position))
+                        .thenApply(found -> found < bounds.start() ? bounds.check(position) : found);
         // Should the group be deleted just now, a start that has been trimmed still fails, at the first poll.
-        return weft.groups()
-                .hasPositionAsync(groupName)
-                .thenApply(has -> has ? Math.min(position, bounds.end()) : bounds.check(position));
+        return options.group().isEmpty()
+                ? resumed.get()
+                : weft.groups()
+                        .hasPositionAsync(options.group())
+                        .thenCompose(has -> has
+                                ? CompletableFuture.completedFuture(Math.min(position, bounds.end()))
+                                : resumed.get());
     }
 
     private static Start at(ToLongFunction<Bounds> position) {
-        return (log, bounds, groupName) -> CompletableFuture.completedFuture(position.applyAsLong(bounds));
+        return (log, bounds) -> CompletableFuture.completedFuture(position.applyAsLong(bounds));
     }
 
     private static void check(boolean valid, String message) {
@@ -230,6 +242,6 @@ public final class ReaderBuilder {
     }
 
     private interface Start {
-        CompletableFuture<Long> find(Log log, Bounds bounds, String groupName);
+        CompletableFuture<Long> find(Log log, Bounds bounds);
     }
 }

@@ -23,6 +23,10 @@ import io.weft.core.index.EpochLog;
 import io.weft.core.index.IndexServer;
 import io.weft.core.index.IndexSettings;
 import io.weft.core.index.LocalIndex;
+import io.weft.core.lag.CommitCounts;
+import io.weft.core.lag.InheritedTotals;
+import io.weft.core.lag.LagService;
+import io.weft.core.legacy.SummaryTable;
 import io.weft.core.membership.Health;
 import io.weft.core.membership.NodeAgent;
 import io.weft.core.recovery.BackupSource;
@@ -30,6 +34,7 @@ import io.weft.core.recovery.Recovery;
 import io.weft.core.relay.Feed;
 import io.weft.core.relay.RelaySettings;
 import io.weft.core.replica.Pusher;
+import io.weft.core.retention.Trims;
 import io.weft.core.root.Root;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.settings.KafkaSettings;
@@ -38,8 +43,6 @@ import io.weft.core.settings.SettingsRegistry;
 import io.weft.core.shard.Checkpoints;
 import io.weft.core.shard.Sequencer;
 import io.weft.core.shard.ShardSettings;
-import io.weft.core.summary.SummaryService;
-import io.weft.core.summary.SummaryTable;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.topic.TopicRetention;
@@ -99,12 +102,12 @@ public final class Node {
     public void start() {
         Set<Role> roles = host.settings().get(NodeSettings.ROLES);
         LocalIndex epochs = IndexServer.start(host, agent);
-        SummaryService summaries = new SummaryService(host, agent);
-        Root root = roles.contains(Role.ROOT) ? startRoot(summaries) : null;
+        LagService lags = new LagService(host, agent);
+        Root root = roles.contains(Role.ROOT) ? startRoot(lags) : null;
         if (roles.contains(Role.BROKER)) {
             Pusher pusher = new Pusher(host);
             Store.start(host, agent, pusher);
-            Broker.start(host, agent, pusher, summaries::newLane);
+            Broker.start(host, agent, pusher);
         }
         if (roles.contains(Role.SEQUENCER)) {
             Sequencer.start(host, agent, epochs, new Coordinator(), root);
@@ -113,8 +116,8 @@ public final class Node {
         Broker.addFrontRoutes(front);
         TopicRoutes.addTo(front, agent, host.settings());
         GroupRoutes.addTo(front, authenticator);
-        summaries.addFrontRoutes(front);
         IndexerDirectory.addTo(front);
+        Trims.addFrontRoutes(front);
         KeyReporter.addFrontRoutes(front);
         Recovery.addFrontRoutes(front);
         Feed.start(host, agent, front);
@@ -184,9 +187,9 @@ public final class Node {
         agent.depart(onDone);
     }
 
-    private Root startRoot(SummaryService summaries) {
+    private Root startRoot(LagService lags) {
         Root root = new Root(host, agent);
-        root.addAll(each -> addParts(each, summaries));
+        root.addAll(each -> addParts(each, lags));
         root.start(machine -> {
             Consensus consensus = RaftConsensus.start(host, root.loop(), machine);
             agent.onJoined(root.loop(), consensus::onJoined);
@@ -196,7 +199,7 @@ public final class Node {
     }
 
     /** It must start nothing, since it is also used for a root that only previews a log. */
-    private void addParts(Root root, SummaryService summaries) {
+    private void addParts(Root root, LagService lags) {
         Catalog catalog = root.add(
                 new Catalog(root.state(), host.settings(), host.memory().share(MemoryUse.CATALOG)));
         Checkpoints checkpoints = root.add(new Checkpoints(catalog));
@@ -206,12 +209,15 @@ public final class Node {
         root.add(new TopicRetention(root.state(), topics, NodeSettings.address(host.settings())));
         root.add(new NodeKeys(root.state()));
         SettingsRegistry registry = root.add(new SettingsRegistry(root.state()));
-        catalog.retention().setInterim(registry::interimRetentionNs);
-        SummaryTable table = root.add(new SummaryTable(
-                root.state(), summaries, topics.oldList(), catalog.retention(), KafkaSettings.PARTITIONS));
+        SummaryTable table = root.add(
+                new SummaryTable(root.state(), topics.oldList(), catalog.retention(), KafkaSettings.PARTITIONS));
         topics.oldList().observe(table::onListing, table::forget);
+        topics.inheritLosses(table::endsOfLoss);
         topics.awaitSettings(registry::admitSlice);
         TopicIndex index = root.add(new TopicIndex(root.state(), catalog));
+        root.add(new InheritedTotals(root.state(), table));
+        root.add(new CommitCounts(root.state()));
+        root.add(new Trims(root.state(), catalog, index, lags, table::trimCommand));
         root.add(new Recovery(host, agent, root, catalog, checkpoints, log, index, new Coordinator()));
         BackupSource.addTo(root, catalog);
     }

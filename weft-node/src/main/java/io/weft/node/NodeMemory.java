@@ -97,10 +97,10 @@ final class NodeMemory {
                     CONNECTIONS,
                     REQUESTS,
                     USERS,
-                    SUMMARY_QUESTIONS -> true;
-            case RINGS, APPENDS, DISK_WRITES, DISK_READS, PARKED, BATCH_NOTES -> roles.contains(Role.BROKER);
+                    LAG_QUESTIONS -> true;
+            case RINGS, APPENDS, DISK_WRITES, DISK_READS, PARKED -> roles.contains(Role.BROKER);
             case FEED_CACHE, FEED_READS, FILTERS -> roles.contains(Role.BROKER) || roles.contains(Role.RELAY);
-            case ROOT_LOG, EPOCHS, CATALOG, SUMMARIES -> roles.contains(Role.ROOT);
+            case ROOT_LOG, EPOCHS, CATALOG -> roles.contains(Role.ROOT);
             case HOLDS, PUBLISHERS, NAME_HISTORY, GROUPS, TOPIC_INDEX -> roles.contains(Role.SEQUENCER);
             case KAFKA_CACHE,
                     KAFKA_READS,

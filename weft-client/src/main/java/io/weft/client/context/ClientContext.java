@@ -2,9 +2,9 @@ package io.weft.client.context;
 
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.front.Describe.Topology;
+import io.weft.protocol.lag.LagMessages.AskLags;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
-import io.weft.protocol.summary.SummaryMessages.AskSummaries;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ public final class ClientContext {
     private final Loop loop;
     private final Binding binding;
     private final FrontCalls calls;
-    private final FrontCalls summaryCalls;
+    private final FrontCalls lagCalls;
     private final List<Runnable> listeners = new ArrayList<>();
     private Topology topology = new Topology(-1, List.of());
     private Loop.@Nullable Timer watch;
@@ -47,7 +47,7 @@ public final class ClientContext {
         this.loop = new BoundLoop(unbound, binding, this::onStranger);
         this.binding = binding;
         this.calls = new FrontCalls(loop, Service.FRONT, new Describe(), seeds);
-        this.summaryCalls = new FrontCalls(loop, Service.SUMMARY, new AskSummaries(List.of()), seeds);
+        this.lagCalls = new FrontCalls(loop, Service.LAG, new AskLags(List.of(), false, 0), seeds);
         onHistoryEnded(this::close);
     }
 
@@ -118,9 +118,9 @@ public final class ClientContext {
         calls.start(request, timeoutNs, attemptNs, onDoubt, onReply, onFailure);
     }
 
-    /** The same for the {@code SUMMARY} service. */
-    public <R> void askSummaries(Request<R> request, long timeoutNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
-        summaryCalls.start(request, timeoutNs, 4 * FIRST_ATTEMPT_NS, () -> {}, onReply, onFailure);
+    /** The same for the {@code LAG} service. */
+    public <R> void askLag(Request<R> request, long timeoutNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
+        lagCalls.start(request, timeoutNs, 4 * FIRST_ATTEMPT_NS, () -> {}, onReply, onFailure);
     }
 
     /** Fails the open requests, and all later ones. */
@@ -132,7 +132,7 @@ public final class ClientContext {
         closed = true;
         watchServers();
         calls.close(cause);
-        summaryCalls.close(cause);
+        lagCalls.close(cause);
     }
 
     /** One address may have gone to another cluster, or one node may lag. So the history ends only if no node has it. */
@@ -190,7 +190,7 @@ public final class ClientContext {
                     .distinct()
                     .toList();
             calls.setServers(addresses);
-            summaryCalls.setServers(addresses);
+            lagCalls.setServers(addresses);
             List.copyOf(listeners).forEach(Runnable::run);
         }
         return topology;

@@ -7,7 +7,6 @@ import io.weft.protocol.index.Entries;
 import io.weft.protocol.index.IndexMessages.FollowEntries;
 import io.weft.protocol.index.IndexMessages.FollowFailed;
 import io.weft.protocol.index.IndexMessages.FollowSelected;
-import io.weft.protocol.index.IndexMessages.IncludeUndeleted;
 import io.weft.protocol.index.IndexMessages.MoreEntries;
 import io.weft.protocol.index.PackedEntries;
 import io.weft.protocol.net.Endpoint;
@@ -203,9 +202,6 @@ final class EntryFollower {
         session = Session.connect(context.loop(), new Endpoint(address, Service.INDEX), routes);
         patience.onConnected();
         creditBytes = limitBytes - queue.readableBytes();
-        if (context.includesUndeleted()) {
-            session.tell(new IncludeUndeleted());
-        }
         session.tell(
                 filter == null
                         ? new FollowEntries(nextPosition, creditBytes)

@@ -11,6 +11,7 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.netty.Listener;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.util.concurrent.atomic.AtomicInteger;

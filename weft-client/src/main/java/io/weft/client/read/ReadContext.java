@@ -28,7 +28,6 @@ public final class ReadContext {
     private @Nullable FeedClient feeds;
     private @Nullable FeedClient subscriptions;
     private String ownNode = "";
-    private boolean includesUndeleted;
 
     /**
      * @param indexServers gives the addresses of those that are up, or none while they are not known
@@ -57,15 +56,6 @@ public final class ReadContext {
     /** Has the readers that are opened from now on draw on a share of a node's memory. */
     public void drawOn(MemoryShare share) {
         memory = share;
-    }
-
-    /** For a node that reads through its own index server, to learn what a trim has taken. */
-    public void includeUndeleted() {
-        includesUndeleted = true;
-    }
-
-    boolean includesUndeleted() {
-        return includesUndeleted;
     }
 
     MemoryShare memory() {

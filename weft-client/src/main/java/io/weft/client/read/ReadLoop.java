@@ -128,9 +128,9 @@ public final class ReadLoop {
         return Change.of(client, atRevision, TIMEOUT_NS);
     }
 
-    /** Asks any node's {@code SUMMARY} service. */
-    public <R> void askSummaries(Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
-        client.askSummaries(request, TIMEOUT_NS, onReply, onFailure);
+    /** Asks any node's {@code LAG} service. */
+    public <R> void askLag(Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
+        client.askLag(request, TIMEOUT_NS, onReply, onFailure);
     }
 
     /** Ends its readers, and closes its connections. Call it on its loop. */

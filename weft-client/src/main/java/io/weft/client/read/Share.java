@@ -170,7 +170,11 @@ public final class Share {
         return floors().min().orElseThrow();
     }
 
-    public long highest() {
+    long[] copyFloors() {
+        return floors.clone();
+    }
+
+    long highest() {
         return floors().max().orElseThrow();
     }
 

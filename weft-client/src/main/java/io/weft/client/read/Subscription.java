@@ -39,6 +39,10 @@ public final class Subscription implements ChunkSource.Listener {
     private final ArrayDeque<Chunk> early = new ArrayDeque<>();
 
     private long nextPosition;
+
+    /** By slot, if it passes over trimmed positions that held nothing for it. */
+    private long @Nullable [] floors;
+
     private @Nullable PlannedSource source;
     private Loop.@Nullable Timer watcher;
     private Runnable forgetClose = () -> {};
@@ -64,11 +68,16 @@ public final class Subscription implements ChunkSource.Listener {
 
     /** {@code check} is for a position that may lie outside the log. */
     public void open(boolean check) {
-        open(check, nextPosition);
+        begin(check, nextPosition);
     }
 
-    /** The same if some slots begin further on. {@code highest} is where the last of them does. */
-    public void open(boolean check, long highest) {
+    /** The same for a reader's slots, some of which may begin further on. A trim that takes none of their messages does not end it. */
+    public void open(boolean check, Share share) {
+        floors = share.copyFloors();
+        begin(check, Math.max(nextPosition, share.highest()));
+    }
+
+    private void begin(boolean check, long highest) {
         home.loop().execute(() -> {
             movingNs = home.loop().nowNs();
             watcher = home.loop()
@@ -110,7 +119,7 @@ public final class Subscription implements ChunkSource.Listener {
         }
         askBounds(bounds -> {
             if (nextPosition < bounds.start()) {
-                endOutside(nextPosition, bounds);
+                passTrimmed(bounds, this::readAlone);
             } else if (!closed) {
                 home.loop().schedule(PlannedSource.WATCH_NS, this::readAlone);
             }
@@ -176,9 +185,29 @@ public final class Subscription implements ChunkSource.Listener {
         if (highest > bounds.end()) {
             endOutside(highest, bounds);
         } else if (nextPosition < bounds.start()) {
-            endOutside(nextPosition, bounds);
+            passTrimmed(bounds, this::start);
+        } else {
+            start();
         }
-        start();
+    }
+
+    /** Moves up to the log's start and goes on, unless that passes a message which it wants. */
+    private void passTrimmed(Bounds bounds, Runnable goOn) {
+        long[] bySlot = floors;
+        if (bySlot == null || closed) {
+            endOutside(nextPosition, bounds);
+            return;
+        }
+        Consumer<Long> onFound = position -> {
+            if (position < bounds.start() || closed) {
+                endOutside(nextPosition, bounds);
+                return;
+            }
+            onChunk(Chunk.empty(nextPosition, Math.min(position, to)));
+            goOn.run();
+        };
+        ResumePoint.find(home, wish.filter(), nextPosition, slot -> bySlot[slot])
+                .start(onFound, failure -> passTrimmed(bounds, goOn));
     }
 
     private void start() {

@@ -8,7 +8,6 @@ import io.weft.core.front.FrontRoutes;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.replica.Pusher;
-import io.weft.core.summary.RecentBatches;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -27,7 +26,6 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Wires the serving side of publishing into a node: lanes for batches, and publishers' requests at the front. */
@@ -40,18 +38,17 @@ public final class Broker {
     private Broker() {}
 
     /** Starts the lanes, each an independent broker on a loop of its own, once the node has joined. */
-    public static void start(Host host, Agent agent, Pusher pusher, Supplier<RecentBatches> newNotes) {
+    public static void start(Host host, Agent agent, Pusher pusher) {
         int count = host.settings().get(NodeSettings.LANES);
         List<Host.Lane> lanes = new ArrayList<>();
         BodyCheck bodies = new BodyCheck();
         for (int i = 0; i < count; i++) {
             int number = i;
             Loop loop = host.newLoop("broker-" + number);
-            RecentBatches notes = newNotes.get();
             Routes routes = new Routes();
             lanes.add(new Host.Lane(loop, routes));
             agent.onJoined(loop, cluster -> {
-                BrokerLane lane = new BrokerLane(host, cluster, number, pusher, notes, bodies);
+                BrokerLane lane = new BrokerLane(host, cluster, number, pusher, bodies);
                 routes.onFrame(
                                 FrameType.BATCHES,
                                 (session, frame) -> lane.onBatches(session, Submissions.withoutPadding(frame)))

@@ -11,7 +11,6 @@ import io.weft.core.host.Settings;
 import io.weft.core.replica.Pusher;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.shard.Descriptors;
-import io.weft.core.summary.RecentBatches;
 import io.weft.core.view.Member;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.batch.BatchReader;
@@ -61,7 +60,6 @@ final class BrokerLane {
     private final KnownTopics topics;
     private final SizeLimit size;
     private final BatchesInDoubt doubts;
-    private final RecentBatches recent;
     private final GrowthLimit growth = new GrowthLimit();
     private final BodyCheck bodies;
     private final LaneMetrics metrics;
@@ -76,10 +74,9 @@ final class BrokerLane {
     private Map<Integer, Member> members = Map.of();
     private int brokersDigest;
 
-    BrokerLane(Host host, Cluster cluster, int number, Pusher pusher, RecentBatches recent, BodyCheck bodies) {
+    BrokerLane(Host host, Cluster cluster, int number, Pusher pusher, BodyCheck bodies) {
         Settings settings = host.settings();
         this.cluster = cluster;
-        this.recent = recent;
         this.bodies = bodies;
         this.loop = cluster.loop();
         this.ring = new Ring(
@@ -173,7 +170,6 @@ final class BrokerLane {
         Slot slot = ring.take(client, shard, principal, publisher, batchBytes);
         slot.describe(Descriptors.ORDER, sequence, batch.messages(), confirmed);
         slot.tag = Tags.of(batch);
-        slot.note = recent.note(batch);
         slot.admittedNs = nowNs;
         slot.awaitsRoot = topics.holds(batch, slot);
         growth.onAdmitted(slot.messages);
@@ -296,7 +292,6 @@ final class BrokerLane {
         }
         metrics.lost += code == Outcomes.LOST ? 1 : 0;
         slot.client().answer(slot, code == Outcomes.HELD ? Outcomes.RETRY : code, value);
-        recent.onAnswered(slot.note, slot.released ? value : -1);
         if (slot.kind == Descriptors.ORDER) {
             growth.onAnswered(slot.messages, slot.released ? value : -1);
         }

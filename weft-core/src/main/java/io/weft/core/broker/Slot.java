@@ -1,6 +1,5 @@
 package io.weft.core.broker;
 
-import io.weft.core.summary.RecentBatches;
 import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.index.Tags;
 import java.util.Objects;
@@ -40,9 +39,6 @@ final class Slot {
     int tag;
     final DigestHeader digest = new DigestHeader();
 
-    /** Its place in the lane's {@link RecentBatches}. */
-    long note;
-
     /** Whether the last answer gave a position to this copy of the batch, and not to an earlier one. */
     boolean released;
 
@@ -78,7 +74,6 @@ final class Slot {
         digest.clear();
         timed = false;
         refusedTopic = KnownTopics.ALL_KNOWN;
-        note = RecentBatches.NONE;
     }
 
     long touch() {

@@ -68,8 +68,6 @@ public final class Catalog implements RootPart {
     /** Each guess at a segment's holders names other brokers. It is no part of the replicated state. */
     private int guesses;
 
-    private @Nullable RetentionPacer pacer;
-
     /** Only the leader's work reads the settings and the memory. */
     public Catalog(RootState root, Settings settings, MemoryShare memory) {
         this.memory = memory;
@@ -248,18 +246,13 @@ public final class Catalog implements RootPart {
         if (!memory.count(closed.memoryBytes())) {
             return "memory for more segments on the root's leader: " + MEMORY_ADVICE;
         }
-        return pacer == null || Shortage.isIn(root.view())
-                ? Shortage.in(root.view()).waitingFor()
-                : pacer.waitingFor();
+        return Shortage.in(root.view()).waitingFor();
     }
 
     @Override
     public void lead(Leadership leadership) {
         leadership.onEnd(() -> memory.count(0));
-        retention.lead(leadership);
-        pacer = new RetentionPacer(leadership, root, retention, this::batchBytes);
-        leadership.onEnd(() -> pacer = null);
-        new Trimmer(leadership, root, retention).start();
+        new RetentionClock(leadership, root, retention.clockMs()).start();
         new Repairs(leadership, settings, root, closed, copies, retention).start(this::lossMessage);
     }
 
@@ -289,21 +282,12 @@ public final class Catalog implements RootPart {
         closed.load(in);
     }
 
-    /** What the log's batches take. Each counts once, since a repair or a drain adds copies and no load. */
-    private long batchBytes() {
-        long open = root.view().unclosedSegments().values().stream()
-                .filter(segment -> segment.kind() == Kind.BATCHES)
-                .mapToLong(segment -> unclosed.soFar(segment).length())
-                .sum();
-        return open + closed.distinctBatchBytes();
-    }
-
     private void onClosed(SegmentInfo info, Closed segment) {
         if (segment.length() > 0 && segment.mark() >= retention.floor(segment.kind())) {
             IntList nodes = nodes(info);
             nodes.removeIf((int node) -> !root.view().members().containsKey(node));
             closed.add(segment, nodes);
-            nodes.forEach(retention::fit);
+            nodes.forEach(retention.legacy()::fit);
         }
     }
 

@@ -50,7 +50,6 @@ final class ClosedSegments {
     private final LongHeapPriorityQueue[] byMark = new LongHeapPriorityQueue[KINDS.length];
     private final Int2LongOpenHashMap batchBytes = new Int2LongOpenHashMap();
     private final Int2LongOpenHashMap uncountedBytes = new Int2LongOpenHashMap();
-    private long distinctBatchBytes;
     private int pagesWithBits;
 
     private static final class Page {
@@ -209,11 +208,6 @@ final class ClosedSegments {
                 .sum();
     }
 
-    /** The bytes of all batches, however many copies they have. */
-    long distinctBatchBytes() {
-        return distinctBatchBytes;
-    }
-
     /** What {@code retention.bytes} counts. */
     long batchBytesOn(int node) {
         return batchBytes.get(node);
@@ -280,7 +274,6 @@ final class ClosedSegments {
         pages.clear();
         pagesWithBits = 0;
         groups.clear();
-        distinctBatchBytes = 0;
         batchBytes.clear();
         uncountedBytes.clear();
         for (LongHeapPriorityQueue heap : byMark) {
@@ -351,7 +344,6 @@ final class ClosedSegments {
     private void count(long segment, long sign) {
         Page page = page(segment);
         if (page.kinds[row(segment)] == Kind.BATCHES.ordinal()) {
-            distinctBatchBytes += sign * page.lengths[row(segment)];
             for (Holder holder : holdersInFull(segment)) {
                 (holder.uncounted() ? uncountedBytes : batchBytes)
                         .addTo(holder.node(), sign * page.lengths[row(segment)]);

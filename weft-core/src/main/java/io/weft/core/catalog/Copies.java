@@ -153,7 +153,7 @@ final class Copies {
     }
 
     private Done onInventoried(Inventoried command) {
-        retention.setLimit(take(command.turn(), true), command.retentionBytes());
+        retention.legacy().onInventoried(take(command.turn(), true), command.retentionBytes());
         return new Done();
     }
 
@@ -254,7 +254,7 @@ final class Copies {
             return member == null || !member.up() ? 0 : member.draining() ? -1 : counts(member.id()) ? -3 : -2;
         }));
         closed.setHolders(segment, after.subList(0, Math.min(after.size(), root.faults() + 1)));
-        retention.fit(node);
+        retention.legacy().fit(node);
     }
 
     private Surplus shed(ShedCopies command) {

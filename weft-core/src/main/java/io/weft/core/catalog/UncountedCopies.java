@@ -66,7 +66,7 @@ final class UncountedCopies {
                 closed.setHolders(segment, holders);
             }
         }
-        retention.fit(node);
+        retention.legacy().fit(node);
         return new Done();
     }
 

@@ -11,7 +11,6 @@ import io.weft.core.membership.NodeAgent;
 import io.weft.core.membership.StatusService;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
-import io.weft.core.view.RetentionLag;
 import io.weft.protocol.admin.AdminChange;
 import io.weft.protocol.admin.AdminMessages.Consented;
 import io.weft.protocol.admin.AdminMessages.Drain;
@@ -21,8 +20,6 @@ import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
 import io.weft.protocol.admin.RecoveryMessages.RootRemains;
 import io.weft.protocol.front.AskPin;
-import io.weft.protocol.front.AskRetention;
-import io.weft.protocol.front.AskRetention.RetentionState;
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.front.ListUnfitBrokers;
 import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
@@ -77,10 +74,6 @@ public final class Front implements FrontRoutes {
 
         changes.addRoute();
         onRequest(ListUnfitBrokers.class, new RequestLimiter<>(4, this::listUnfit));
-        onRequest(
-                AskRetention.class,
-                (Cluster joined, AskRetention request, Reply<RetentionState> reply) -> reply.send(
-                        new RetentionState(RetentionLag.in(joined.view()).isBehind())));
         onRequest(AskPin.class, new RequestLimiter<>(4, Front::askPin));
         onChange(Drain.class, this::drain);
         forwardAdmin(Reshard.class, request -> request);

@@ -31,6 +31,7 @@ import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -63,9 +64,16 @@ public final class Coordinator implements Tenant<GroupTable> {
     /** Once a bucket keeps this many deleted groups' fences, Kafka's groups share that of the forgotten ones. */
     private static final int OWN_FENCES = 8;
 
-    /** Asks one shard for the groups in its buckets, or in the first of those. */
+    /**
+     * Asks one shard for the groups in its buckets, or in the first of those. Unless {@code commitsTo} is 0, it names only those
+     * with a position or an offset in that range.
+     */
     @Tag(0x8372352B)
-    record ListBuckets(int firstBucket, int endBucket) implements Request<GroupNames> {}
+    public record ListBuckets(
+            int firstBucket,
+            int endBucket,
+            @Added long commitsFrom,
+            @Added long commitsTo) implements Request<GroupNames> {}
 
     /** A member's heartbeat, with what it may read now. */
     @Tag(0x3B9E51D7)
@@ -330,8 +338,13 @@ public final class Coordinator implements Tenant<GroupTable> {
             if (bucket == null) {
                 break;
             }
-            names.addAll(bucket.state().names());
-            chars += bucket.state().names().stream().mapToInt(String::length).sum();
+            for (String name : bucket.state().names()) {
+                if (request.commitsTo == 0
+                        || existing(bucket, name).hasCommitIn(request.commitsFrom, request.commitsTo)) {
+                    names.add(name);
+                    chars += name.length();
+                }
+            }
         }
         if (bucket == null) {
             refuseForNow(lane, reply);

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -332,6 +333,12 @@ final class Group {
         List.copyOf(offsets.values()).stream()
                 .filter(Dropped::isMark)
                 .forEach(mark -> setOffset(Dropped.afterReset(mark, position), changedAt));
+    }
+
+    boolean hasCommitIn(long from, long to) {
+        return LongStream.concat(
+                        Arrays.stream(positions), offsets.values().stream().mapToLong(Offset::offset))
+                .anyMatch(commit -> commit >= from && commit < to);
     }
 
     /** Whether a program has stored offsets of which only it knows the meaning. */

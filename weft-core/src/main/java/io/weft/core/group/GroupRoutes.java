@@ -153,7 +153,7 @@ public final class GroupRoutes {
         router(cluster)
                 .ask(
                         first,
-                        new Coordinator.ListBuckets(first, shard.endBucket()),
+                        new Coordinator.ListBuckets(first, shard.endBucket(), 0, 0),
                         all -> {
                             List<String> allowed = all.names().stream()
                                     .filter(group -> may(reply, Right.WATCH, group))

@@ -5,14 +5,12 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.host.Host;
 import io.weft.core.index.EpochMessages.NewEpochs;
-import io.weft.core.view.DeferredTrim;
 import io.weft.core.view.Tree;
 import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.IndexMessages.FollowEntries;
 import io.weft.protocol.index.IndexMessages.FollowFailed;
 import io.weft.protocol.index.IndexMessages.FollowSelected;
-import io.weft.protocol.index.IndexMessages.IncludeUndeleted;
 import io.weft.protocol.index.IndexMessages.MoreEntries;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
@@ -27,12 +25,9 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +44,6 @@ public final class IndexServer {
     private final Routes nodeRoutes = new Routes();
     private final EpochFeed children;
     private final Map<Session, EntryFollower> readers = new LinkedHashMap<>();
-    private final Set<Session> includingUndeleted = new HashSet<>();
-    private final DeferredTrim.Follower trims = new DeferredTrim.Follower();
     private final List<ShardFollower> shards = new ArrayList<>();
     private final List<DigestScan> scans = new ArrayList<>();
     private final SegmentLocator places;
@@ -113,7 +106,6 @@ public final class IndexServer {
         readerRoutes
                 .onNotice(FollowEntries.class, this::onFollow)
                 .onNotice(FollowSelected.class, this::onFollowSelected)
-                .onNotice(IncludeUndeleted.class, (session, notice) -> includingUndeleted.add(session))
                 .onRequest(Echo.class, (Echo echo, Reply<Done> reply) -> reply.send(new Done()))
                 .onNotice(MoreEntries.class, (session, more) -> addCredit(session, more.creditBytes()))
                 .onWritable(session -> addCredit(session, 0))
@@ -184,9 +176,8 @@ public final class IndexServer {
                     new FollowFailed(filters.refusal(Failure.Code.UNAVAILABLE, "use another, or name fewer topics")));
             return;
         }
-        LongSupplier firstKept =
-                includingUndeleted.contains(session) ? () -> cluster.view().start() : this::firstKept;
-        EntryFollower reader = new EntryFollower(cluster, epochs, firstKept, session, position, creditBytes, filter);
+        EntryFollower reader =
+                new EntryFollower(cluster, epochs, this::firstKept, session, position, creditBytes, filter);
         readers.put(session, reader);
         if (filter != null) {
             filteredReaders.add(reader, filter);
@@ -196,11 +187,10 @@ public final class IndexServer {
     }
 
     private long firstKept() {
-        return trims.firstKept(cluster.view());
+        return cluster.view().start();
     }
 
     private void onClose(Session session) {
-        includingUndeleted.remove(session);
         EntryFollower reader = readers.remove(session);
         if (reader != null && reader.filter() != null) {
             filteredReaders.remove(reader);

@@ -2,6 +2,7 @@ package io.weft.core.index;
 
 import io.weft.core.epoch.EpochSource;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.netty.Listener;
 import io.weft.protocol.segment.Fetcher;
 import java.util.ArrayList;
 import java.util.List;

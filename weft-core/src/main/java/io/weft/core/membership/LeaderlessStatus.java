@@ -4,7 +4,6 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.core.membership.MemberMessages.Waiting;
 import io.weft.core.view.ClusterView;
-import io.weft.core.view.DeferredTrim;
 import io.weft.protocol.front.Status;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -80,7 +79,7 @@ final class LeaderlessStatus {
                 self,
                 settings.get(NodeSettings.FAULTS),
                 0,
-                DeferredTrim.firstKept(view),
+                view.start(),
                 -1,
                 false,
                 waitingFor,

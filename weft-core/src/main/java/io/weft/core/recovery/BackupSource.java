@@ -8,7 +8,6 @@ import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.Rollback;
-import io.weft.core.view.DeferredTrim;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.admin.RecoveryMessages.ReadSnapshot;
 import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
@@ -86,7 +85,7 @@ public final class BackupSource {
                 lineage.history(),
                 lineage.era(),
                 state.faults(),
-                DeferredTrim.firstKept(state.view()),
+                state.view().start(),
                 state.end(),
                 root.voters(),
                 segments,

@@ -20,7 +20,6 @@ import io.weft.core.shard.Tenant;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.UnconfirmedLoss;
 import io.weft.core.view.ClusterView;
-import io.weft.core.view.DeferredTrim;
 import io.weft.core.view.Member;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
@@ -165,7 +164,7 @@ final class Inquiry {
                 id,
                 remains.cuts().size(),
                 down,
-                id.isEmpty() ? 0 : DeferredTrim.firstKept(root.view),
+                id.isEmpty() ? 0 : root.view.start(),
                 id.isEmpty() ? 0 : root.end,
                 lostMessages,
                 ranges,
@@ -179,7 +178,7 @@ final class Inquiry {
     }
 
     private void lose(long firstPosition, long endPosition) {
-        long first = Math.max(firstPosition, DeferredTrim.firstKept(root.view));
+        long first = Math.max(firstPosition, root.view.start());
         if (first >= endPosition) {
             return;
         }
@@ -205,7 +204,7 @@ final class Inquiry {
         public boolean wants(long epoch, Granted slice) {
             return slice.messages() > 0
                     && slice.firstPosition() <= lastPosition
-                    && slice.endPosition() > DeferredTrim.firstKept(root.view);
+                    && slice.endPosition() > root.view.start();
         }
 
         @Override

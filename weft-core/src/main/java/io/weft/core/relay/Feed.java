@@ -15,7 +15,6 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
 import io.weft.core.view.ClusterView;
-import io.weft.core.view.DeferredTrim;
 import io.weft.core.view.Member;
 import io.weft.core.view.Tree;
 import io.weft.protocol.feed.FeedMessages.Echo;
@@ -61,7 +60,6 @@ public final class Feed {
     private final List<Feed> feeds;
 
     private Rings rings;
-    private final DeferredTrim.Follower trims = new DeferredTrim.Follower();
     private Object facts = List.of();
 
     private GivenUp givenUp = GivenUp.NOTHING;
@@ -152,7 +150,7 @@ public final class Feed {
     }
 
     private void read(Demand demand) {
-        long start = trims.firstKept(cluster.view());
+        long start = cluster.view().start();
         if (demand.from() < start) {
             demand.onFailure().accept(new Failure(Failure.Code.TRIMMED, "the first position kept is " + start));
         } else {

@@ -3,7 +3,6 @@ package io.weft.core.root;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.membership.StatusViews;
 import io.weft.core.view.ClusterView;
-import io.weft.core.view.DeferredTrim;
 import io.weft.core.view.Member;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Loop;
@@ -97,7 +96,7 @@ final class StatusReporter {
                 node,
                 machine.faults(),
                 node,
-                DeferredTrim.firstKept(view),
+                view.start(),
                 machine.end(),
                 waitingFor.isEmpty(),
                 waitingFor,

@@ -3,7 +3,6 @@ package io.weft.core.settings;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.NodeSettings.Role;
-import io.weft.core.host.Setting;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
@@ -123,18 +122,6 @@ public final class SettingsRegistry implements RootPart {
         Predicate<Member> hasASay =
                 SharedSetting.find(key).map(SharedSetting::usedBy).orElse(member -> true);
         return root.view().members().values().stream().filter(hasASay).allMatch(this::hasReported);
-    }
-
-    /** The first {@code retention.time}, if it waits only for files that have no say in it. Otherwise it is unlimited. */
-    public long interimRetentionNs() {
-        String key = StoreSettings.RETENTION_TIME.key();
-        if (values.containsKey(key) || !haveAllReported(key)) {
-            return Setting.UNLIMITED;
-        }
-        return votes().getOrDefault(key, List.of()).stream()
-                .mapToLong(vote -> vote.value.number)
-                .max()
-                .orElse(Setting.UNLIMITED);
     }
 
     private boolean isNew() {

@@ -6,7 +6,6 @@ import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Slice;
 import io.weft.core.index.EpochSalvage;
 import io.weft.core.view.ClusterView;
-import io.weft.core.view.DeferredTrim;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.index.Entries;
 import java.util.SortedMap;
@@ -63,7 +62,7 @@ final class NameSalvage implements EpochSalvage.Visitor {
         this.lacking = lacking;
         this.earlier = GivenUp.of(view);
         this.unapplied = CountsSetBack.in(view);
-        this.start = DeferredTrim.firstKept(view);
+        this.start = view.start();
         for (int number = 0; number < Buckets.COUNT; number++) {
             Bucket bucket = buckets.get(number);
             bucket.lastingNames().forEach(name -> byFirstIdentity.put(name.firstId(), new Tally(bucket, name)));

@@ -86,7 +86,7 @@ public final class Indexers {
         return new TopicIndexClient(cluster.loop(), (onFound, onFailure) -> onFound.accept(ownersIn(cluster.view())));
     }
 
-    static Owners ownersIn(ClusterView view) {
+    public static Owners ownersIn(ClusterView view) {
         return new Owners(view.shards().stream()
                 .map(shard -> {
                     Member owner = view.members().get(shard.node());

@@ -18,7 +18,7 @@ import org.pcollections.TreePMap;
  * @param shards in order of their buckets, which they cover whole
  * @param unclosedSegments those that are open or closing
  * @param nextSegment every segment with a lower id is either listed here or closed
- * @param start the trim point: the first position that is kept. Clients see a {@link DeferredTrim} too
+ * @param start the trim point: the first position that is kept
  * @param leader term that of the leader under which this version was committed
  * @param leader that leader's node, which may have lost the lead since
  * @param facts by their tags. There are none until the cluster is {@link #upgraded}

@@ -99,8 +99,10 @@ public final class Metrics {
         for (WatchedGroup group : consumption.groups()) {
             Tags tags = Tags.of("group", group.name());
             constant(registry, "weft.group.members", tags, group.members());
-            Optional.ofNullable(consumption.lag(group))
-                    .ifPresent(lag -> constant(registry, "weft.group.lag", tags, lag));
+            Optional.ofNullable(consumption.lag(group)).ifPresent(lag -> {
+                constant(registry, "weft.group.lag", tags, lag.messages());
+                constant(registry, "weft.group.lost", tags, lag.lost());
+            });
         }
         consumption.totals().topics().forEach((topic, total) -> {
             registry.counter("weft.topic.messages", "topic", topic).increment((double) total.messages());

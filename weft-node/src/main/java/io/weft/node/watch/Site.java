@@ -9,6 +9,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.weft.client.Lag;
 import io.weft.core.Node;
 import io.weft.core.front.FrontRoutes;
 import io.weft.core.host.Host;
@@ -63,9 +64,16 @@ public final class Site {
             String mode,
             List<String> topics,
             int members,
-            @Nullable Long lag) {
-        static GroupRow of(WatchedGroup group, @Nullable Long lag) {
-            return new GroupRow(group.name(), group.mode(), group.abridged().topics(), group.members(), lag);
+            @Nullable Long lag,
+            @Nullable Long lost) {
+        static GroupRow of(WatchedGroup group, @Nullable Lag lag) {
+            return new GroupRow(
+                    group.name(),
+                    group.mode(),
+                    group.abridged().topics(),
+                    group.members(),
+                    lag == null ? null : lag.messages(),
+                    lag == null ? null : lag.lost());
         }
     }
 

@@ -62,9 +62,8 @@ final class Survey {
         static final Consumption NONE = new Consumption(List.of(), Map.of(), new Totals(0, Map.of()));
 
         @Nullable
-        Long lag(WatchedGroup group) {
-            Lag lag = lags.get(group.name());
-            return lag == null ? null : lag.messages();
+        Lag lag(WatchedGroup group) {
+            return lags.get(group.name());
         }
     }
 

@@ -152,14 +152,14 @@ function draw(overview, points) {
   find('#cluster').textContent = `f = ${status.faults}${weak}${log} · seen from node ${overview.servedBy} of ${status.clusterId}`;
   find('#nodes-note').textContent =
       `${up} of ${status.nodes.length} up` + (short > 0 ? ` · segments short of copies: ${short}` : '');
-  find('#groups-note').textContent = groups.length > 0 ? 'lag counts their own messages' : 'none to show';
+  find('#groups-note').textContent = groups.length > 0 ? 'lag and lost count their own messages' : 'none to show';
   CHARTS.forEach((chart) => drawChart(chart, points));
   fillTable('nodes', status.nodes.map((node) => nodeRow(node, overview, points.at(-1)?.byNode.get(node.id))));
   fillTable('shards', status.shards.map((shard) =>
     [shard.id, `${shard.firstBucket}–${shard.endBucket - 1}`, shard.node || NONE, shard.standby || NONE]));
   fillTable('groups', groups.map((group) => [
     group.name, group.topics.join(', ') || (group.mode === 'offsets' ? '–' : 'all'), group.mode, group.members,
-    group.lag?.toLocaleString('en') ?? NONE,
+    group.lag?.toLocaleString('en') ?? NONE, group.lost?.toLocaleString('en') ?? NONE,
   ]));
 }
 

@@ -1,5 +1,6 @@
 package io.weft.protocol.admin;
 
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
@@ -11,7 +12,11 @@ public final class AdminMessages {
 
     /** Gives up every position below the given one. */
     @Tag(0x0027E842)
-    public record Trim(long position) implements AdminChange<Trimmed> {}
+    public record Trim(long position, @Added boolean force) implements AdminChange<Trimmed> {
+        public Trim(long position) {
+            this(position, false);
+        }
+    }
 
     /** The first position that is kept now. After a long step it is still short of the one asked for: ask again. */
     public record Trimmed(long start) {}

@@ -25,10 +25,6 @@ public final class IndexMessages {
     @Tag(0x5F6A1D8C)
     public record FollowSelected(long position, int creditBytes, Filter filter) {}
 
-    /** From a node to its own server, before it follows: it also wants what an admin has trimmed, until that is deleted. */
-    @Tag(0x36E1B94D)
-    public record IncludeUndeleted() {}
-
     /** Returns credit for entries that the reader has dealt with. */
     @Tag(0xBB4D0F5B)
     public record MoreEntries(int creditBytes) {}

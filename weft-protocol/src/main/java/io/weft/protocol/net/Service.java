@@ -24,8 +24,8 @@ public enum Service {
     PEER(false),
     /** Carries whole epochs from node to node. */
     EPOCHS(false),
-    /** Tells what the log holds of topics and partitions. */
-    SUMMARY(true),
+    /** Counts what groups have left to read, and what topics have had. */
+    LAG(true),
     /** As {@link #SHARD}, for the shards that run on the root's loop. */
     GATHERED_SHARDS(false),
     /** Counts topics' messages, and turns offsets into positions and back. */

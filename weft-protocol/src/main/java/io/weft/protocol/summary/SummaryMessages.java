@@ -17,44 +17,7 @@ public final class SummaryMessages {
     /** In one request. */
     public static final int MAX_PARTITIONS_ASKED = 4 * MAX_PARTITIONS;
 
-    public static final int MAX_GROUPS_ASKED = 1024;
-
     private SummaryMessages() {}
-
-    /** Groups that do not exist, have committed nothing, or that the sender may not watch are left out of the answer. Only positions under {@code below} count. */
-    @Tag(0x38BA331A)
-    public record AskLags(List<String> groups, boolean byMember, long below) implements Request<Lags> {}
-
-    public record Lags(List<Lag> groups) {}
-
-    /**
-     * How many of a group's own messages are kept after what it has committed.
-     *
-     * @param exact false if that number is an estimate. An estimate is never 0
-     * @param shares each member's part, by its id in hexadecimal, or for a Kafka group each {@code TOPIC/PARTITION}'s
-     */
-    public record Lag(String group, long messages, boolean exact, List<NamedCount> shares) {}
-
-    /** Asks how many messages each topic has had, of those that the sender may read or publish to, or all for who watches all. */
-    @Tag(0x004D4BA5)
-    public record AskTopicTotals() implements Request<TopicTotals> {}
-
-    /** By name. Trimmed messages count. While some that are kept have not been summarized, the question fails as unavailable. */
-    public record TopicTotals(List<NamedCount> topics) {}
-
-    /** Like {@link AskTopicTotals}, whose answer cannot say that a total is too low. It is refused as invalid before format 3. */
-    @Tag(0x2A5FD174)
-    public record AskTopicCounts() implements Request<TopicCounts> {
-        @Override
-        public int release() {
-            return 3;
-        }
-    }
-
-    /** The {@code inexact} topics may have had more, in parts of the log that were trimmed before they were counted. */
-    public record TopicCounts(List<NamedCount> topics, List<String> inexact) {}
-
-    public record NamedCount(String name, long messages) {}
 
     /** Asks what trims have taken from each topic that the sender may read. It is refused as invalid before format 3. */
     @Tag(0x58C3F1A7)
@@ -70,25 +33,6 @@ public final class SummaryMessages {
 
     /** {@code end} is one past the last message that it has surely lost. */
     public record TopicLoss(String topic, long end) {}
-
-    /** Asks which of the topics hold only messages that a recovery has given up. It needs the admin right, and format 3. */
-    @Tag(0x47E91B62)
-    public record AskGivenUp(List<String> topics) implements Request<GivenUpTopics> {
-        public AskGivenUp {
-            if (topics.size() > MAX_PARTITIONS_ASKED) {
-                throw new IllegalArgumentException("ask for " + MAX_PARTITIONS_ASKED + " topics at most");
-            }
-            topics.forEach(Topics::check);
-        }
-
-        @Override
-        public int release() {
-            return 3;
-        }
-    }
-
-    /** No message from {@code end} on has been given up. A topic that takes too long to read is left out. */
-    public record GivenUpTopics(long end, List<String> topics) {}
 
     /** A topic whose messages fall into partitions by their routing number modulo {@code partitions}. */
     public record Partitioned(String topic, int partitions) {

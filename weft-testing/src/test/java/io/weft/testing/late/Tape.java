@@ -24,7 +24,7 @@ import java.util.Set;
 
 /** The requests that clients sent during a call, and those that nodes sent to the root, to be delivered again later. */
 final class Tape {
-    private static final Set<Service> SERVICES = Set.of(Service.FRONT, Service.SUMMARY, Service.ROOT);
+    private static final Set<Service> SERVICES = Set.of(Service.FRONT, Service.LAG, Service.ROOT);
 
     private final SimCluster cluster;
     private final List<Copy> copies = new ArrayList<>();

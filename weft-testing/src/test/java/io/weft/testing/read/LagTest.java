@@ -1,23 +1,29 @@
 package io.weft.testing.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.GroupInfo;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Lag;
+import io.weft.client.Publisher;
+import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import io.weft.protocol.batch.Routing;
 import io.weft.protocol.feed.Slots;
+import io.weft.testing.sim.SimMachine;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A group's lag is the number of its own messages that it has not committed. */
+/** A group's own messages that it has not committed are its lag while they are kept, and its loss once they are deleted. */
 class LagTest {
     private static final List<String> TOPICS = List.of("topic-1", "topic-2", "topic-3");
 
@@ -25,7 +31,7 @@ class LagTest {
     private final Weft weft = scene.cluster.client("watcher");
 
     @Test
-    void aStoppedGroupsLagIsExactWhereverItStandsAndIsReadOnlyOnce() {
+    void aStoppedGroupsLagIsExactWhereverItStands() {
         scene.cluster.await(
                 scene.app("reader", reader -> reader.group("g").topics(TOPICS)).close());
         scene.publish(20_000);
@@ -38,12 +44,9 @@ class LagTest {
             scene.cluster.await(weft.groups().resetAsync("g", position));
             assertThat(lag()).isEqualTo(new Lag(unread(position, sent -> true), true, Map.of()));
         }
-        double scanned = scene.cluster.metric("weft.summary.scanned");
-        assertThat(scanned).isLessThan(10_000);
 
         scene.publish(5_000);
         assertThat(lag().messages()).isEqualTo(unread(12_345, sent -> true));
-        assertThat(scene.cluster.metric("weft.summary.scanned")).isEqualTo(scanned);
 
         scene.cluster.await(weft.admin().trim(15_000));
         assertThat(lag().messages()).isEqualTo(unread(15_000, sent -> true));
@@ -65,20 +68,137 @@ class LagTest {
     }
 
     @Test
-    void aKafkaTopicWhosePartitionsAreNotKnownCountsAsAnEstimate() {
+    void aKafkaGroupCountsItsOwnPartitions() {
+        scene.cluster.await(weft.admin().topics().create("orders", 3, Map.of()));
+        Publisher publisher = scene.cluster.await(weft.publisher().openAsync());
+        IntStream.range(0, 300).forEach(i -> publisher.publish("orders", i % 3, 0, null, List.of(), null));
+        scene.cluster.await(publisher.flushAsync());
+        scene.cluster.await(weft.groups()
+                .commitOffsetsAsync(
+                        "g",
+                        1,
+                        Map.of(
+                                KafkaGroups.IDLE,
+                                new GroupInfo.Offset(0, ""),
+                                "orders/0",
+                                new GroupInfo.Offset(10, ""),
+                                "orders/1",
+                                new GroupInfo.Offset(70, ""),
+                                "orders/3",
+                                new GroupInfo.Offset(0, ""),
+                                "absent/0",
+                                new GroupInfo.Offset(0, ""))));
+        assertThat(lag()).isEqualTo(new Lag(120, true, Map.of("orders/0", 90L, "orders/1", 30L)));
+
+        scene.cluster.await(weft.admin().trim(150));
+        assertThat(lag()).isEqualTo(new Lag(80, true, Map.of("orders/0", 50L, "orders/1", 30L), 40, true));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLossGrowsWithEachTrimAndEndsWhenTheGroupMovesOn(boolean namesTopics) {
+        List<String> topics = namesTopics ? TOPICS : List.of();
+        LongUnaryOperator from = position -> namesTopics ? unread(position, sent -> true) : scene.end() - position;
+        scene.cluster.await(
+                scene.app("reader", reader -> reader.group("g").topics(topics)).close());
+        scene.publish(6_000);
+        scene.cluster.await(weft.groups().resetAsync("g", 1_234));
+        for (long start : new long[] {1_000, 1_234, 2_000, 4_321}) {
+            scene.cluster.await(weft.admin().trim(start));
+            long kept = from.applyAsLong(Math.max(1_234, start));
+            assertLag(kept, from.applyAsLong(1_234) - kept);
+        }
+
+        scene.cluster.machines().forEach(SimMachine::cutPower);
+        scene.cluster.ids().forEach(scene.cluster::start);
+        scene.cluster.await(weft.admin().changeSettings(Map.of("retention.time", "1s")));
+        scene.cluster.awaitStatus("all is trimmed", report -> report.start() == scene.end());
+        assertLag(0, from.applyAsLong(1_234));
+
+        scene.cluster.await(weft.groups().resetAsync("g", scene.end()));
+        assertLag(0, 0);
+    }
+
+    @Test
+    void aCommitThatFollowsTheTrimGetsAnUpperBound() {
+        scene.publish(3_000);
+        App late = scene.app("reader", reader -> reader.group("g").topics(TOPICS));
+        scene.awaitEnd(late);
+        scene.cluster.await(weft.admin().trim(2_000));
+        long position = late.positions().get(20) + 1;
+        scene.cluster.await(late.reader.commitAsync(position));
+
+        assertThat(lag().lostIsExact()).isFalse();
+        assertThat(lag().lost())
+                .isBetween(unread(position, sent -> true) - unread(2_000, sent -> true), unread(0, sent -> true));
+    }
+
+    /** One member last committed before the other's messages came, so the topics have lost messages after its position. */
+    @Test
+    void aGroupThatLostNothingReadsOn() {
+        App early = member("early");
+        App other = member("other");
         scene.publish(1_000);
-        Map<String, GroupInfo.Offset> offsets = new TreeMap<>(Map.of(KafkaGroups.IDLE, new GroupInfo.Offset(0, "")));
-        TOPICS.forEach(topic -> offsets.put(topic + "/0", new GroupInfo.Offset(400, "")));
-        TOPICS.forEach(topic -> offsets.put(topic + "/1", new GroupInfo.Offset(700, "")));
-        offsets.put(KafkaGroups.WHOLE_LOG + "/0", new GroupInfo.Offset(scene.log.size(), ""));
-        scene.cluster.await(weft.groups().commitOffsetsAsync("g", 1, offsets));
+        scene.run(1_000);
+        scene.awaitEnd(early);
+        early.polling(false);
+        Publisher publisher = scene.cluster.await(weft.publisher().openAsync());
+        int slot = other.reader.slots().iterator().next();
+        long last = scene.cluster.await(publisher.publish(TOPICS.get(0), slot, 0, new byte[1], List.of(), new byte[1]));
+        scene.topics(batch -> "others").publish(1_000);
+        scene.awaitEnd(other);
+        scene.run(100);
+        early.machine.kill();
+        other.machine.kill();
+        scene.run(10_000);
+        assertThat(other.positions()).contains(last);
 
-        assertThat(lag().messages()).isPositive().isEqualTo(unread(400, sent -> true));
-        assertThat(lag().exact()).isFalse();
+        long start = scene.cluster.await(weft.admin().trim(scene.end() - 10));
+        assertLag(0, 0);
 
-        scene.cluster.await(weft.admin().trim(scene.log.size()));
-        assertThat(lag().messages()).isZero();
-        assertThat(lag().exact()).isTrue();
+        App next = member("next");
+        scene.topics(batch -> TOPICS.get(batch % 3)).publish(100);
+        scene.assertRead(next, start, sent -> TOPICS.contains(sent.topic()));
+        assertThat(next.failure).isNull();
+    }
+
+    @Test
+    void aReaderOfNamedTopicsIsStoppedOnlyByItsOwnLoss() {
+        scene.topics(batch -> "quiet").publish(10);
+        long quietEnd = scene.end();
+        App paused = scene.app("paused", reader -> reader.topics("quiet"));
+        scene.awaitEnd(paused);
+        paused.machine.pause();
+        scene.topics(batch -> "busy").publish(3_000);
+        scene.cluster.await(weft.admin().trim(scene.end()));
+        scene.topics(batch -> "quiet").publish(10);
+
+        paused.machine.resume();
+        scene.assertRead(paused, 0, sent -> sent.topic().equals("quiet"));
+        App late = scene.app("late", reader -> reader.topics("quiet").from(quietEnd));
+        scene.assertRead(late, quietEnd, sent -> sent.topic().equals("quiet"));
+
+        assertThatThrownBy(() ->
+                        scene.app("early", reader -> reader.topics("quiet").from(quietEnd - 1)))
+                .hasCauseInstanceOf(TrimmedException.class);
+        late.reader.seek(quietEnd - 1);
+        scene.runUntil("it is told", () -> late.failure instanceof TrimmedException);
+    }
+
+    @Test
+    void afterAForcedTrimEveryGroupBelowItIsTold() {
+        App member = member("member");
+        scene.publish(100);
+        scene.awaitEnd(member);
+        scene.run(100);
+        scene.cluster.await(member.close());
+        scene.topics(batch -> "others").publish(100);
+        scene.cluster.await(weft.admin().forceTrim(scene.end()));
+
+        assertThat(lag().lost()).isPositive();
+        assertThat(lag().lostIsExact()).isFalse();
+        App next = member("next");
+        scene.runUntil("it is told", () -> next.failure instanceof TrimmedException);
     }
 
     @Test
@@ -102,7 +222,10 @@ class LagTest {
         scene.publish(20_000);
         scene.awaitEnd(quick);
         scene.run(100);
-        assertThat(lag().messages()).isCloseTo(unread(0, isStuck), withinPercentage(20));
+        assertThat(lag().messages()).isEqualTo(unread(0, isStuck));
+
+        scene.cluster.await(weft.admin().trim(10_000));
+        assertLag(unread(10_000, isStuck), unread(0, isStuck) - unread(10_000, isStuck));
     }
 
     @Test
@@ -117,6 +240,11 @@ class LagTest {
     private App member(String name) {
         return scene.app(name, reader -> reader.group("g").sharedByKey().topics(TOPICS))
                 .committing();
+    }
+
+    private void assertLag(long kept, long lost) {
+        Lag lag = lag();
+        assertThat(lag).isEqualTo(new Lag(kept, true, lag.shares(), lost, true));
     }
 
     private Lag lag() {

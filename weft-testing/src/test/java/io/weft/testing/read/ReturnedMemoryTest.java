@@ -114,8 +114,9 @@ class ReturnedMemoryTest {
 
     @Test
     void aGroupThatIsTooWideToCountCostsNoOtherItsLag() {
-        limit(MemoryUse.SUMMARY_QUESTIONS, 64 << 10);
+        limit(MemoryUse.LAG_QUESTIONS, 64 << 10);
         scene.topics(batch -> "topic-0").start().publish(10);
+        cluster.await(cluster.client("creator").admin().topics().use(MANY_TOPICS));
         Groups groups = cluster.client("admin").groups();
         List<GroupInfo> described = new ArrayList<>();
         for (List<String> topics : List.of(MANY_TOPICS, ONE_TOPIC.topics())) {

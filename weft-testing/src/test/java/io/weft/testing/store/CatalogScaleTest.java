@@ -11,7 +11,6 @@ import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
-import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.segment.Locate;
 import io.weft.protocol.segment.RecordRef;
 import java.util.List;
@@ -66,8 +65,7 @@ class CatalogScaleTest {
                         .filter(number -> replicas(number).contains(brokers.get(1)))
                         .count());
 
-        assertThat(timed("a step of a trim", () -> root.ask(new Trim(middle))).start())
-                .isEqualTo(2048);
+        assertThat(timed("a step of a trim", () -> root.trim(middle))).isEqualTo(2048);
     }
 
     private long close(int number) {

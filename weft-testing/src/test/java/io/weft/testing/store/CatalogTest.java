@@ -23,7 +23,6 @@ import io.weft.core.root.Refusal;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.view.ShardInfo;
-import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.segment.Locate;
@@ -123,7 +122,7 @@ class CatalogTest {
                 .contains("lost all their copies")
                 .doesNotContain("admin recover");
 
-        root.ask(new Trim(root.end()));
+        root.trim(root.end());
         assertThat(root.catalog().checkSlice(SHARD, slice(segment))).isNull();
         assertRefused(new Locate(lost, true), Failure.Code.TRIMMED);
     }
@@ -132,9 +131,8 @@ class CatalogTest {
     void aTrimKeepsTheSegmentThatHoldsItsPositionAndNeverGoesBack() {
         long first = closed(50);
         long second = closed(50);
-        assertRefused(new Trim(3), Failure.Code.INVALID);
-        assertThat(root.ask(new Trim(1)).start()).isEqualTo(1);
-        assertThat(root.ask(new Trim(0)).start()).isEqualTo(1);
+        assertThat(root.trim(1)).isEqualTo(1);
+        assertThat(root.trim(0)).isEqualTo(1);
 
         assertRefused(new Locate(first, true), Failure.Code.TRIMMED);
         assertThat(root.ask(new Locate(second, true)).addresses()).containsExactly("n1:1", "n2:1");
@@ -160,10 +158,10 @@ class CatalogTest {
         for (int i = 0; i < 20_000; i++) {
             segments.add(closed(1000));
         }
-        assertThat(root.ask(new Trim(9000)).start()).isEqualTo(2048);
+        assertThat(root.trim(9000)).isEqualTo(2048);
         root.putInForce(Map.of("retention.bytes", "10MB"));
-        for (int turn = 2; turn < 8; turn++) {
-            root.ask(new Inventoried(new Turn(two, turn), Setting.UNLIMITED));
+        for (int step = 0; step < 6; step++) {
+            root.trimWhatIsDue();
         }
         ByteBuf snapshot = root.reload();
         assertThat(root.reload()).isEqualTo(snapshot);
@@ -184,7 +182,7 @@ class CatalogTest {
             segments.add(closed(100));
         }
         List<byte[]> before = root.catalog().blocks();
-        root.ask(new Trim(1));
+        root.trim(1);
         segments.add(closed(100));
         List<byte[]> after = new ArrayList<>(root.catalog().blocks());
 
@@ -208,7 +206,7 @@ class CatalogTest {
             }
             assertThat(root.catalog().waitingFor()).contains("memory for more segments");
 
-            root.ask(new Trim(root.end()));
+            root.trim(root.end());
             assertThat(root.catalog().waitingFor()).isEmpty();
         }
     }

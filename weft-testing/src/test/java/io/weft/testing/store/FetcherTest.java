@@ -2,7 +2,6 @@ package io.weft.testing.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Service;
@@ -87,7 +86,7 @@ class FetcherTest {
     @Test
     void aTrimmedSegmentIsALastingFailure() {
         readOneByOne(1);
-        rig.root.ask(new Trim(rig.log.size()));
+        rig.root.trim(rig.log.size());
         rig.run(500);
 
         assertThat(((Failure) fetch(rig.log.get(0).ref())).code()).isEqualTo(Failure.Code.TRIMMED);

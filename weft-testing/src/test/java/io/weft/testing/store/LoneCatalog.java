@@ -13,6 +13,7 @@ import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
+import io.weft.core.view.RequestedTrim;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.SettingsMessages.SettingText;
@@ -82,6 +83,18 @@ final class LoneCatalog implements RootState, Requests {
 
     void drain(int node) {
         set(changed(view.members().get(node), true, true));
+    }
+
+    /** Plays the leader's part in an admin's trim, for one step, and returns the log's start. */
+    long trim(long position) {
+        change(ViewChange.FactSet.of(new RequestedTrim(position)));
+        return trimWhatIsDue();
+    }
+
+    /** There is no topic index to wait for. */
+    long trimWhatIsDue() {
+        catalog.retention().trim(catalog.retention().reach(catalog.retention().due()));
+        return view.start();
     }
 
     /** Gives a record the next position, unless its segment has been closed. */

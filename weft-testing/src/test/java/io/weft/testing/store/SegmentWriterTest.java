@@ -2,7 +2,6 @@ package io.weft.testing.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.net.FrameType;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
@@ -219,7 +218,7 @@ class SegmentWriterTest {
         assertThat(rig.machine(1).disk().usedBytes()).isLessThan((512 - 60) << 10);
         rig.verify();
 
-        rig.root.ask(new Trim(rig.log.size()));
+        rig.root.trim(rig.log.size());
         rig.run(1000);
         assertThat(load.writer.isFull()).isFalse();
         load.finish();

@@ -76,6 +76,7 @@ final class StoreRig {
             if (shardsConfirm) {
                 root.confirm(root.view().version());
             }
+            root.trimWhatIsDue();
         });
         ids().forEach(this::start);
         run(100);

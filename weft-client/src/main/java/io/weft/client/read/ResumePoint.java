@@ -1,0 +1,34 @@
+package io.weft.client.read;
+
+import io.weft.client.context.Call;
+import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Slots;
+import io.weft.protocol.lag.LagMessages.AskResume;
+import java.util.Arrays;
+import java.util.function.IntToLongFunction;
+
+/** Finds out whether a reader whose position has been trimmed has lost a message, or only passed over those of others. */
+public final class ResumePoint {
+    private ResumePoint() {}
+
+    /**
+     * Gives the position from which it goes on, which is below the log's start unless it has lost nothing. It fails only for a
+     * passing cause.
+     *
+     * @param floors for each slot, the position below which it wants nothing
+     */
+    public static Call<Long> find(ReadLoop home, Filter filter, long position, IntToLongFunction floors) {
+        long[] positions = new long[Slots.COUNT];
+        Arrays.setAll(positions, slot -> filter.slots().has(slot) ? Math.max(position, floors.applyAsLong(slot)) : -1);
+        return (onFound, onFailure) -> home.askLag(
+                new AskResume(filter.topics(), positions),
+                resume -> onFound.accept(resume.lost() ? position : Math.max(position, resume.start())),
+                failure -> {
+                    if (failure.isPassing()) {
+                        onFailure.accept(failure);
+                    } else {
+                        onFound.accept(position);
+                    }
+                });
+    }
+}

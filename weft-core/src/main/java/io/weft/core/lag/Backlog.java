@@ -1,0 +1,19 @@
+package io.weft.core.lag;
+
+/** The messages after a reader's position: those that are kept, and those that are deleted. A count that is not exact is an upper bound. */
+record Backlog(long unread, boolean unreadIsExact, long lost, boolean lostIsExact) {
+    static final Backlog NONE = new Backlog(0, true, 0, true);
+
+    Backlog plus(Backlog other) {
+        return new Backlog(
+                unread + other.unread,
+                unreadIsExact && other.unreadIsExact,
+                lost + other.lost,
+                lostIsExact && other.lostIsExact);
+    }
+
+    /** For one that may count messages that are not the reader's. */
+    Backlog asBound() {
+        return new Backlog(unread, unread == 0, lost, lost == 0);
+    }
+}

@@ -1,0 +1,260 @@
+package io.weft.core.lag;
+
+import io.weft.core.access.ReadableTopics;
+import io.weft.core.catalog.GivenUp;
+import io.weft.core.lag.Bookmark.Found;
+import io.weft.core.lag.CommitCounts.AskCounts;
+import io.weft.core.lag.CommitCounts.Noted;
+import io.weft.core.lag.CommitCounts.Notes;
+import io.weft.protocol.feed.Slots;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topicindex.AskPlaces;
+import io.weft.protocol.topicindex.AskPlaces.Answer;
+import io.weft.protocol.topicindex.AskPlaces.Question;
+import io.weft.protocol.topicindex.Lookup;
+import io.weft.protocol.topicindex.Place;
+import io.weft.protocol.wire.Failure;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the backlogs of some readers at one moment. Their positions are first turned into bookmarks, and all of those are then
+ * looked up in one question to the index. The table of topics must be up to date.
+ */
+final class BacklogCounter {
+    /** With its lookups and their answers. */
+    private static final int BOOKMARK_BYTES = 640;
+
+    private final Sources sources;
+    private final long below;
+    private final Set<Bookmark> bookmarks = new LinkedHashSet<>();
+    private final Map<Bookmark, Found> found = new LinkedHashMap<>();
+    private final Map<Bookmark, Backlog> backlogs = new LinkedHashMap<>();
+
+    /** Those that may count messages which are not their reader's. */
+    private final Set<Bookmark> bounds = new LinkedHashSet<>();
+
+    private long marked;
+    private long start;
+
+    /** Only positions under {@code below} count as unread. */
+    BacklogCounter(Sources sources, long below) {
+        this.sources = sources;
+        this.below = below;
+    }
+
+    /**
+     * @param named none for a reader of the whole log, from which no floor hides anything
+     * @param readable what its rights allow, if they are limited
+     * @param positions by slot, and negative for the slots that it does not read
+     */
+    List<Bookmark> mark(List<String> named, ReadableTopics.@Nullable Found readable, long[] positions) {
+        List<Bookmark> marks = new ArrayList<>();
+        // Below this, some positions hold no message.
+        long givenUpEnd = GivenUp.of(sources.cluster().view()).endPosition();
+        for (long at : Arrays.stream(positions).filter(at -> at >= 0).distinct().toArray()) {
+            Slots slots = Slots.where(slot -> positions[slot] == at);
+            if (!named.isEmpty()) {
+                named.forEach(topic -> markNamed(topic, slots, at, marks));
+            } else if (readable != null && readable.known()) {
+                readable.topics().forEach(topic -> add(inTopic(topic, slots, at, 0), marks));
+            } else if (slots.equals(Slots.ALL) && at >= givenUpEnd) {
+                add(Bookmark.inWholeLog(at), marks);
+            } else {
+                sources.topics().all().forEach(topic -> add(inTopic(topic.name(), slots, at, 0), marks));
+            }
+        }
+        return marks;
+    }
+
+    /** None if there is no such partition. */
+    List<Bookmark> markOffset(String name, int partition, long offset) {
+        List<Bookmark> marks = new ArrayList<>();
+        Topic topic = sources.topics().topic(name);
+        if (topic != null && !topic.isDeleted() && partition < topic.partitions()) {
+            add(new Bookmark(name, partition, Slots.ALL, offset, true, 0), marks);
+        }
+        return marks;
+    }
+
+    void count(Runnable onDone, Consumer<Failure> onFailure) {
+        if (isOverfull()) {
+            onFailure.accept(sources.memory()
+                    .refusal(
+                            Failure.Code.FULL,
+                            "ask for fewer groups, since these have many topics, partitions or members"));
+            return;
+        }
+        long bytes = marked * BOOKMARK_BYTES;
+        sources.memory().take(bytes);
+        Consumer<Failure> fail = failure -> {
+            sources.memory().giveBack(bytes);
+            onFailure.accept(failure);
+        };
+        askIndex(
+                () -> askRoot(
+                        () -> {
+                            sources.memory().giveBack(bytes);
+                            onDone.run();
+                        },
+                        fail),
+                fail);
+    }
+
+    Backlog sum(List<Bookmark> marks) {
+        return marks.stream()
+                .map(mark -> Objects.requireNonNull(backlogs.get(mark)))
+                .reduce(Backlog.NONE, Backlog::plus);
+    }
+
+    /** A start of the log up to which every loss is counted. */
+    long start() {
+        return start;
+    }
+
+    /** What the index would forget by a trim at {@code below}. */
+    Notes notes() {
+        List<Map.Entry<Bookmark, Found>> passed = found.entrySet().stream()
+                .filter(mark -> mark.getValue().reader().position() < below)
+                .filter(mark -> mark.getKey().countBefore(mark.getValue()) >= 0)
+                .toList();
+        return new Notes(
+                passed.stream().mapToLong(mark -> mark.getKey().key()).toArray(),
+                passed.stream()
+                        .mapToLong(mark -> mark.getKey().countBefore(mark.getValue()))
+                        .toArray());
+    }
+
+    /** The index counts by partition or by slot, never by both. */
+    private void markNamed(String name, Slots slots, long at, List<Bookmark> marks) {
+        Topic topic = sources.topics().topic(name);
+        if (topic == null) {
+            return;
+        }
+        boolean uneven = topic.highestFloor() > Math.max(at, topic.floor());
+        if (uneven && slots.equals(Slots.ALL)) {
+            IntStream.range(0, topic.partitions())
+                    .forEach(each -> add(new Bookmark(name, each, slots, at, false, topic.floor(each)), marks));
+        } else {
+            Bookmark whole = inTopic(name, slots, at, topic.floor());
+            if (add(whole, marks) && uneven) {
+                bounds.add(whole);
+            }
+        }
+    }
+
+    private static Bookmark inTopic(String topic, Slots slots, long at, long floor) {
+        return new Bookmark(topic, Lookup.WHOLE_TOPIC, slots, at, false, floor);
+    }
+
+    /** Once it is overfull the count will fail, so it keeps no more. */
+    private boolean add(Bookmark mark, List<Bookmark> marks) {
+        if (isOverfull()) {
+            return false;
+        }
+        marked++;
+        bookmarks.add(mark);
+        return marks.add(mark);
+    }
+
+    private boolean isOverfull() {
+        return marked * BOOKMARK_BYTES > sources.memory().limitBytes();
+    }
+
+    private void askIndex(Runnable then, Consumer<Failure> onFailure) {
+        Map<String, List<Bookmark>> open = new LinkedHashMap<>();
+        List<List<Bookmark>> asked = new ArrayList<>();
+        for (Bookmark mark : bookmarks) {
+            List<Bookmark> same = open.get(mark.topic());
+            if (same == null || (same.size() + 1) * Bookmark.LOOKUPS > AskPlaces.MAX_LOOKUPS) {
+                same = new ArrayList<>();
+                open.put(mark.topic(), same);
+                asked.add(same);
+            }
+            same.add(mark);
+        }
+        asked.removeIf(same -> same.get(0).topic().isEmpty());
+        List<Question> questions = asked.stream()
+                .map(same -> new Question(
+                        same.get(0).topic(),
+                        same.stream()
+                                .flatMap(mark -> mark.lookups(below).stream())
+                                .toList()))
+                .toList();
+        Consumer<List<Answer>> take = answers -> {
+            for (int i = 0; i < answers.size(); i++) {
+                Iterator<Place> places = answers.get(i).places().iterator();
+                for (Bookmark mark : asked.get(i)) {
+                    found.put(
+                            mark,
+                            new Found(
+                                    answers.get(i),
+                                    uncountedEnd(mark, answers.get(i)),
+                                    places.next(),
+                                    places.next(),
+                                    places.next()));
+                }
+            }
+            then.run();
+        };
+        sources.index().ask(AskPlaces.FRESH, questions, Sources.TIMEOUT_NS, take, onFailure);
+    }
+
+    /** What an earlier release trimmed of a topic lies below its floors. A forced trim may have taken messages of any topic. */
+    private long uncountedEnd(Bookmark mark, Answer answer) {
+        Topic topic = sources.topics().topic(mark.topic());
+        if (topic == null || topic.created() >= answer.countedFrom()) {
+            return 0;
+        } else if (sources.skippedTo(answer) > 0) {
+            return answer.countedFrom();
+        }
+        boolean isWhole = mark.partition() == Lookup.WHOLE_TOPIC;
+        return Math.min(answer.countedFrom(), isWhole ? topic.highestFloor() : topic.floor(mark.partition()));
+    }
+
+    private void askRoot(Runnable then, Consumer<Failure> onFailure) {
+        List<Bookmark> forgotten = found.entrySet().stream()
+                .filter(mark -> mark.getKey().countBefore(mark.getValue()) < 0)
+                .map(Map.Entry::getKey)
+                .toList();
+        Consumer<Noted> take = noted -> {
+            Map<Bookmark, Long> before = new LinkedHashMap<>();
+            IntStream.range(0, forgotten.size()).forEach(i -> before.put(forgotten.get(i), noted.counts()[i]));
+            start = found.values().stream()
+                    .mapToLong(each -> each.answer().start())
+                    .reduce(noted.start(), Math::min);
+            for (Bookmark mark : bookmarks) {
+                Found places = found.get(mark);
+                Backlog backlog = places == null
+                        ? inWholeLog(mark.at(), noted)
+                        : mark.backlog(places, before.getOrDefault(mark, mark.countBefore(places)));
+                backlogs.put(mark, bounds.contains(mark) ? backlog.asBound() : backlog);
+            }
+            then.run();
+        };
+        sources.cluster()
+                .askRoot(
+                        new AskCounts(
+                                forgotten.stream().mapToLong(Bookmark::key).toArray()),
+                        take,
+                        onFailure);
+    }
+
+    private Backlog inWholeLog(long at, Noted log) {
+        return new Backlog(
+                Math.max(0, Math.min(below, log.end()) - Math.max(at, log.start())),
+                true,
+                Math.max(0, log.start() - at),
+                true);
+    }
+}

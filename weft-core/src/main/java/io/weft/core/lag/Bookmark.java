@@ -1,0 +1,96 @@
+package io.weft.core.lag;
+
+import io.weft.protocol.batch.Topics;
+import io.weft.protocol.feed.Slots;
+import io.weft.protocol.topicindex.AskPlaces.Answer;
+import io.weft.protocol.topicindex.Lookup;
+import io.weft.protocol.topicindex.Numbering;
+import io.weft.protocol.topicindex.Place;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+
+/**
+ * Where a reader stands among some of one topic's messages.
+ *
+ * @param topic empty for the whole log, whose positions need no index to be counted
+ * @param partition or {@link Lookup#WHOLE_TOPIC}
+ * @param at a position, or if {@code isOffset} a Kafka partition's offset
+ * @param floor the messages below this position are deleted for this reader, whatever the log's start
+ */
+record Bookmark(String topic, int partition, Slots slots, long at, boolean isOffset, long floor) {
+    static final int LOOKUPS = 3;
+
+    /**
+     * The index's answers to a bookmark's {@link #lookups}.
+     *
+     * @param uncountedEnd some of its messages below this may have been trimmed without being counted
+     */
+    record Found(Answer answer, long uncountedEnd, Place reader, Place firstKept, Place end) {}
+
+    static Bookmark inWholeLog(long position) {
+        return new Bookmark("", Lookup.WHOLE_TOPIC, Slots.ALL, position, false, 0);
+    }
+
+    List<Lookup> lookups(long below) {
+        return isOffset
+                ? List.of(Lookup.atOffset(partition, at), Lookup.start(partition), countBelow(below))
+                : List.of(countBelow(at), countBelow(floor), countBelow(below));
+    }
+
+    /** Names it in {@link CommitCounts}. */
+    long key() {
+        long key = Topics.id(topic);
+        for (long word : slots.words()) {
+            key = HashCommon.murmurHash3(key ^ word);
+        }
+        return HashCommon.murmurHash3(HashCommon.murmurHash3(key ^ partition) ^ at);
+    }
+
+    /** How many of its messages lie before it, or -1 if the index has forgotten that. */
+    long countBefore(Found found) {
+        if (!isOffset) {
+            return at >= found.answer.start() ? found.reader.messages() : mayHaveLost(found) ? -1 : trimmed(found);
+        } else if (!mayHaveLost(found)) {
+            return found.reader.messages();
+        }
+        Numbering numbering = found.answer.numbering();
+        long last = found.firstKept.lastEnd() - 1;
+        boolean consecutive = at >= found.uncountedEnd && !numbering.isByPosition(last) && at >= numbering.baseAt(last);
+        return consecutive ? trimmed(found) - (found.firstKept.offsetAfterLast() - at) : -1;
+    }
+
+    /** {@code before} is {@link #countBefore}, as it was while the index knew it, or -1. */
+    Backlog backlog(Found found, long before) {
+        long unread = Math.max(0, found.end.messages() - Math.max(found.reader.messages(), trimmed(found)));
+        if (!mayHaveLost(found)) {
+            return new Backlog(unread, true, 0, true);
+        }
+        if (at >= found.uncountedEnd && before >= 0 && before < trimmed(found)) {
+            return new Backlog(unread, true, trimmed(found) - before, true);
+        }
+        long most = endOfLoss(found) - at;
+        return new Backlog(
+                unread,
+                true,
+                found.answer.countedFrom() == 0 ? Math.max(1, Math.min(most, trimmed(found))) : most,
+                false);
+    }
+
+    private boolean mayHaveLost(Found found) {
+        return at < endOfLoss(found);
+    }
+
+    private long endOfLoss(Found found) {
+        return Math.max(found.uncountedEnd, isOffset ? found.firstKept.offsetAfterLast() : found.firstKept.lastEnd());
+    }
+
+    private static long trimmed(Found found) {
+        return found.firstKept.messages();
+    }
+
+    private Lookup countBelow(long position) {
+        return partition == Lookup.WHOLE_TOPIC
+                ? Lookup.inSlots(slots, position)
+                : Lookup.atPosition(partition, position);
+    }
+}

@@ -1,0 +1,152 @@
+package io.weft.core.lag;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.catalog.GivenUp;
+import io.weft.core.legacy.SummaryTable;
+import io.weft.core.root.Leadership;
+import io.weft.core.root.Requests;
+import io.weft.core.root.RootPart;
+import io.weft.core.root.RootState;
+import io.weft.core.topic.TopicRegistry;
+import io.weft.core.topicindex.IndexPlan;
+import io.weft.core.topicindex.Indexers;
+import io.weft.core.view.Upgrade;
+import io.weft.protocol.batch.Topics;
+import io.weft.protocol.topicindex.AskPlaces;
+import io.weft.protocol.topicindex.AskPlaces.Answer;
+import io.weft.protocol.topicindex.AskPlaces.Question;
+import io.weft.protocol.topicindex.Lookup;
+import io.weft.protocol.topicindex.TopicIndexClient;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Tag;
+import io.weft.protocol.wire.Wire;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/**
+ * How many messages of each topic an earlier release had trimmed, which the index never saw. That is the old summaries' total, less
+ * what the index counts in the ranges that they covered. The leader works it out once, and the summaries are then emptied.
+ */
+public final class InheritedTotals implements RootPart {
+    private static final long TICK_NS = 100_000_000;
+
+    /** Beyond this the totals stay inexact. */
+    private static final int MAX_LOOKUPS = 4 * AskPlaces.MAX_LOOKUPS;
+
+    private final RootState root;
+    private final SummaryTable summaries;
+    private Trimmed trimmed = new Trimmed(false, new long[0], new long[0]);
+
+    /** The topics are ids, in rising order. Those whose count is not known are left out. */
+    @Sized
+    record Trimmed(boolean settled, long[] topics, long[] messages) {
+        /** Negative if it is not known. */
+        long of(long topic) {
+            int index = Arrays.binarySearch(topics, topic);
+            return index < 0 ? -1 : messages[index];
+        }
+    }
+
+    @Tag(0x4F27C0B8)
+    record Inherit(Trimmed trimmed) implements Request<Done>, Upgrade.Format4 {}
+
+    @Tag(0x25E8A16D)
+    record AskTrimmed() implements Request<Trimmed> {}
+
+    public InheritedTotals(RootState root, SummaryTable summaries) {
+        this.root = root;
+        this.summaries = summaries;
+    }
+
+    @Override
+    public String name() {
+        return "inherited-totals";
+    }
+
+    @Override
+    public void register(Requests requests) {
+        requests.query(AskTrimmed.class, query -> trimmed);
+        requests.command(Inherit.class, command -> {
+            trimmed = trimmed.settled ? trimmed : command.trimmed;
+            summaries.clear();
+            return new Done();
+        });
+    }
+
+    @Override
+    public void lead(Leadership leadership) {
+        if (!trimmed.settled) {
+            TopicIndexClient index = new TopicIndexClient(
+                    leadership.loop(), (onFound, onFailure) -> onFound.accept(Indexers.ownersIn(root.view())));
+            leadership.onEnd(index::close);
+            settle(leadership, index);
+        }
+    }
+
+    @Override
+    public void save(ByteBuf out) {
+        Wire.write(out, Trimmed.class, trimmed);
+    }
+
+    @Override
+    public void load(ByteBuf in) {
+        trimmed = Wire.read(in, Trimmed.class);
+    }
+
+    private void settle(Leadership leadership, TopicIndexClient index) {
+        Consumer<Failure> later = failure -> leadership.loop().schedule(TICK_NS, () -> settle(leadership, index));
+        IndexPlan plan = IndexPlan.in(root.view());
+        if (!leadership.isActive()) {
+            return;
+        } else if (!plan.hasOffsets() || !TopicRegistry.isAdopted(root.view())) {
+            later.accept(Upgrade.UNFINISHED);
+            return;
+        }
+        long[] ranges = summaries.countedRanges(plan.countedFrom());
+        Map<String, Long> totals = summaries.totals(plan.countedFrom());
+        boolean isCountable = plan.countedFrom() > 0
+                && GivenUp.of(root.view()).endPosition() <= plan.countedFrom()
+                && ranges.length <= Math.min(AskPlaces.MAX_LOOKUPS, MAX_LOOKUPS / Math.max(1, totals.size()));
+        List<Lookup> lookups = Arrays.stream(ranges)
+                .mapToObj(position -> Lookup.atPosition(Lookup.WHOLE_TOPIC, position))
+                .toList();
+        List<Question> questions = totals.keySet().stream()
+                .filter(topic -> isCountable)
+                .sorted(Comparator.comparingLong(Topics::id))
+                .map(topic -> new Question(topic, lookups))
+                .toList();
+        index.ask(
+                AskPlaces.FRESH,
+                questions,
+                Sources.TIMEOUT_NS,
+                answers ->
+                        leadership.submit(new Inherit(subtract(totals, ranges, questions, answers)), done -> {}, later),
+                later);
+    }
+
+    /** The index counts from the first range's beginning, so only a trim beyond that range's end has spoilt an answer. */
+    private static Trimmed subtract(
+            Map<String, Long> totals, long[] ranges, List<Question> questions, List<Answer> answers) {
+        LongStream.Builder topics = LongStream.builder();
+        LongStream.Builder messages = LongStream.builder();
+        for (int i = 0; i < answers.size(); i++) {
+            Answer answer = answers.get(i);
+            if (answer.start() <= ranges[1] && answer.countedFrom() == ranges[0]) {
+                long count = totals.getOrDefault(questions.get(i).topic(), 0L);
+                for (int at = 1; at < ranges.length; at++) {
+                    count += (at % 2 == 0 ? 1 : -1) * answer.places().get(at).messages();
+                }
+                topics.add(Topics.id(questions.get(i).topic()));
+                messages.add(count);
+            }
+        }
+        return new Trimmed(true, topics.build().toArray(), messages.build().toArray());
+    }
+}

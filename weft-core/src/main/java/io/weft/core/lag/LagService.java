@@ -1,0 +1,186 @@
+package io.weft.core.lag;
+
+import io.weft.core.access.ReadableTopics;
+import io.weft.core.catalog.GivenUp;
+import io.weft.core.cluster.Agent;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.ShardRouter;
+import io.weft.core.front.FrontRoutes;
+import io.weft.core.front.RequestLimiter;
+import io.weft.core.host.Host;
+import io.weft.core.legacy.OldQuestions;
+import io.weft.core.topicindex.Indexers;
+import io.weft.core.view.Upgrade;
+import io.weft.protocol.group.GroupMessages;
+import io.weft.protocol.lag.LagMessages;
+import io.weft.protocol.lag.LagMessages.AskGivenUp;
+import io.weft.protocol.lag.LagMessages.AskLags;
+import io.weft.protocol.lag.LagMessages.AskResume;
+import io.weft.protocol.lag.LagMessages.AskTopicCounts;
+import io.weft.protocol.lag.LagMessages.GivenUpTopics;
+import io.weft.protocol.lag.LagMessages.Lags;
+import io.weft.protocol.lag.LagMessages.Resume;
+import io.weft.protocol.lag.LagMessages.TopicCounts;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.summary.SummaryMessages.AskSummaries;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.summary.SummaryMessages.Summaries;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topic.TopicFollower;
+import io.weft.protocol.topicindex.AskIndexers;
+import io.weft.protocol.topicindex.AskPlaces;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code LAG} service, which every node runs on a loop of its own. It checks clients' questions, and takes a few at a time. */
+public final class LagService {
+    private static final int MAX_REQUEST_BYTES = 4 << 20;
+    private static final int QUESTIONS_AT_ONCE = 2;
+
+    private final Loop loop;
+    private final Routes routes = new Routes();
+
+    /** They exist once the node has joined, and so before any request. */
+    private final CompletableFuture<Sources> joined = new CompletableFuture<>();
+
+    public LagService(Host host, Agent agent) {
+        loop = host.newLoop("lag");
+        routes.limitRequests(MAX_REQUEST_BYTES, host.memory().share(MemoryUse.REQUESTS));
+        onQuestion(AskLags.class, AskIndexers.NOT_COUNTED, this::countLags);
+        onQuestion(AskResume.class, AskIndexers.NOT_COUNTED, this::findResume);
+        onQuestion(AskTopicCounts.class, Upgrade.UNFINISHED, this::countTopics);
+        onQuestion(AskSummaries.class, Upgrade.UNFINISHED, this::summarize);
+        routes.onRequest(AskGivenUp.class, this::findGivenUp);
+        OldQuestions.refuseAtNode(routes);
+        agent.onJoined(
+                loop,
+                cluster -> joined.complete(new Sources(
+                        cluster,
+                        new ShardRouter(cluster),
+                        new TopicFollower(cluster::askRoot),
+                        Indexers.clientOf(cluster),
+                        host.memory().share(MemoryUse.LAG_QUESTIONS))));
+        agent.onJoined(() -> host.serve(Service.LAG, List.of(new Host.Lane(loop, routes))));
+    }
+
+    /** From any loop: runs a {@link CommitSurvey} for a trim from one position to another. The callbacks run on this service's loop. */
+    public void noteCommits(long from, long to, BooleanSupplier isWanted, Runnable onDone) {
+        joined.thenAccept(sources -> loop.execute(new CommitSurvey(sources, from, to, isWanted, onDone)::start));
+    }
+
+    private <R, Q extends Request<R>> void onQuestion(
+            Class<Q> type, Failure inUpgrade, FrontRoutes.Handler<Q, R> handler) {
+        RequestLimiter<Q, R> limited = new RequestLimiter<>(QUESTIONS_AT_ONCE, handler);
+        routes.onRequest(type, (Q request, Reply<R> reply) -> {
+            Cluster cluster = sources().cluster();
+            if (cluster.view().hasFormat(4)) {
+                limited.handle(cluster, request, reply);
+            } else {
+                reply.fail(inUpgrade);
+            }
+        });
+    }
+
+    private void countLags(Cluster cluster, AskLags request, Reply<Lags> reply) {
+        if (request.groups().size() > LagMessages.MAX_GROUPS_ASKED) {
+            reply.fail(Failure.Code.FULL, "ask for " + LagMessages.MAX_GROUPS_ASKED + " groups at most");
+            return;
+        }
+        Principal asker = sender(reply);
+        List<String> names = request.groups().stream()
+                .filter(group -> GroupMessages.isValidName(group) && asker.may(Right.WATCH, group))
+                .distinct()
+                .toList();
+        Consumer<List<GroupBacklog>> answer = all -> {
+            List<GroupBacklog> shown =
+                    all.stream().filter(group -> group.hasLagFor(asker)).toList();
+            reply.send(new Lags(
+                    shown.stream().map(GroupBacklog::lag).toList(),
+                    shown.stream()
+                            .map(GroupBacklog::loss)
+                            .filter(loss -> loss.messages() > 0)
+                            .toList()));
+        };
+        BacklogCounter counter = new BacklogCounter(sources(), request.below());
+        new GroupCounter(sources(), counter, names, request.byMember(), answer, reply::fail).start();
+    }
+
+    private void findResume(Cluster cluster, AskResume request, Reply<Resume> reply) {
+        Principal asker = sender(reply);
+        if (!mayRead(request.topics(), reply)) {
+            return;
+        }
+        Runnable count = () -> {
+            BacklogCounter counter = new BacklogCounter(sources(), 0);
+            List<Bookmark> marks = counter.mark(request.topics(), readableBy(asker), request.positions());
+            counter.count(
+                    () -> reply.send(
+                            new Resume(counter.start(), counter.sum(marks).lost() > 0)),
+                    reply::fail);
+        };
+        sources().topics().sync(count, reply::fail);
+    }
+
+    private ReadableTopics.@Nullable Found readableBy(Principal asker) {
+        return asker.mayAll(Right.READ)
+                ? null
+                : new ReadableTopics.Found(
+                        true,
+                        sources().topics().all().stream()
+                                .map(Topic::name)
+                                .filter(topic -> asker.may(Right.READ, topic))
+                                .toList());
+    }
+
+    private void countTopics(Cluster cluster, AskTopicCounts request, Reply<TopicCounts> reply) {
+        new TopicCounter(sources()).count(sender(reply)::maySeeTopic, reply);
+    }
+
+    private void summarize(Cluster cluster, AskSummaries request, Reply<Summaries> reply) {
+        List<Partitioned> topics = request.topics();
+        if (topics.size() > AskPlaces.MAX_LOOKUPS
+                || topics.stream()
+                        .anyMatch(
+                                topic -> topic.partitions() > 1 || topic.topic().isEmpty())) {
+            reply.fail(
+                    Failure.Code.FULL, "only whole topics are summarized: upgrade the client, and ask the topic index");
+        } else if (mayRead(topics.stream().map(Partitioned::topic).toList(), reply)) {
+            new TopicCounter(sources()).summarize(topics, reply);
+        }
+    }
+
+    private void findGivenUp(AskGivenUp request, Reply<GivenUpTopics> reply) {
+        if (FrontRoutes.isAdmin(reply)) {
+            reply.send(new GivenUpTopics(GivenUp.of(sources().cluster().view()).endPosition(), List.of()));
+        }
+    }
+
+    /** Otherwise it refuses the request. */
+    private static boolean mayRead(List<String> topics, Reply<?> reply) {
+        boolean allowed = topics.stream().allMatch(topic -> sender(reply).may(Right.READ, topic));
+        if (!allowed) {
+            reply.fail(Failure.Code.DENIED, "these credentials may not read those topics. Ask for some with --read");
+        }
+        return allowed;
+    }
+
+    private static Principal sender(Reply<?> reply) {
+        return reply.session().connection().principal();
+    }
+
+    private Sources sources() {
+        return Objects.requireNonNull(joined.getNow(null));
+    }
+}

@@ -1,0 +1,92 @@
+package io.weft.core.lag;
+
+import io.weft.core.lag.InheritedTotals.AskTrimmed;
+import io.weft.core.lag.InheritedTotals.Trimmed;
+import io.weft.protocol.lag.LagMessages.NamedCount;
+import io.weft.protocol.lag.LagMessages.TopicCounts;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.summary.SummaryMessages.Edge;
+import io.weft.protocol.summary.SummaryMessages.Partitioned;
+import io.weft.protocol.summary.SummaryMessages.Summaries;
+import io.weft.protocol.summary.SummaryMessages.TopicSummary;
+import io.weft.protocol.summary.Track;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topicindex.AskIndexers;
+import io.weft.protocol.topicindex.AskPlaces;
+import io.weft.protocol.topicindex.AskPlaces.Answer;
+import io.weft.protocol.topicindex.AskPlaces.Question;
+import io.weft.protocol.topicindex.Lookup;
+import io.weft.protocol.topicindex.Place;
+import io.weft.protocol.wire.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Answers questions about whole topics. While an upgraded log is being counted they fail as unavailable. */
+record TopicCounter(Sources sources) {
+    /** How many messages each topic has had. */
+    void count(Predicate<String> isShown, Reply<TopicCounts> reply) {
+        Consumer<Trimmed> count = earlier -> {
+            List<Topic> topics = sources.topics().all().stream()
+                    .filter(topic -> !topic.isDeleted() && isShown.test(topic.name()))
+                    .toList();
+            ask(topics.stream().map(Topic::name).toList(), reply, answers -> {
+                if (earlier.settled() || answers.stream().allMatch(answer -> answer.countedFrom() == 0)) {
+                    reply.send(totals(topics, answers, earlier));
+                } else {
+                    reply.fail(Failure.Code.UNAVAILABLE, AskIndexers.NOT_COUNTED.message());
+                }
+            });
+        };
+        sources.topics().sync(() -> sources.cluster().askRoot(new AskTrimmed(), count, reply::fail), reply::fail);
+    }
+
+    /** For a client of release 0.3, which asks this before it deletes topics: one run for what each has kept. */
+    void summarize(List<Partitioned> topics, Reply<Summaries> reply) {
+        ask(
+                topics.stream().map(Partitioned::topic).toList(),
+                reply,
+                answers -> reply.send(new Summaries(
+                        answers.stream().mapToLong(Answer::start).min().orElse(0),
+                        answers.stream().mapToLong(Answer::through).min().orElse(0),
+                        answers.stream().map(TopicCounter::summary).toList())));
+    }
+
+    private static TopicSummary summary(Answer answer) {
+        Place first = answer.places().get(0);
+        Place end = answer.places().get(1);
+        Track kept = end.messages() > first.messages() ? Track.of(first.position(), end.lastEnd()) : Track.EMPTY;
+        return new TopicSummary(List.of(Track.EMPTY), kept, answer.start(), Edge.NONE, 0);
+    }
+
+    private void ask(List<String> topics, Reply<?> reply, Consumer<List<Answer>> onAnswers) {
+        List<Lookup> bounds = List.of(Lookup.start(Lookup.WHOLE_TOPIC), Lookup.end(Lookup.WHOLE_TOPIC));
+        sources.index()
+                .ask(
+                        AskPlaces.FRESH,
+                        topics.stream()
+                                .map(topic -> new Question(topic, bounds))
+                                .toList(),
+                        Sources.TIMEOUT_NS,
+                        onAnswers,
+                        failure -> reply.fail(Failure.Code.UNAVAILABLE, failure.message()));
+    }
+
+    private TopicCounts totals(List<Topic> topics, List<Answer> answers, Trimmed earlier) {
+        TopicCounts totals = new TopicCounts(new ArrayList<>(), new ArrayList<>());
+        for (int i = 0; i < topics.size(); i++) {
+            Topic topic = topics.get(i);
+            Answer answer = answers.get(i);
+            long before = topic.created() >= answer.countedFrom() ? 0 : earlier.of(topic.id());
+            totals.topics()
+                    .add(new NamedCount(
+                            topic.name(),
+                            Math.max(0, before) + answer.places().get(1).messages()));
+            if (before < 0 || sources.skippedTo(answer) > topic.created()) {
+                totals.inexact().add(topic.name());
+            }
+        }
+        return totals;
+    }
+}

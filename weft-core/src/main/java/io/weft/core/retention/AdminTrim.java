@@ -1,0 +1,47 @@
+package io.weft.core.retention;
+
+import io.weft.core.cluster.Cluster;
+import io.weft.core.front.PendingChange;
+import io.weft.core.retention.Trims.RequestForcedTrim;
+import io.weft.core.view.RequestedTrim;
+import io.weft.protocol.admin.AdminMessages.Trim;
+import io.weft.protocol.admin.AdminMessages.Trimmed;
+import io.weft.protocol.wire.Failure;
+
+/**
+ * Takes an admin's trim on a node's front. The root only notes the request, and the client asks again until the log begins where it
+ * should. So a request that is noted already waits here for the start to move.
+ */
+record AdminTrim(Cluster cluster, Trim request, PendingChange<Trimmed> change, long startBefore) {
+    private static final long TICK_NS = 10_000_000;
+
+    /** Less than a client waits for one node. */
+    private static final int TICKS = 100;
+
+    private static final Failure WAITING = new Failure(
+            Failure.Code.UNAVAILABLE,
+            "the trim is accepted, and happens once the topic index has counted that far and any upgrade has ended:"
+                    + " check `weft status`, or trim with --force");
+
+    static void take(Cluster cluster, Trim request, PendingChange<Trimmed> change) {
+        long position = request.position();
+        if (request.force()) {
+            change.submit(new RequestForcedTrim(position));
+        } else if (position > RequestedTrim.positionIn(cluster.view())) {
+            change.submit(new RequestedTrim.Declare(position));
+        } else {
+            new AdminTrim(cluster, request, change, cluster.view().start()).await(TICKS);
+        }
+    }
+
+    private void await(int ticksLeft) {
+        long start = cluster.view().start();
+        if (start >= request.position() || start > startBefore) {
+            change.submit(new RequestedTrim.Declare(request.position()));
+        } else if (ticksLeft == 0) {
+            change.fail(WAITING);
+        } else {
+            cluster.loop().schedule(TICK_NS, () -> await(ticksLeft - 1));
+        }
+    }
+}

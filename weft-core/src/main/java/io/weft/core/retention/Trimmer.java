@@ -1,0 +1,208 @@
+package io.weft.core.retention;
+
+import io.weft.core.catalog.Retention;
+import io.weft.core.membership.BrokerRoom;
+import io.weft.core.retention.Trims.PrepareTrim;
+import io.weft.core.retention.Trims.TrimLog;
+import io.weft.core.root.Leadership;
+import io.weft.core.root.RootState;
+import io.weft.core.view.RequestedTrim;
+import io.weft.core.view.Shortage;
+import io.weft.protocol.admin.AdminMessages.Trimmed;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's work of moving the log's start to where it is due. It keeps to one target until the log begins there, and the next
+ * takes all that has become due meanwhile. So a slow trim is a long one, and retention keeps pace with any load that the indexers do.
+ *
+ * <p>If only a trim can get the log going again, because the disks are full or segments are lost, the indexers may be unable to
+ * prepare it. Then it is forced after a while.
+ */
+final class Trimmer {
+    private static final Logger LOG = LoggerFactory.getLogger(Trimmer.class);
+    private static final long TICK_NS = 20_000_000;
+
+    /** Each trim costs every indexer a write, so retention begins no more than one in this long. */
+    private static final long PERIOD_NS = 10 * TICK_NS;
+
+    /** Less than an admin's client waits. Groups that take longer to be looked at get bounds for their losses. */
+    private static final long ADMIN_PATIENCE_NS = 200 * TICK_NS;
+
+    private static final long PATIENCE_NS = 1_500 * TICK_NS;
+
+    /** A busy log is trimmed many times a second, so one line tells of all that retention took in this long. */
+    private static final long LOG_PERIOD_NS = 500 * TICK_NS;
+
+    private final Leadership leadership;
+    private final Trims trims;
+    private final RootState root;
+    private final Retention retention;
+    private final Map<String, Long> unlogged = new LinkedHashMap<>();
+    private long loggedNs;
+
+    /** Where the log is to begin next, or 0. */
+    private long target;
+
+    /** Once the target is prepared: true until the commits that it passes are noted, or the trim stops waiting for that. */
+    private @Nullable AtomicBoolean surveying;
+
+    private long begunNs;
+    private boolean waiting;
+
+    Trimmer(Leadership leadership, Trims trims) {
+        this.leadership = leadership;
+        this.trims = trims;
+        this.root = trims.root;
+        this.retention = trims.catalog.retention();
+        this.begunNs = leadership.loop().nowNs() - PERIOD_NS;
+        this.loggedNs = leadership.loop().nowNs() - LOG_PERIOD_NS;
+    }
+
+    void start() {
+        leadership.every(TICK_NS, this::tick);
+        leadership.onEnd(() -> {
+            dropTarget();
+            log();
+        });
+    }
+
+    /** Whether a trim has waited for far longer than one takes. */
+    boolean isStuck() {
+        return target > 0 && waitedNs() > ADMIN_PATIENCE_NS;
+    }
+
+    private void tick() {
+        if (leadership.loop().nowNs() - loggedNs >= LOG_PERIOD_NS) {
+            log();
+        }
+        long start = root.view().start();
+        boolean isRequested = RequestedTrim.positionIn(root.view()) > start;
+        if (waiting || (target == 0 && !isRequested && waitedNs() < PERIOD_NS)) {
+            return;
+        }
+        long due = retention.due();
+        if (trims.forcedEnd() > start) {
+            trim(retention.reach(trims.forcedEnd()), true);
+        } else if (target > start && target <= due) {
+            pursue(isRequested ? ADMIN_PATIENCE_NS : PATIENCE_NS);
+        } else {
+            dropTarget();
+            begunNs = leadership.loop().nowNs();
+            if (due > start) {
+                // An earlier leader's target comes first, or frequent elections would keep the log from being trimmed.
+                long wanted = trims.index.wantedTrimPoint();
+                target = wanted > start && wanted <= due ? wanted : retention.reach(due);
+                pursue(PATIENCE_NS);
+            }
+        }
+    }
+
+    private void pursue(long patienceNs) {
+        boolean hasIndex = root.view().hasFormat(4);
+        if (trims.isPrepared(target)) {
+            trimOnceSurveyed();
+        } else if (hasIndex && trims.index.wantedTrimPoint() != target) {
+            submit(new PrepareTrim(target), done -> {});
+        } else if (waitedNs() > patienceNs) {
+            forceIfStopped(target);
+        } else if (!hasIndex) {
+            trim(target, false);
+        }
+    }
+
+    private void trimOnceSurveyed() {
+        if (surveying == null) {
+            AtomicBoolean open = surveying = new AtomicBoolean(true);
+            begunNs = leadership.loop().nowNs();
+            trims.lags.noteCommits(root.view().start(), target, open::get, () -> open.set(false));
+        } else if (!surveying.get() || waitedNs() > ADMIN_PATIENCE_NS) {
+            trim(target, false);
+        }
+    }
+
+    private void forceIfStopped(long position) {
+        if (trims.catalog.lostSegments() > 0 || Shortage.isIn(root.view())) {
+            trim(position, true);
+            return;
+        }
+        waiting = true;
+        BrokerRoom.findShortage(leadership.loop(), root.view().members().values(), root.faults() + 1, barred -> {
+            if (barred.values().stream().anyMatch(cause -> cause.code() == Failure.Code.FULL)) {
+                trim(position, true);
+            } else {
+                leadership.loop().schedule(PERIOD_NS, () -> waiting = false);
+            }
+        });
+    }
+
+    private void trim(long position, boolean forced) {
+        Request<Trimmed> command =
+                root.view().hasFormat(4) ? new TrimLog(position, forced) : trims.inUpgrade.commandFor(position, forced);
+        if (command == null) {
+            return;
+        }
+        long from = root.view().start();
+        String cause = retention.causeOf(position);
+        boolean isRequested = position <= RequestedTrim.positionIn(root.view());
+        boolean uncounted = forced && !trims.isPrepared(position);
+        submit(command, trimmed -> {
+            if (trimmed.start() > from) {
+                dropTarget();
+                unlogged.merge(cause, trimmed.start() - from, Long::sum);
+                if (uncounted) {
+                    LOG.warn(
+                            "Forced the trim of positions {} to {}. They were not counted, so Kafka's offsets jump,"
+                                    + " and every reader below them is told of a loss",
+                            from,
+                            trimmed.start() - 1);
+                }
+                if (isRequested) {
+                    log();
+                }
+            }
+        });
+    }
+
+    private <R> void submit(Request<R> command, Consumer<R> onApplied) {
+        waiting = true;
+        leadership.submit(
+                command,
+                reply -> {
+                    waiting = false;
+                    onApplied.accept(reply);
+                },
+                failure -> waiting = false);
+    }
+
+    private void dropTarget() {
+        if (surveying != null) {
+            surveying.set(false);
+        }
+        surveying = null;
+        target = 0;
+    }
+
+    private long waitedNs() {
+        return leadership.loop().nowNs() - begunNs;
+    }
+
+    private void log() {
+        unlogged.forEach((cause, messages) -> {
+            loggedNs = leadership.loop().nowNs();
+            LOG.info(
+                    "Trimmed {} messages, up to position {}, because of {}",
+                    messages,
+                    root.view().start(),
+                    cause);
+        });
+        unlogged.clear();
+    }
+}

@@ -1,0 +1,154 @@
+package io.weft.core.retention;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.catalog.Catalog;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.front.FrontRoutes;
+import io.weft.core.lag.LagService;
+import io.weft.core.root.Leadership;
+import io.weft.core.root.Requests;
+import io.weft.core.root.RootPart;
+import io.weft.core.root.RootState;
+import io.weft.core.topicindex.TopicIndex;
+import io.weft.core.view.RequestedTrim;
+import io.weft.core.view.Upgrade;
+import io.weft.core.view.ViewChange;
+import io.weft.protocol.admin.AdminMessages.Trim;
+import io.weft.protocol.admin.AdminMessages.Trimmed;
+import io.weft.protocol.front.AskRetention;
+import io.weft.protocol.front.AskRetention.RetentionState;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Tag;
+import io.weft.protocol.wire.Wire;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The root's commands for trimming. A trim has two steps: the indexers store their counts at a position, and then the log's start
+ * moves there. So it reads no message, and what each topic has lost stays known. Only a forced trim leaves out the first step.
+ */
+public final class Trims implements RootPart {
+    final RootState root;
+    final Catalog catalog;
+    final TopicIndex index;
+    final LagService lags;
+    final InUpgrade inUpgrade;
+
+    /** No trim up to here waits for the indexers. */
+    private long forcedEnd;
+
+    private @Nullable Trimmer trimmer;
+
+    /** How a leader trims while voters of release 0.3 remain. */
+    public interface InUpgrade {
+        /** Null if the trim must wait until the upgrade has ended. */
+        @Nullable
+        Request<Trimmed> commandFor(long position, boolean forced);
+    }
+
+    /** Has the indexers store their counts at a position. */
+    @Tag(0x3E6A19C7)
+    record PrepareTrim(long position) implements Request<Done>, Upgrade.Format4 {}
+
+    /** Moves the log's start, if that is due and either prepared or forced. */
+    @Tag(0x58D2B74F)
+    record TrimLog(long position, boolean forced) implements Request<Trimmed>, Upgrade.Format4 {}
+
+    /** Like {@link RequestedTrim.Declare}, for a trim that waits for no indexer. */
+    @Tag(0x0C91F5A3)
+    record RequestForcedTrim(long position) implements Request<Trimmed>, Upgrade.Format4 {}
+
+    @Sized
+    record Saved(long forcedEnd) {}
+
+    public Trims(RootState root, Catalog catalog, TopicIndex index, LagService lags, InUpgrade inUpgrade) {
+        this.root = root;
+        this.catalog = catalog;
+        this.index = index;
+        this.lags = lags;
+        this.inUpgrade = inUpgrade;
+    }
+
+    /** Has a node take an admin's trims, and questions about retention. */
+    public static void addFrontRoutes(FrontRoutes front) {
+        front.onChange(Trim.class, AdminTrim::take);
+        front.onRequest(AskRetention.class, (Cluster cluster, AskRetention request, Reply<RetentionState> reply) -> {
+            if (cluster.view().hasFormat(4)) {
+                cluster.askRoot(request, reply::send, reply::fail);
+            } else {
+                reply.send(new RetentionState(false));
+            }
+        });
+    }
+
+    @Override
+    public String name() {
+        return "trims";
+    }
+
+    @Override
+    public void register(Requests requests) {
+        requests.command(RequestedTrim.Declare.class, command -> request(command.position()));
+        requests.command(RequestForcedTrim.class, this::force);
+        requests.command(PrepareTrim.class, this::prepare);
+        requests.command(TrimLog.class, this::trim);
+        requests.query(AskRetention.class, query -> new RetentionState(trimmer != null && trimmer.isStuck()));
+    }
+
+    @Override
+    public void lead(Leadership leadership) {
+        trimmer = new Trimmer(leadership, this);
+        trimmer.start();
+        leadership.onEnd(() -> trimmer = null);
+    }
+
+    @Override
+    public void save(ByteBuf out) {
+        Wire.write(out, Saved.class, new Saved(forcedEnd));
+    }
+
+    @Override
+    public void load(ByteBuf in) {
+        forcedEnd = Wire.read(in, Saved.class).forcedEnd;
+    }
+
+    long forcedEnd() {
+        return forcedEnd;
+    }
+
+    boolean isPrepared(long position) {
+        return root.view().hasFormat(4) && index.trimPointAtOrBelow(position) == position;
+    }
+
+    private Trimmed request(long position) {
+        catalog.retention().requireInLog(position);
+        if (position > Math.max(root.view().start(), RequestedTrim.positionIn(root.view()))) {
+            root.change(ViewChange.FactSet.of(new RequestedTrim(position)));
+        }
+        return root.view().hasFormat(4)
+                ? new Trimmed(root.view().start())
+                : catalog.retention().legacy().onRequested(position);
+    }
+
+    private Trimmed force(RequestForcedTrim command) {
+        Trimmed trimmed = request(command.position);
+        forcedEnd = Math.max(forcedEnd, command.position);
+        return trimmed;
+    }
+
+    private Done prepare(PrepareTrim command) {
+        if (command.position > root.view().start() && command.position <= root.end()) {
+            index.wantTrimPoint(command.position);
+        }
+        return new Done();
+    }
+
+    private Trimmed trim(TrimLog command) {
+        if (command.forced || isPrepared(command.position)) {
+            catalog.retention().trim(command.position);
+        }
+        return new Trimmed(root.view().start());
+    }
+}

@@ -1,0 +1,84 @@
+package io.weft.protocol.lag;
+
+import io.weft.protocol.batch.Topics;
+import io.weft.protocol.feed.Slots;
+import io.weft.protocol.wire.Added;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Tag;
+import java.util.Arrays;
+import java.util.List;
+
+/** What clients ask of the {@code LAG} service. Lags and losses are refused as invalid until an upgraded log has been counted. */
+public final class LagMessages {
+    public static final int MAX_GROUPS_ASKED = 1024;
+
+    private LagMessages() {}
+
+    /**
+     * Groups that do not exist, have committed nothing, or that the sender may not watch are left out of the answer. Only positions
+     * under {@code below} count as unread.
+     */
+    @Tag(0x38BA331A)
+    public record AskLags(List<String> groups, boolean byMember, long below) implements Request<Lags> {
+        /** A node of release 0.3 would leave the losses out. */
+        @Override
+        public int release() {
+            return 4;
+        }
+    }
+
+    /** Only the groups that have lost something are among the {@code losses}. */
+    public record Lags(List<Lag> groups, @Added List<Loss> losses) {}
+
+    /**
+     * How many of a group's own messages are kept after what it has committed.
+     *
+     * @param shares each member's part, by its id in hexadecimal, or for a Kafka group each {@code TOPIC/PARTITION}'s
+     */
+    public record Lag(String group, long messages, boolean exact, List<NamedCount> shares) {}
+
+    /** How many of a group's own messages after its commit have been deleted. Unless it is exact, this is an upper bound. */
+    @Sized
+    public record Loss(String group, long messages, boolean exact) {}
+
+    public record NamedCount(String name, long messages) {}
+
+    /**
+     * Asks where a reader whose position has been trimmed can go on without missing a message.
+     *
+     * @param topics none means all that the sender may read
+     * @param positions where it is in each slot, or -1 for a slot that it does not read
+     */
+    @Tag(0x6F0B24D9)
+    public record AskResume(List<String> topics, long[] positions) implements Request<Resume> {
+        public AskResume {
+            topics.forEach(Topics::check);
+            if (positions.length != Slots.COUNT || Arrays.stream(positions).anyMatch(position -> position < -1)) {
+                throw new IllegalArgumentException("a reader has a position, or -1, for each slot");
+            }
+        }
+
+        @Override
+        public int release() {
+            return 4;
+        }
+    }
+
+    /** Unless {@code lost}, none of the reader's messages lies between its positions and the log's {@code start}. */
+    public record Resume(long start, boolean lost) {}
+
+    /** Asks how many messages each topic has had, of those that the sender may see. Trimmed messages count. */
+    @Tag(0x2A5FD174)
+    public record AskTopicCounts() implements Request<TopicCounts> {}
+
+    /** The {@code inexact} topics may have had more, in parts of the log that were trimmed before they were counted. */
+    public record TopicCounts(List<NamedCount> topics, List<String> inexact) {}
+
+    /** Asks where the messages end that recoveries have given up. It needs the admin right. Only release 0.3 names topics. */
+    @Tag(0x47E91B62)
+    public record AskGivenUp(List<String> topics) implements Request<GivenUpTopics> {}
+
+    /** Only release 0.3 names topics: those that hold nothing else. */
+    public record GivenUpTopics(long end, List<String> topics) {}
+}
