@@ -33,7 +33,7 @@ final class Apis {
     private static final Map<ApiKeys, Integer> NEWEST = new EnumMap<>(Map.ofEntries(
             Map.entry(ApiKeys.PRODUCE, 11),
             Map.entry(ApiKeys.FETCH, 12),
-            Map.entry(ApiKeys.LIST_OFFSETS, 6),
+            Map.entry(ApiKeys.LIST_OFFSETS, 7),
             Map.entry(ApiKeys.METADATA, 10),
             Map.entry(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 4),
             Map.entry(ApiKeys.OFFSET_COMMIT, 8),

@@ -11,6 +11,7 @@ import io.weft.kafka.group.GroupAdmin;
 import io.weft.kafka.group.Offsets;
 import io.weft.kafka.group.Sweeper;
 import io.weft.kafka.group.Takeovers;
+import io.weft.kafka.offset.Extents;
 import io.weft.kafka.topic.ConfigRequests;
 import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.RecordDeletion;
@@ -74,7 +75,12 @@ final class Control {
                 listeners,
                 options.history(),
                 options.memory().share(MemoryUse.KAFKA_GROUPS));
-        offsets = new Offsets(weft.groups(), coordinator, topics, options.epochs());
+        offsets = new Offsets(
+                weft.groups(),
+                coordinator,
+                topics,
+                new Extents(loop, weft.log(), topics, options.epochs()),
+                options.epochs());
         groupAdmin = new GroupAdmin(weft.groups(), coordinator);
         loop.execute(new Sweeper(loop, weft.groups(), coordinator, options.shared())::sweepLater);
         loop.execute(new Takeovers(loop, weft.groups(), coordinator, listeners)::start);

@@ -3,10 +3,9 @@ package io.weft.kafka;
 import io.weft.client.Log;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
-import io.weft.kafka.common.Futures;
 import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.fetch.Fetcher;
-import io.weft.kafka.fetch.PartitionSummaries;
+import io.weft.kafka.offset.Extents;
 import io.weft.kafka.produce.IssuedIds;
 import io.weft.kafka.produce.OpenQueues;
 import io.weft.kafka.produce.Producer;
@@ -56,13 +55,7 @@ record Lane(
                 new Fetcher.Context(
                         loop,
                         log,
-                        Futures.shared(log::boundsAsync),
-                        new PartitionSummaries(
-                                loop,
-                                log,
-                                control.topics,
-                                options.memory().share(MemoryUse.KAFKA_NOTES),
-                                2 * options.threads()),
+                        new Extents(loop, log, control.topics, options.epochs()),
                         control.topics,
                         cache,
                         new Budget(loop, options.memory().share(MemoryUse.KAFKA_RESPONSES), options.threads()),

@@ -198,7 +198,11 @@ public final class SummaryTable implements RootPart {
         TopicTracks topic = find(name);
         long blindEnd = start > covered ? start : topic.blindEnd(start, holes);
         TopicSummary summary = deleted.inherit(name, topic.summary(partitions, start, blindEnd, new TrackBuilder()));
-        long[] ends = IntStream.range(0, partitions)
+        return endsOfLoss(summary, start);
+    }
+
+    static long[] endsOfLoss(TopicSummary summary, long start) {
+        long[] ends = IntStream.range(0, summary.partitions().size())
                 .mapToLong(partition -> Math.min(
                         start, Contents.of(start, start, summary, partition).endOfLoss()))
                 .toArray();

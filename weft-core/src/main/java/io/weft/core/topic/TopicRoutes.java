@@ -1,5 +1,6 @@
 package io.weft.core.topic;
 
+import io.weft.core.legacy.EarlierFloors;
 import static io.weft.protocol.topic.TopicMessages.TOPICS_AT_ONCE;
 
 import io.weft.core.broker.BrokerSettings;
@@ -48,6 +49,7 @@ public final class TopicRoutes {
     private static final long LONGEST_PAUSE_NS = 1_000_000_000L;
 
     private final Settings own;
+    private final EarlierFloors floors = new EarlierFloors();
     private final Backoff backoff = new Backoff(LONGEST_PAUSE_NS / 256, LONGEST_PAUSE_NS);
     private @Nullable ShardRouter router;
     private @Nullable TopicFollower follower;
@@ -116,25 +118,25 @@ public final class TopicRoutes {
             cluster.askRoot(ask, onPage, onFailure);
             return;
         }
+        Consumer<Failure> onRefused = failure -> {
+            if (failure.equals(TopicRegistry.ADOPTED)) {
+                cluster.askRoot(ask, onPage, onFailure);
+            } else {
+                onFailure.accept(failure);
+            }
+        };
+        Consumer<List<Topic>> unlessAdopted = topics -> cluster.askRoot(
+                new ListTopics(true), listed -> onPage.accept(new Page(true, topics, false, 0, 0, 0, 0)), onRefused);
         OldTopics.readEntries(
                 router(cluster),
                 entries -> cluster.askRoot(
                         new ListTopics(true),
-                        listed -> onPage.accept(new Page(
-                                true,
+                        listed -> floors.add(
+                                cluster,
                                 OldTopics.of(listed.topics(), entries, defaultPartitions(cluster), Topic.NO_BASE),
-                                false,
-                                0,
-                                0,
-                                0,
-                                0)),
-                        failure -> {
-                            if (failure.equals(TopicRegistry.ADOPTED)) {
-                                cluster.askRoot(ask, onPage, onFailure);
-                            } else {
-                                onFailure.accept(failure);
-                            }
-                        }),
+                                unlessAdopted,
+                                onFailure),
+                        onRefused),
                 onFailure);
     }
 

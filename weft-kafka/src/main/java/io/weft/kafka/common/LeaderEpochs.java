@@ -8,7 +8,7 @@ import org.apache.kafka.common.protocol.Errors;
  * ask how much of what it has read still holds. The epoch stays when a partition moves, since all listeners have one log.
  *
  * @param current negative until the node has joined
- * @param sharedEnds for each earlier history, the offset below which it agrees with this one
+ * @param sharedEnds for each earlier history, the position below which it agrees with this one
  */
 public record LeaderEpochs(int current, Map<Integer, Long> sharedEnds) {
     public static final LeaderEpochs NONE = new LeaderEpochs(-1, Map.of());
@@ -21,13 +21,18 @@ public record LeaderEpochs(int current, Map<Integer, Long> sharedEnds) {
         return believed < current ? Errors.FENCED_LEADER_EPOCH : Errors.UNKNOWN_LEADER_EPOCH;
     }
 
-    /** The highest offset of an epoch that means the same now. Nothing is shared with another cluster's. */
+    /** The position up to which an epoch means the same now. Nothing is shared with another cluster's. */
     public long sharedEnd(int epoch) {
         return epoch < 0 || epoch == Math.max(0, current) ? Long.MAX_VALUE : sharedEnds.getOrDefault(epoch, 0L);
     }
 
-    /** The same for a commit, whose epoch 0 may be a field that was left unset. It is meant if an earlier history had it. */
-    public long highestCommit(int epoch, Software software) {
+    /** Whether nothing has been ordered since a recovery, in a log that ends at a position. */
+    public boolean beganAt(long end) {
+        return sharedEnds.containsValue(end);
+    }
+
+    /** As {@link #sharedEnd}, for a commit, whose epoch 0 may be a field that was left unset. It is meant if an earlier history had it. */
+    public long sharedEndOfCommit(int epoch, Software software) {
         boolean unset = epoch == 0 && !software.mayKeepEpochs() && !sharedEnds.containsKey(0);
         return unset ? Long.MAX_VALUE : sharedEnd(epoch);
     }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * The selected messages of a range of positions, with keys, values and headers laid out as in Kafka's records, so that
@@ -70,6 +71,21 @@ final class Block {
     }
 
     private boolean keep(MessageView message) {
+        if (count == ends.length) {
+            grow();
+        }
+        if (message.isReadable() && !write(message)) {
+            return false;
+        }
+        places[count] = (int) (to - from);
+        topicOf[count] = number(message.topic());
+        partitionings[count] = KafkaPartitions.partitioning(message);
+        timestamps[count] = message.isReadable() ? message.timestamp() : RecordBatch.NO_TIMESTAMP;
+        ends[count++] = bytes.writerIndex();
+        return true;
+    }
+
+    private boolean write(MessageView message) {
         ByteBuffer key = message.key();
         List<Header> headers = message.headers();
         long mostBytes = (key == null ? 0 : key.remaining())
@@ -79,9 +95,6 @@ final class Block {
         if (count > 0 && mostBytes > bytes.writableBytes()) {
             return false;
         }
-        if (count == ends.length) {
-            grow();
-        }
         Varints.writeSized(bytes, key);
         Varints.writeSized(bytes, message.value());
         headerIndexes[count] = bytes.writerIndex();
@@ -90,11 +103,6 @@ final class Block {
             Header header = headers.get(i);
             Varints.writeHeader(bytes, header.name(), header.value());
         }
-        places[count] = (int) (to - from);
-        topicOf[count] = number(message.topic());
-        partitionings[count] = KafkaPartitions.partitioning(message);
-        timestamps[count] = message.timestamp();
-        ends[count++] = bytes.writerIndex();
         return true;
     }
 
@@ -144,6 +152,11 @@ final class Block {
 
     long timestamp(int row) {
         return timestamps[row];
+    }
+
+    /** Not if its stored body is malformed. */
+    boolean isReadable(int row) {
+        return end(row) > start(row);
     }
 
     int start(int row) {

@@ -105,6 +105,15 @@ public final class BlockCache {
         }
     }
 
+    /** The best place from which to wait for new records, of a range that has none: where a scan is, or else its end. */
+    synchronized long meetingPoint(long from, long to) {
+        long best = -1;
+        for (Scan scan : scans) {
+            best = scan.position >= from && scan.position <= to ? Math.max(best, scan.position) : best;
+        }
+        return best < 0 ? to : best;
+    }
+
     /** Drops the blocks that have only trimmed messages. */
     void dropBelow(long start) {
         if (start > droppedBelow) {

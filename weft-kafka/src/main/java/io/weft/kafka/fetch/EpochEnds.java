@@ -1,9 +1,14 @@
 package io.weft.kafka.fetch;
 
 import io.weft.kafka.common.LeaderEpochs;
+import io.weft.kafka.offset.Extents.Fork;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
@@ -21,25 +26,37 @@ public final class EpochEnds {
 
     public static CompletableFuture<OffsetForLeaderEpochResponseData> find(
             Fetcher.Context context, Principal principal, OffsetForLeaderEpochRequestData request) {
-        return context.bounds().get().thenApply(bounds -> {
-            LeaderEpochs epochs = context.epochs().get();
-            OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
-            for (OffsetForLeaderTopic topic : request.topics()) {
-                OffsetForLeaderTopicResult ofTopic = new OffsetForLeaderTopicResult().setTopic(topic.topic());
-                response.topics().add(ofTopic);
-                for (OffsetForLeaderPartition wanted : topic.partitions()) {
-                    Errors error = context.topics().check(principal, Right.READ, topic.topic(), wanted.partition());
-                    error = error == Errors.NONE ? epochs.check(wanted.currentLeaderEpoch()) : error;
-                    EpochEndOffset answer = new EpochEndOffset()
-                            .setPartition(wanted.partition())
-                            .setErrorCode(error.code());
-                    if (error == Errors.NONE) {
-                        answer.setLeaderEpoch(Math.max(0, epochs.current()))
-                                .setEndOffset(Math.min(bounds.end(), epochs.sharedEnd(wanted.leaderEpoch())));
-                    }
-                    ofTopic.partitions().add(answer);
+        int partitions = request.topics().stream()
+                .mapToInt(topic -> topic.partitions().size())
+                .sum();
+        return context.withMemory(partitions, () -> findNow(context, principal, request));
+    }
+
+    private static CompletableFuture<OffsetForLeaderEpochResponseData> findNow(
+            Fetcher.Context context, Principal principal, OffsetForLeaderEpochRequestData request) {
+        LeaderEpochs epochs = context.epochs().get();
+        OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
+        List<Fork> forks = new ArrayList<>();
+        List<EpochEndOffset> answers = new ArrayList<>();
+        for (OffsetForLeaderTopic topic : request.topics()) {
+            OffsetForLeaderTopicResult ofTopic = new OffsetForLeaderTopicResult().setTopic(topic.topic());
+            response.topics().add(ofTopic);
+            for (OffsetForLeaderPartition wanted : topic.partitions()) {
+                Errors error = context.topics().check(principal, Right.READ, topic.topic(), wanted.partition());
+                error = error == Errors.NONE ? epochs.check(wanted.currentLeaderEpoch()) : error;
+                EpochEndOffset answer =
+                        new EpochEndOffset().setPartition(wanted.partition()).setErrorCode(error.code());
+                ofTopic.partitions().add(answer);
+                if (error == Errors.NONE) {
+                    answers.add(answer.setLeaderEpoch(Math.max(0, epochs.current())));
+                    forks.add(new Fork(
+                            new TopicPartition(topic.topic(), wanted.partition()),
+                            epochs.sharedEnd(wanted.leaderEpoch())));
                 }
             }
+        }
+        return context.extents().offsetsAt(principal, forks).thenApply(offsets -> {
+            IntStream.range(0, answers.size()).forEach(i -> answers.get(i).setEndOffset(offsets[i]));
             return response;
         });
     }

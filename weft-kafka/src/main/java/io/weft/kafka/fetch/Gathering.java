@@ -3,13 +3,16 @@ package io.weft.kafka.fetch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.weft.kafka.common.Budget;
+import io.weft.kafka.offset.Extent;
 import io.weft.protocol.net.Principal;
-import io.weft.protocol.net.netty.Transport;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -17,11 +20,15 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 
-/** The record batches that one fetch has gathered for one partition. Offsets are positions, so they rise with gaps. */
+/** The record batches that one fetch has gathered for one partition. */
 final class Gathering extends Partition {
     static final String TOPIC_HEADER = "weft.topic";
 
+    /** A consumer gets it by having this name in its client id. */
+    static final String POSITION_HEADER = "weft.position";
+
     private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+    private static final int OWN_HEADERS_BYTES = 64;
     private static final int FIRST_BUFFER_BYTES = 16 << 10;
     private static final int SMALL_RECORD_BYTES = 64 << 10;
 
@@ -36,35 +43,37 @@ final class Gathering extends Partition {
     private long baseTimestamp;
     private long maxTimestamp;
     private long nextOffset;
+    private long takenEnd = -1;
+
+    /** A partition of a request, and its part of the response. */
+    record Wanted(TopicPartition name, FetchPartition request, PartitionData response) {}
 
     /** What the partitions of one fetch have taken, and may take, together. */
     static final class Room {
+        final ByteBufAllocator allocator;
         final int maxBytes;
         final Budget budget;
         final int leaderEpoch;
+        final boolean withPositions;
         int takenBytes;
 
         /** Whether it has no record only because the lane had no memory for one. */
         boolean starved;
 
-        Room(int maxBytes, Budget budget, int leaderEpoch) {
+        Room(ByteBufAllocator allocator, int maxBytes, Budget budget, int leaderEpoch, boolean withPositions) {
+            this.withPositions = withPositions;
             this.leaderEpoch = leaderEpoch;
+            this.allocator = allocator;
             this.maxBytes = maxBytes;
             this.budget = budget;
         }
     }
 
-    Gathering(
-            Principal principal,
-            String topic,
-            int partitions,
-            FetchPartition request,
-            PartitionData response,
-            Room room) {
-        super(principal, topic, request.partition(), partitions, request.fetchOffset());
-        this.nextOffset = request.fetchOffset();
-        this.maxBytes = request.partitionMaxBytes();
-        this.response = response;
+    Gathering(Principal principal, Wanted wanted, Extent extent, long position, long counted, Room room) {
+        super(principal, wanted.name, extent, position, counted);
+        this.nextOffset = wanted.request.fetchOffset();
+        this.maxBytes = wanted.request.partitionMaxBytes();
+        this.response = wanted.response;
         this.room = room;
     }
 
@@ -74,7 +83,11 @@ final class Gathering extends Partition {
 
     /** A fetch's first record is taken whatever its size, and so is a partition's while the fetch has room. Both need memory. */
     @Override
-    boolean take(Block block, int row) {
+    boolean take(Block block, int row, long offset) {
+        if (!block.isReadable(row)) {
+            response.setErrorCode((isEmpty() ? Errors.CORRUPT_MESSAGE : Errors.NONE).code());
+            return false;
+        }
         int start = block.start(row);
         int length = block.end(row) - start;
         boolean fetchIsFull = room.takenBytes > room.maxBytes - length || room.budget.freeBytes() <= 0;
@@ -86,16 +99,16 @@ final class Gathering extends Partition {
             return false;
         }
         int before = out.writerIndex();
-        long offset = block.position(row);
         if (batchRecords == 0 || offset - baseOffset > Integer.MAX_VALUE) {
             beginBatch(offset, Math.max(0, block.timestamp(row)));
         }
-        if (isWholeLog()) {
-            ByteBuf body = withTopic(block, row);
+        if (isWholeLog() || room.withPositions) {
+            ByteBuf body = withOwnHeaders(block, row);
             writeRecord(offset, block.timestamp(row), body, 0, body.writerIndex());
         } else {
             writeRecord(offset, block.timestamp(row), block.bytes, start, length);
         }
+        takenEnd = block.position(row) + 1;
         room.takenBytes += out.writerIndex() - before;
         room.budget.take(out.writerIndex() - before);
         return true;
@@ -106,11 +119,9 @@ final class Gathering extends Partition {
         return nextOffset;
     }
 
-    /** Moves the consumer to an offset that it has been told is the latest, with a batch that has no records. */
-    void moveTo(long offset) {
-        beginBatch(offset - 1, RecordBatch.NO_TIMESTAMP);
-        nextOffset = offset;
-        writeHeader();
+    /** One past the position of the last record taken, or -1. */
+    long takenEnd() {
+        return takenEnd;
     }
 
     /** Valid until {@link #release}. */
@@ -141,21 +152,30 @@ final class Gathering extends Partition {
         nextOffset = offset + 1;
     }
 
-    private static ByteBuf withTopic(Block block, int row) {
+    private ByteBuf withOwnHeaders(Block block, int row) {
         int start = block.start(row);
-        byte[] topic = block.topics().get(block.topicNumber(row)).getBytes(UTF_8);
         ByteBuffer headers = block.bytes.nioBuffer(block.headerIndex(row), block.end(row) - block.headerIndex(row));
-        ByteBuf body = Unpooled.buffer(block.end(row) - start + TOPIC_HEADER.length() + topic.length + 4);
+        ByteBuf body = Unpooled.buffer(block.end(row) - start + OWN_HEADERS_BYTES);
         body.writeBytes(block.bytes, start, block.headerIndex(row) - start);
-        Varints.write(body, ByteUtils.readVarint(headers) + 1);
-        Varints.writeHeader(body.writeBytes(headers), TOPIC_HEADER, topic);
+        Varints.write(body, ByteUtils.readVarint(headers) + (room.withPositions ? 1 : 0) + (isWholeLog() ? 1 : 0));
+        body.writeBytes(headers);
+        if (room.withPositions) {
+            Varints.writeHeader(
+                    body, POSITION_HEADER, Long.toString(block.position(row)).getBytes(UTF_8));
+        }
+        if (isWholeLog()) {
+            Varints.writeHeader(
+                    body,
+                    TOPIC_HEADER,
+                    block.topics().get(block.topicNumber(row)).getBytes(UTF_8));
+        }
         return body;
     }
 
     private void beginBatch(long offset, long timestamp) {
         endBatch();
         if (out.capacity() == 0) {
-            out = Transport.ALLOCATOR.directBuffer(FIRST_BUFFER_BYTES);
+            out = room.allocator.directBuffer(FIRST_BUFFER_BYTES);
         }
         batchIndex = out.writerIndex();
         out.writeZero(HEADER_BYTES);
@@ -165,12 +185,9 @@ final class Gathering extends Partition {
     }
 
     private void endBatch() {
-        if (batchRecords > 0) {
-            writeHeader();
+        if (batchRecords == 0) {
+            return;
         }
-    }
-
-    private void writeHeader() {
         int bytes = out.writerIndex() - batchIndex;
         DefaultRecordBatch.writeHeader(
                 out.nioBuffer(batchIndex, bytes).slice(),

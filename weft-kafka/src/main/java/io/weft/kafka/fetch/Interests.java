@@ -2,6 +2,7 @@ package io.weft.kafka.fetch;
 
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.topic.Topic;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,10 +35,13 @@ final class Interests {
     private @Nullable Selection selection;
     private long sweptNs;
 
-    /** A deleted topic can come back with another number of partitions. */
+    /** A deleted topic can come back with another number of partitions. One that has gained some is kept whole. */
     private record Key(TopicPartition name, int partitions) {
         static Key of(Partition partition) {
-            return new Key(partition.name, partition.partitions);
+            Topic topic = partition.extent.topic();
+            return topic != null && topic.spans().size() == 1
+                    ? new Key(partition.name, topic.partitions())
+                    : new Key(new TopicPartition(partition.topic, 0), 1);
         }
     }
 

@@ -1,9 +1,12 @@
 package io.weft.kafka.fetch;
 
-import io.weft.client.Bounds;
 import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.LeaderEpochs;
+import io.weft.kafka.offset.Extent;
+import io.weft.kafka.offset.Extents.Query;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -17,7 +20,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /**
- * Answers ListOffsets. A partition's bounds come from its summary, and a time is found by a search.
+ * Answers ListOffsets. A partition's bounds come from the index, and a time is found by a search.
  *
  * <p>No row has both an error that librdkafka retries and the offset -1. It hands the program the first try's rows as a success,
  * and there -1 means the partition's end.
@@ -35,58 +38,70 @@ public final class OffsetFinder {
         this.context = context;
     }
 
+    private record Row(TopicPartition name, long timestamp, ListOffsetsPartitionResponse answer) {}
+
     public CompletableFuture<ListOffsetsResponseData> find(ListOffsetsRequestData request) {
-        List<String> topics = request.topics().stream()
-                .map(ListOffsetsTopic::name)
-                .filter(topic -> context.topics().check(principal, Right.READ, topic, 0) == Errors.NONE)
-                .toList();
         int partitions = request.topics().stream()
                 .mapToInt(topic -> topic.partitions().size())
                 .sum();
-        return context.withMemory(
-                partitions,
-                () -> context.bounds()
-                        .get()
-                        .thenCompose(bounds -> context.summaries()
-                                .refresh(principal, topics)
-                                .thenCompose(done -> find(request, bounds))));
+        return context.withMemory(partitions, () -> {
+            LeaderEpochs epochs = context.epochs().get();
+            ListOffsetsResponseData response = new ListOffsetsResponseData();
+            List<Row> rows = admit(request, epochs, response);
+            return context.extents()
+                    .find(
+                            principal,
+                            rows.stream().map(row -> Query.of(row.name)).toList())
+                    .thenCompose(extents -> answer(rows, extents))
+                    .thenApply(done -> withEpochs(response, epochs));
+        });
     }
 
-    private CompletableFuture<ListOffsetsResponseData> find(ListOffsetsRequestData request, Bounds bounds) {
-        ListOffsetsResponseData response = new ListOffsetsResponseData();
-        TimeSearches searches = new TimeSearches(context, principal);
-        LatestOffsets latest = new LatestOffsets(context, principal);
+    private List<Row> admit(ListOffsetsRequestData request, LeaderEpochs epochs, ListOffsetsResponseData response) {
+        List<Row> rows = new ArrayList<>();
         for (ListOffsetsTopic topic : request.topics()) {
             ListOffsetsTopicResponse ofTopic = new ListOffsetsTopicResponse().setName(topic.name());
             response.topics().add(ofTopic);
             for (ListOffsetsPartition wanted : topic.partitions()) {
-                ListOffsetsPartitionResponse answer =
-                        new ListOffsetsPartitionResponse().setPartitionIndex(wanted.partitionIndex());
-                ofTopic.partitions().add(answer);
-                Errors error = context.topics().check(principal, Right.READ, topic.name(), wanted.partitionIndex());
-                error = error == Errors.NONE ? context.epochs().get().check(wanted.currentLeaderEpoch()) : error;
-                TopicPartition name = new TopicPartition(topic.name(), wanted.partitionIndex());
-                if (error != Errors.NONE) {
-                    answer.setErrorCode(error.code());
-                } else if (wanted.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
-                    PartitionBounds own = PartitionBounds.of(principal, name, context);
-                    error = own.tellsLossesFrom(0, bounds.start()) ? Errors.NONE : Errors.LEADER_NOT_AVAILABLE;
-                    answer.setOffset(own.earliest()).setErrorCode(error.code());
-                } else if (wanted.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
-                    latest.answer(name, answer);
-                } else if (wanted.timestamp() < 0) {
-                    answer.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
-                } else {
-                    searches.answer(name, wanted.timestamp(), answer);
+                int index = wanted.partitionIndex();
+                Errors error = context.topics().check(principal, Right.READ, topic.name(), index);
+                error = error == Errors.NONE ? epochs.check(wanted.currentLeaderEpoch()) : error;
+                if (error == Errors.NONE && wanted.timestamp() < ListOffsetsRequest.MAX_TIMESTAMP) {
+                    error = Errors.UNSUPPORTED_VERSION;
+                }
+                ListOffsetsPartitionResponse answer = new ListOffsetsPartitionResponse().setPartitionIndex(index);
+                ofTopic.partitions().add(answer.setErrorCode(error.code()));
+                if (error == Errors.NONE) {
+                    rows.add(new Row(new TopicPartition(topic.name(), index), wanted.timestamp(), answer));
                 }
             }
         }
-        return latest.settle().thenCombine(searches.settle(bounds), (settled, done) -> withEpochs(response));
+        return rows;
     }
 
-    private ListOffsetsResponseData withEpochs(ListOffsetsResponseData response) {
-        int epoch =
-                caller.version() >= FIRST_WITH_EPOCH ? context.epochs().get().current() : -1;
+    private CompletableFuture<Void> answer(List<Row> rows, List<Extent> extents) {
+        Searched searched = context.cache().searched;
+        List<Search> searches = new ArrayList<>();
+        for (int i = 0; i < rows.size(); i++) {
+            Row row = rows.get(i);
+            Extent extent = extents.get(i);
+            if (row.timestamp >= 0) {
+                searches.add(new Search.ByTime(principal, row.name, extent, row.answer, searched, row.timestamp));
+            } else if (row.timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
+                searches.add(new Search.LatestTime(principal, row.name, extent, row.answer, searched));
+            } else if (row.timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
+                row.answer.setOffset(extent.earliest());
+            } else if (extent.latest() == Extent.UNKNOWN) {
+                searches.add(new Search.LastRecord(principal, row.name, extent, row.answer, searched));
+            } else {
+                row.answer.setOffset(extent.latest());
+            }
+        }
+        return new Searches(context, principal, searches).run();
+    }
+
+    private ListOffsetsResponseData withEpochs(ListOffsetsResponseData response, LeaderEpochs epochs) {
+        int epoch = caller.version() >= FIRST_WITH_EPOCH ? epochs.current() : -1;
         response.topics().stream()
                 .flatMap(topic -> topic.partitions().stream())
                 .filter(answer -> answer.offset() >= 0)

@@ -1,87 +1,93 @@
 package io.weft.kafka.fetch;
 
-import io.weft.kafka.topic.TopicTable;
+import io.weft.kafka.offset.Extent;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
-import io.weft.protocol.summary.Contents;
+import io.weft.protocol.topic.Topic;
+import java.util.function.IntPredicate;
 import org.apache.kafka.common.TopicPartition;
 
-/** One partition's way through the log: which messages are its own, and how far it has looked. */
+/** One partition's way through the log: which messages are its own, how far it has looked, and the offset that it has counted to. */
 abstract class Partition {
-    static final int LEAST_SKIP = 1 << 10;
-
     final String topic;
     final TopicPartition name;
-    final int partitions;
+    final Extent extent;
 
-    /** Every message of the partition below this position has been taken. */
+    /** Every record of the partition below this position has been taken. */
     long cursor;
 
-    private final int index;
+    /** It stops before this position. */
+    long until;
+
     private final Principal principal;
-    private boolean done;
 
-    Partition(Principal principal, String topic, int index, int partitions, long from) {
+    /** The next record has this offset, unless the numbering jumps before it. */
+    private long counted;
+
+    private boolean stopped;
+
+    /** It reads on from a position where the count is known, to the extent's last record. */
+    Partition(Principal principal, TopicPartition name, Extent extent, long position, long counted) {
         this.principal = principal;
-        this.topic = topic;
-        this.index = index;
-        this.name = new TopicPartition(topic, index);
-        this.partitions = partitions;
-        this.cursor = from;
+        this.topic = name.topic();
+        this.name = name;
+        this.extent = extent;
+        this.cursor = position;
+        this.counted = counted;
+        this.until = extent.end().lastEnd();
     }
 
-    /** Takes a message, or returns false to stop before it. */
-    abstract boolean take(Block block, int row);
-
-    /** It has no use for a message that is earlier than this. */
-    long timeMs() {
-        return Long.MIN_VALUE;
-    }
-
-    /** Moves the cursor over what it is known to have no use for, unless reading on is as quick as beginning elsewhere. */
-    final void skip(Contents contents) {
-        long next = contents.next(cursor, timeMs());
-        if (cursor >= contents.endOfLoss() && (next - cursor >= LEAST_SKIP || next == contents.end())) {
-            cursor = next;
-        }
-    }
+    /** Takes a record, or returns false to stop before it. */
+    abstract boolean take(Block block, int row, long offset);
 
     final boolean isWholeLog() {
-        return topic.equals(TopicTable.WHOLE_LOG);
+        return extent.topic() == null;
+    }
+
+    /** Whether it has refused the record at its cursor. */
+    final boolean isStopped() {
+        return stopped;
     }
 
     final boolean isDone() {
-        return done;
+        return stopped || cursor >= until;
+    }
+
+    final long counted() {
+        return counted;
     }
 
     /** Goes through the block that has its cursor. */
     final void pass(Block block) {
-        int row = block.row(cursor);
-        if (isWholeLog()) {
-            row = passReadable(block, row);
-        } else {
-            int number = block.topicNumber(topic);
-            row = number < 0 ? block.count() : row;
-            while (row < block.count()
-                    && (block.topicNumber(row) != number
-                            || block.partitioning(row) % partitions != index
-                            || take(block, row))) {
-                row++;
-            }
+        int end = until < block.to() ? block.row(until) : block.count();
+        IntPredicate isOwn = ownRows(block);
+        int row = isWholeLog() || block.topicNumber(topic) >= 0 ? block.row(cursor) : end;
+        while (row < end && (!isOwn.test(row) || count(block, row))) {
+            row++;
         }
-        done = row < block.count();
-        cursor = done ? block.position(row) : block.to();
+        stopped = row < end;
+        cursor = stopped ? block.position(row) : Math.min(until, block.to());
     }
 
-    private int passReadable(Block block, int firstRow) {
+    private boolean count(Block block, int row) {
+        long offset = extent.numbering().offsetAt(block.position(row), counted);
+        boolean taken = take(block, row, offset);
+        counted = taken ? offset + 1 : counted;
+        return taken;
+    }
+
+    private IntPredicate ownRows(Block block) {
+        Topic own = extent.topic();
+        if (own != null) {
+            int number = block.topicNumber(topic);
+            int index = name.partition();
+            return row -> block.topicNumber(row) == number
+                    && own.partitionOf(block.position(row), block.partitioning(row)) == index;
+        }
         boolean[] readable = new boolean[block.topics().size()];
         for (int number = 0; number < readable.length; number++) {
             readable[number] = principal.may(Right.READ, block.topics().get(number));
         }
-        int row = firstRow;
-        while (row < block.count() && (!readable[block.topicNumber(row)] || take(block, row))) {
-            row++;
-        }
-        return row;
+        return row -> readable[block.topicNumber(row)];
     }
 }

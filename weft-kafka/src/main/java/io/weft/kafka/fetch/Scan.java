@@ -122,7 +122,8 @@ final class Scan {
                 if (!filling.add(message)) {
                     throw FULL;
                 }
-                filter.onMessage(filling.selection, message.topic(), 1 + message.valueLength());
+                filter.onMessage(
+                        filling.selection, message.topic(), 1 + (message.isReadable() ? message.valueLength() : 0));
             });
             if (count == 0 && !turnIsOver) {
                 if (reader.position() > before) {

@@ -18,26 +18,32 @@ final class Searched {
     /** For each time, a position below which every record's timestamp is earlier. */
     private final LruMap<Key, TreeMap<Long, Long>> marks;
 
-    /** For each partition, the highest latest offset that was given out without knowing that a record lies just below it. */
-    private final LruMap<TopicPartition, Long> guessedEnds;
+    /** For each partition, a range of positions after its last record, in which it has none. */
+    private final LruMap<Key, Range> vacancies;
+
+    private record Range(long from, long to) {}
 
     /** Users with other rights see other records in the whole log. */
-    record Key(TopicPartition partition, int partitions, long readScope) {}
+    record Key(TopicPartition partition, long created, long readScope) {}
 
-    /** The marks may take two such parts of the share, and the ends one. */
+    /** The marks may take two such parts of the share, and the ranges one. */
     Searched(MemoryShare share, int parts) {
         marks = new LruMap<>(share, share.limitBytes() / parts * 2, (key, known) -> true);
-        guessedEnds = new LruMap<>(share, share.limitBytes() / parts, (partition, end) -> true);
+        vacancies = new LruMap<>(share, share.limitBytes() / parts, (key, range) -> true);
     }
 
-    synchronized long guessedEnd(TopicPartition partition) {
-        return Objects.requireNonNullElse(guessedEnds.get(partition), 0L);
+    /** The start of a range that reaches up to a position, and has no record. */
+    synchronized long vacantFrom(Key key, long position) {
+        Range range = vacancies.get(key);
+        return range != null && position <= range.to ? Math.min(position, range.from) : position;
     }
 
-    synchronized void guessed(TopicPartition partition, long end) {
-        long highest = Math.max(end, guessedEnd(partition));
-        guessedEnds.makeRoom(ENTRY_BYTES);
-        guessedEnds.put(partition, highest, ENTRY_BYTES);
+    synchronized void vacant(Key key, long from, long to) {
+        Range known = vacancies.get(key);
+        if (known == null || from <= known.to || known.to - known.from <= to - from) {
+            vacancies.makeRoom(ENTRY_BYTES);
+            vacancies.put(key, new Range(vacantFrom(key, from), to), ENTRY_BYTES);
+        }
     }
 
     synchronized long from(Key key, long timeMs) {

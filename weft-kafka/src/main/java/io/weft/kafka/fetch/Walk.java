@@ -2,7 +2,6 @@ package io.weft.kafka.fetch;
 
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.summary.Contents;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -13,7 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
- * Moves some partitions through the cache's blocks, on one loop, until its owner has enough or the time is up. No
+ * Moves some partitions through the cache's blocks, on one loop, until they are done, its owner has enough or the time is up. No
  * partition's cursor passes a message of its own that it has not taken.
  *
  * <p>It waits for two places at most: that of the partition furthest behind, which those between will share, and that
@@ -24,24 +23,26 @@ final class Walk {
 
     private final Loop loop;
     private final BlockCache cache;
-    private final PartitionSummaries summaries;
     private final List<? extends Partition> partitions;
     private final BooleanSupplier hasEnough;
-    private final long end;
+    private final long nearestEnd;
     private final Set<String> topics;
     private final List<Want> wants = new ArrayList<>(2);
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final long since;
     private boolean failed;
 
-    /** The owner is asked whether it has enough after each block that has one of the topics or begins below {@code end}. */
-    Walk(Fetcher.Context context, List<? extends Partition> partitions, BooleanSupplier hasEnough, long end) {
+    /** The owner is asked whether it has enough after each block that has one of the topics. */
+    Walk(Fetcher.Context context, List<? extends Partition> partitions, BooleanSupplier hasEnough) {
         this.loop = context.loop();
-        this.summaries = context.summaries();
         this.cache = context.cache();
         this.partitions = partitions;
         this.hasEnough = hasEnough;
-        this.end = end;
+        this.nearestEnd = partitions.stream()
+                .filter(partition -> !partition.isDone())
+                .mapToLong(partition -> partition.until)
+                .min()
+                .orElse(0);
         this.since = cache.interests.hold(partitions, context.epochs().get().current());
         this.topics = partitions.stream().map(partition -> partition.topic).collect(Collectors.toSet());
     }
@@ -89,9 +90,7 @@ final class Walk {
     }
 
     private void advance(Partition partition) {
-        Contents contents = summaries.of(partition.name, partition.partitions);
         for (int left = BLOCKS_PER_STEP; left > 0 && !partition.isDone(); left--) {
-            partition.skip(contents);
             Block block = cache.at(partition.cursor, since);
             if (block == null) {
                 return;
@@ -104,11 +103,11 @@ final class Walk {
         }
     }
 
-    /** Runs on a scan's thread. While it is behind, it may be able to skip after any block. */
+    /** Runs on a scan's loop. */
     private boolean cares(Block block) {
         return topics.contains(TopicTable.WHOLE_LOG)
                 || !Collections.disjoint(topics, block.topics())
-                || block.from < end;
+                || block.to() >= nearestEnd;
     }
 
     private void want(long position) {
@@ -122,8 +121,8 @@ final class Walk {
             cache.withdraw(want);
             failed |= want.failed;
             for (Partition partition : partitions) {
-                if (partition.cursor >= want.from && partition.cursor < want.position) {
-                    partition.cursor = want.position;
+                if (!partition.isDone() && partition.cursor >= want.from && partition.cursor < want.position) {
+                    partition.cursor = Math.min(partition.until, want.position);
                 }
             }
         }

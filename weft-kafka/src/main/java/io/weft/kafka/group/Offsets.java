@@ -8,6 +8,8 @@ import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.Software;
+import io.weft.kafka.offset.Extents;
+import io.weft.kafka.offset.Extents.Fork;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal.Right;
@@ -22,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -54,57 +57,85 @@ public final class Offsets {
     private final Groups store;
     private final Coordinator coordinator;
     private final TopicTable topics;
+    private final Extents extents;
     private final Supplier<LeaderEpochs> epochs;
 
-    public Offsets(Groups store, Coordinator coordinator, TopicTable topics, Supplier<LeaderEpochs> epochs) {
+    public Offsets(
+            Groups store, Coordinator coordinator, TopicTable topics, Extents extents, Supplier<LeaderEpochs> epochs) {
+        this.extents = extents;
         this.epochs = epochs;
         this.store = store;
         this.coordinator = coordinator;
         this.topics = topics;
     }
 
+    /** One partition's commit. {@code fork} is where the history in which its offset was reached parts from this one. */
+    private record Row(Fork fork, Committed committed, OffsetCommitResponsePartition answer) {}
+
     public CompletableFuture<OffsetCommitResponseData> commit(Caller caller, OffsetCommitRequestData request) {
         coordinator.checkHistory(request.memberId());
-        LeaderEpochs known = epochs.get();
         OffsetCommitResponseData response = new OffsetCommitResponseData();
-        Map<String, Offset> offsets = new HashMap<>();
-        List<OffsetCommitResponsePartition> accepted = new ArrayList<>();
+        List<Row> rows = admit(caller, request, response);
+        List<Row> foreign = rows.stream()
+                .filter(row -> row.fork.position() != Long.MAX_VALUE)
+                .toList();
+        return extents.offsetsAt(
+                        caller.principal(), foreign.stream().map(Row::fork).toList())
+                .thenCompose(shared -> {
+                    for (int i = 0; i < shared.length; i++) {
+                        if (foreign.get(i).committed.offset() > shared[i]) {
+                            // It would make the group skip records of this history.
+                            foreign.get(i).answer.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
+                        }
+                    }
+                    return store(
+                            caller,
+                            request,
+                            rows.stream()
+                                    .filter(row -> row.answer.errorCode() == 0)
+                                    .toList());
+                })
+                .thenApply(stored -> response);
+    }
+
+    private List<Row> admit(Caller caller, OffsetCommitRequestData request, OffsetCommitResponseData response) {
+        LeaderEpochs known = epochs.get();
+        List<Row> rows = new ArrayList<>();
         for (OffsetCommitRequestTopic topic : request.topics()) {
             OffsetCommitResponseTopic ofTopic = new OffsetCommitResponseTopic().setName(topic.name());
             response.topics().add(ofTopic);
             for (OffsetCommitRequestPartition partition : topic.partitions()) {
+                int index = partition.partitionIndex();
                 String note = Objects.requireNonNullElse(partition.committedMetadata(), "");
                 Errors error = note.length() > MAX_NOTE_CHARS
                         ? Errors.OFFSET_METADATA_TOO_LARGE
-                        : topics.check(caller.principal(), Right.READ, topic.name(), partition.partitionIndex());
-                if (error == Errors.NONE
-                        && partition.committedOffset()
-                                > known.highestCommit(partition.committedLeaderEpoch(), caller.software())) {
-                    // It was reached in another history, and would make the group skip records of this one.
-                    error = Errors.OFFSET_OUT_OF_RANGE;
-                }
-                OffsetCommitResponsePartition answer = new OffsetCommitResponsePartition()
-                        .setPartitionIndex(partition.partitionIndex())
-                        .setErrorCode(error.code());
-                ofTopic.partitions().add(answer);
+                        : topics.check(caller.principal(), Right.READ, topic.name(), index);
+                OffsetCommitResponsePartition answer = new OffsetCommitResponsePartition().setPartitionIndex(index);
+                ofTopic.partitions().add(answer.setErrorCode(error.code()));
                 if (error == Errors.NONE) {
-                    accepted.add(answer);
-                    offsets.put(
-                            topic.name() + "/" + partition.partitionIndex(),
-                            new Committed(partition.committedOffset(), note).toStored());
+                    long sharedEnd = known.sharedEndOfCommit(partition.committedLeaderEpoch(), caller.software());
+                    Fork fork = new Fork(new TopicPartition(topic.name(), index), sharedEnd);
+                    rows.add(new Row(fork, new Committed(partition.committedOffset(), note), answer));
                 }
             }
         }
+        return rows;
+    }
+
+    private CompletableFuture<Void> store(Caller caller, OffsetCommitRequestData request, List<Row> rows) {
+        Map<String, Offset> offsets = new HashMap<>();
+        rows.forEach(row -> offsets.put(
+                row.fork.partition().topic() + "/" + row.fork.partition().partition(), row.committed.toStored()));
         return coordinator
                 .with(
                         caller,
                         request.groupId(),
                         request.generationIdOrMemberEpoch() < 0,
                         group -> group.commit(caller, request, offsets))
-                .handle((done, thrown) -> {
-                    Errors error = thrown == null ? Errors.NONE : commitError(caller, thrown);
-                    accepted.forEach(answer -> answer.setErrorCode(error.code()));
-                    return response;
+                .exceptionally(thrown -> {
+                    short error = commitError(caller, thrown).code();
+                    rows.forEach(row -> row.answer.setErrorCode(error));
+                    return null;
                 });
     }
 

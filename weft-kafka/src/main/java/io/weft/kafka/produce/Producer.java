@@ -7,6 +7,7 @@ import io.weft.kafka.common.KafkaJs;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.common.Software;
+import io.weft.kafka.offset.StoredBatches;
 import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.Recreation;
 import io.weft.kafka.topic.TopicTable;
@@ -49,6 +50,7 @@ public final class Producer {
     private final Context context;
     private final PartitionWriters writers;
     private final Origin origin;
+    private final StoredBatches stored;
     private final Map<Key, Sequence> sequences = new HashMap<>();
     /** Hashes of the partitions whose last batch was sent back for a retry before it reached its sequence. */
     private final Set<Integer> refused = new HashSet<>();
@@ -79,6 +81,7 @@ public final class Producer {
         this.context = context;
         this.writers = writers;
         this.origin = origin;
+        this.stored = new StoredBatches(context.weft().log());
     }
 
     /** Opens a publisher for its identity, and closes it at once. */
@@ -192,7 +195,7 @@ public final class Producer {
         }
         unansweredRequests++;
         onAnswered.run();
-        return answered;
+        return request.acks() == 0 ? answered : answered.thenCompose(stored::number);
     }
 
     /** A request has failed as a whole. */

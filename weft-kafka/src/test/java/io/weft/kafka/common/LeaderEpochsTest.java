@@ -14,15 +14,15 @@ class LeaderEpochsTest {
     void noClientCommitsBeyondWhatIsLeftOfTheHistoryWithEpoch0(Software software) {
         LeaderEpochs recoveredTwice = new LeaderEpochs(9, Map.of(7, 500L, 0, 100L));
 
-        assertThat(recoveredTwice.highestCommit(0, software)).isEqualTo(100);
-        assertThat(recoveredTwice.highestCommit(-1, software)).isEqualTo(Long.MAX_VALUE);
+        assertThat(recoveredTwice.sharedEndOfCommit(0, software)).isEqualTo(100);
+        assertThat(recoveredTwice.sharedEndOfCommit(-1, software)).isEqualTo(Long.MAX_VALUE);
     }
 
     @Test
     void whereNoHistoryHadItItCountsAsUnset() {
         LeaderEpochs recovered = new LeaderEpochs(9, Map.of(7, 500L));
 
-        assertThat(recovered.highestCommit(0, Software.SARAMA_OR_PYTHON)).isEqualTo(Long.MAX_VALUE);
-        assertThat(recovered.highestCommit(0, Software.JAVA)).isZero();
+        assertThat(recovered.sharedEndOfCommit(0, Software.SARAMA_OR_PYTHON)).isEqualTo(Long.MAX_VALUE);
+        assertThat(recovered.sharedEndOfCommit(0, Software.JAVA)).isZero();
     }
 }

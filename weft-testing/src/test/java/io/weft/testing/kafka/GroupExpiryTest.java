@@ -14,6 +14,7 @@ import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.group.Coordinator;
 import io.weft.kafka.group.Offsets;
 import io.weft.kafka.group.Sweeper;
+import io.weft.kafka.offset.Extents;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
@@ -47,7 +48,12 @@ class GroupExpiryTest {
                 host.memory().share(MemoryUse.KAFKA_GROUPS));
         loop.execute(new Sweeper(loop, weft.groups(), coordinator, this::settings)::sweepLater);
         TopicTable topics = new TopicTable(loop, weft);
-        Offsets offsets = new Offsets(weft.groups(), coordinator, topics, () -> LeaderEpochs.NONE);
+        Offsets offsets = new Offsets(
+                weft.groups(),
+                coordinator,
+                topics,
+                new Extents(loop, weft.log(), topics, () -> LeaderEpochs.NONE),
+                () -> LeaderEpochs.NONE);
         return commit -> Futures.on(loop, () -> offsets.commit(Caller.SELF, commit));
     }
 

@@ -2,7 +2,6 @@ package io.weft.testing.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.client.Message;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.publish.Stamps;
 import java.nio.file.Path;
@@ -36,9 +35,8 @@ class KafkaAgedClusterTest {
 
             assertThat(cluster.values("aged"))
                     .isEqualTo(IntStream.range(0, 500).mapToObj(i -> "" + i).toList());
-            List<Message> log = cluster.readAll("aged");
             for (int i = 0; i < sent.size(); i++) {
-                assertThat(sent.get(i).get().offset()).isEqualTo(log.get(i).position());
+                assertThat(sent.get(i).get().offset()).isEqualTo(i);
             }
         }
     }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -31,6 +32,8 @@ import org.junit.jupiter.api.Test;
 
 /** Each partition has bounds of its own, whatever happens to the other topics of the log. */
 class KafkaBoundsTest extends OnThreeListeners {
+    private static final Map<TopicPartition, Long> PUBLISHED = new ConcurrentHashMap<>();
+
     @Test
     void aGroupOnAQuietPartitionSkipsNothingWhenATrimPassesItsOffset() throws Exception {
         TopicPartition quiet = cluster.create("quiet", 3).get(1);
@@ -70,20 +73,19 @@ class KafkaBoundsTest extends OnThreeListeners {
         }
     }
 
-    /** It has too many records for its summary to keep each apart, and their gaps differ. */
+    /** The gaps between its records differ. */
     @Test
     void aBusyPartitionIsOutOfRangeExactlyUpToItsLastTrimmedRecord() throws Exception {
         TopicPartition partition = cluster.create("busy", 2).get(0);
-        List<CompletableFuture<Long>> offsets = new ArrayList<>();
+        List<CompletableFuture<Long>> positions = new ArrayList<>();
         try (Publisher publisher = cluster.weft.publisher().open()) {
             for (int i = 0; i < 20_000; i++) {
-                offsets.add(publisher.publish("busy", 0, 0, null, List.of(), new byte[1]));
+                positions.add(publisher.publish("busy", 0, 0, null, List.of(), new byte[1]));
                 IntStream.range(0, i % 2 == 0 ? 1 : 6).forEach(other -> publisher.publish("others", new byte[1]));
             }
         }
-        for (int lost : List.of(1000, 3001, 5002)) {
-            long last = offsets.get(lost).join();
-            trim(offsets.get(lost + 1).join());
+        for (int last : List.of(1000, 3001, 5002)) {
+            trim(positions.get(last + 1).join());
             assertThat(fetch(partition, last).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
             try (Line line = line(1)) {
                 assertThat(fetch(line, partition, last + 1, 1).errorCode()).isEqualTo(Errors.NONE.code());
@@ -93,7 +95,7 @@ class KafkaBoundsTest extends OnThreeListeners {
 
     /** The name returns with fewer partitions, so that a listener which kept the old number would misplace records. */
     @Test
-    void aDeletedTopicFreesItsEntryAndItsOldConsumersAreToldAndSkipNothing() throws Exception {
+    void aDeletedTopicFreesItsEntryAndItsOldConsumersAreTold() throws Exception {
         TopicPartition partition = cluster.create("returns", 3).get(1);
         cluster.create("unused", 4096);
         long unread = publish(partition, "never read");
@@ -107,15 +109,16 @@ class KafkaBoundsTest extends OnThreeListeners {
         assertThat(cluster.weft.topics()).doesNotContain("returns", "unused");
         assertThat(cluster.weft.log().topicTotalsAsync().join()).doesNotContainKeys("returns", "unused");
 
+        long base = cluster.weft.log().bounds().end();
         cluster.create("returns", 2);
         publish(new TopicPartition("returns", 3), "new");
         TopicPartition unharmed = new TopicPartition("returns", 0);
-        long kept = publish(unharmed, "kept");
-        PartitionData answer = fetch(unharmed, 0);
-        assertThat(answer.errorCode()).as("it has lost nothing").isEqualTo(Errors.NONE.code());
+        publish(unharmed, "kept");
+        PartitionData answer = fetch(unharmed, base);
+        assertThat(List.of(answer.logStartOffset(), answer.highWatermark())).containsExactly(base, base + 1);
         assertThat(((MemoryRecords) answer.records()).records())
                 .extracting(record -> record.offset())
-                .containsExactly(kept);
+                .containsExactly(base);
         for (int node = 1; node <= 3; node++) {
             assertThat(metadata(node, 3, List.of(new MetadataRequestTopic().setName("returns")))
                             .topics()
@@ -125,14 +128,14 @@ class KafkaBoundsTest extends OnThreeListeners {
         }
         try (KafkaConsumer<String, String> strict = cluster.consumer("auto.offset.reset=none");
                 KafkaConsumer<String, String> rewinding = cluster.consumer("auto.offset.reset=earliest");
-                KafkaConsumer<String, String> caughtUp = cluster.consumer("auto.offset.reset=latest")) {
+                KafkaConsumer<String, String> caughtUp = cluster.consumer("auto.offset.reset=none")) {
             for (KafkaConsumer<String, String> consumer : List.of(strict, rewinding, caughtUp)) {
                 consumer.assign(List.of(partition));
                 consumer.seek(partition, consumer == caughtUp ? unread + 1 : unread);
             }
             assertThatThrownBy(() -> drain(strict, partition)).isInstanceOf(OffsetOutOfRangeException.class);
             assertThat(drain(rewinding, partition)).containsExactly("new");
-            assertThat(drain(caughtUp, partition)).containsExactly("new");
+            assertThatThrownBy(() -> drain(caughtUp, partition)).isInstanceOf(OffsetOutOfRangeException.class);
         }
     }
 
@@ -188,24 +191,24 @@ class KafkaBoundsTest extends OnThreeListeners {
 
     /** An error for one partition ends a fetch before it has looked at the log for the others. */
     @Test
-    void aFetchThatIsCutShortClaimsNoFalseEndAndTheNextIsExact() throws Exception {
+    void aFetchThatIsCutShortHasTheExactWatermark() throws Exception {
         TopicPartition partition = cluster.create("cut-short", 1).get(0);
         long read = publish(partition, "read");
         publishOthers();
         long unread = publish(partition, "unread");
-        long end = publishOthers();
+        publishOthers();
 
         try (Line line = line(1)) {
             assertThat(fetchBesideAnError(line, partition, unread + 1).highWatermark())
-                    .isBetween(unread + 1, end);
+                    .isEqualTo(unread + 1);
             assertThat(fetchBesideAnError(line, partition, read + 1).highWatermark())
-                    .isStrictlyBetween(read + 1, end + 1);
+                    .isEqualTo(unread + 1);
             assertThat(fetch(line, partition, unread + 1, 1 << 20).highWatermark())
                     .isEqualTo(unread + 1);
         }
     }
 
-    /** Fetches that go on with a replay reuse the bounds, and each here takes one record. */
+    /** Each fetch takes one record. */
     @Test
     void aReplaySeesWhatIsAcknowledgedMeanwhileAndASeekHearsOfATrimAtOnce() throws Exception {
         TopicPartition partition = cluster.create("replayed", 1).get(0);
@@ -218,30 +221,16 @@ class KafkaBoundsTest extends OnThreeListeners {
                 assertThat(((MemoryRecords) answer.records()).records())
                         .extracting(record -> record.offset())
                         .containsExactly(offsets.get(read));
-                assertThat(answer.highWatermark()).isGreaterThan(offsets.get(read) + 1);
+                assertThat(answer.highWatermark()).isEqualTo(offsets.size());
                 if (offsets.size() - read == 2) {
                     offsets.add(publish(partition, "x".repeat(2000)));
                 }
             }
             fetch(line, partition, offsets.get(0), 1);
-            trim(offsets.get(10));
+            trim(cluster.readAll("replayed").get(10).position());
             assertThat(fetch(line, partition, offsets.get(0), 1).errorCode())
                     .isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
         }
-    }
-
-    /** Control records used to move a group's offset along with the whole log. */
-    @Test
-    void anOffsetPastThePartitionsLastRecordStillWorks() throws Exception {
-        TopicPartition partition = cluster.create("moved", 1).get(0);
-        publish(partition, "read");
-        long offset = publishOthers();
-        assertThat(fetch(partition, offset).errorCode()).isEqualTo(Errors.NONE.code());
-        trim(publishOthers());
-        long next = publish(partition, "unread");
-
-        assertThat(fetch(partition, offset).highWatermark()).isEqualTo(next + 1);
-        assertThat(fetch(partition, next + 2).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
     }
 
     @Test
@@ -267,12 +256,14 @@ class KafkaBoundsTest extends OnThreeListeners {
         assertThat(weft.run("topics --rates").expect(0).out()).containsPattern("lagging +0 +3");
     }
 
+    /** Returns the number of records that it has published there before. */
     private static long publish(TopicPartition partition, String value) {
         try (Publisher publisher = cluster.weft.publisher().open()) {
-            return publisher
+            publisher
                     .publish(partition.topic(), partition.partition(), 0, null, List.of(), value.getBytes(UTF_8))
                     .join();
         }
+        return PUBLISHED.merge(partition, 1L, Long::sum) - 1;
     }
 
     /** Returns the log's end. */

@@ -69,8 +69,14 @@ class KafkaClientsTest extends OnThreeListeners {
                 sent = records.stream().map(producer::send).toList();
             }
 
+            long first = cluster.readAll(topic).get(0).position();
             assertThat(cluster.readAll(topic))
-                    .extracting(Message::position, Message::timestamp, Message::key, Message::value, Message::headers)
+                    .extracting(
+                            message -> message.position() - first,
+                            Message::timestamp,
+                            Message::key,
+                            Message::value,
+                            Message::headers)
                     .containsExactly(
                             tuple(
                                     sent.get(0).get().offset(),
@@ -108,8 +114,11 @@ class KafkaClientsTest extends OnThreeListeners {
                         ConsumerRecord::key,
                         ConsumerRecord::value,
                         record -> List.of(record.headers().toArray()))
-                .containsExactly(
-                        tuple(first, 1234L, "key", "value", headers), tuple(first + 2, 7L, "", null, List.of()));
+                .containsExactly(tuple(0L, 1234L, "key", "value", headers), tuple(1L, 7L, "", null, List.of()));
+        assertThat(cluster.fetchAll(List.of(new TopicPartition("native", 0)), "client.id=app-weft.position"))
+                .extracting(record ->
+                        new String(record.headers().lastHeader("weft.position").value(), UTF_8))
+                .containsExactly("" + first, "" + (first + 2));
         List<ConsumerRecord<String, String>> whole = cluster.fetchAll(List.of(new TopicPartition("__weft_log", 0)));
         assertThat(whole)
                 .extracting(ConsumerRecord::offset)

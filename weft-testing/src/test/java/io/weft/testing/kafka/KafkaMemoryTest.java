@@ -135,7 +135,8 @@ class KafkaMemoryTest {
                                 .toList());
                 line.call(request, 9, ProduceResponseData.class);
             }
-            assertThat(line.append("first", one)).isEqualTo(10_001L);
+            assertThat(line.append("first", one)).isEqualTo(1L);
+            assertThat(cluster.weft.log().bounds().end()).isEqualTo(10_002);
         }
     }
 

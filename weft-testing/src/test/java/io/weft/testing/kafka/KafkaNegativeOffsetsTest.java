@@ -57,6 +57,7 @@ class KafkaNegativeOffsetsTest extends OnThreeListeners {
                                 .topics()
                                 .get(0)
                                 .partitions())
+                        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("committedLeaderEpoch")
                         .containsExactly(new OffsetFetchResponsePartition()
                                 .setCommittedOffset(offset)
                                 .setMetadata(metadata));

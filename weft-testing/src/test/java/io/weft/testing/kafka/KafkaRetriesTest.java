@@ -2,7 +2,6 @@ package io.weft.testing.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.client.Message;
 import io.weft.client.Publisher;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,13 +50,10 @@ class KafkaRetriesTest extends OnThreeListeners {
         assertThat(two.append(topic, batch(id, 0, 42))).isEqualTo(Errors.REQUEST_TIMED_OUT);
         assertThat(two.append(topic, batch(id, 0, 42))).isEqualTo(offsets.get(21));
 
-        List<Message> log = cluster.readAll(topic);
         assertThat(cluster.values(topic))
                 .isEqualTo(IntStream.range(0, 44).mapToObj(i -> "0." + i).toList());
         assertThat(offsets)
-                .isEqualTo(IntStream.range(0, 22)
-                        .mapToObj(i -> log.get(2 * i).position())
-                        .toList());
+                .isEqualTo(IntStream.range(0, 22).mapToObj(i -> 2L * i).toList());
     }
 
     @Test
@@ -80,14 +76,12 @@ class KafkaRetriesTest extends OnThreeListeners {
                 }
             }
         }
-        List<Message> log = cluster.readAll(topic);
 
         try (Line line = line(2)) {
             for (int move = 0; move < 140; move++) {
                 for (int unanswered = 7; unanswered < 12; unanswered++) {
                     int sequence = 2 * (12 * move + unanswered);
-                    assertThat(line.append(topic, batch(id, 0, sequence)))
-                            .isEqualTo(log.get(sequence).position());
+                    assertThat(line.append(topic, batch(id, 0, sequence))).isEqualTo((long) sequence);
                 }
             }
         }

@@ -142,7 +142,7 @@ class KafkaSearchTest {
                         .orElse(-1);
                 assertThat(search(line, topics.get(topic), time).offset())
                         .as("topic %d at %d", topic, time)
-                        .isEqualTo(first);
+                        .isEqualTo(Math.floorDiv(first, 3));
             }
         }
     }

@@ -1,45 +1,209 @@
 package io.weft.testing.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.weft.client.Weft;
+import io.weft.core.timeline.Lineage;
+import io.weft.core.timeline.Lineage.Ancestor;
 import io.weft.kafka.common.Budget;
+import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.SharedSettings;
+import io.weft.kafka.common.Software;
 import io.weft.kafka.fetch.BlockCache;
+import io.weft.kafka.fetch.EpochEnds;
 import io.weft.kafka.fetch.Fetcher;
-import io.weft.kafka.fetch.PartitionSummaries;
+import io.weft.kafka.fetch.OffsetFinder;
+import io.weft.kafka.offset.Extents;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimHost;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchResponse;
 
-/** A listener's side for consumers, without sockets, on the simulator's first node. Topics get two partitions. */
+/** A listener's side for consumers, without sockets, on a node of the simulator. It ends with that node's process. */
 final class SimFetching {
-    private SimFetching() {}
+    private static final long NONE = Long.MAX_VALUE;
+    private static final SharedSettings SETTINGS = new SharedSettings(1, 2, NONE, NONE, NONE, NONE, 1 << 20);
 
-    static Fetcher.Context on(SimCluster cluster) {
-        SimHost host = Objects.requireNonNull(cluster.machine(1).host());
+    private final SimHost host;
+    private final Fetcher.Context context;
+
+    /** A record as a consumer gets it. Its position is -1 unless the consumer has asked for that. */
+    record Seen(long offset, long position, long timestampMs) {}
+
+    /** One partition's part of a fetch's response. */
+    record Fetched(
+            TopicPartition partition, long from, Errors error, long earliest, long watermark, List<Seen> records) {
+        long next() {
+            return records.isEmpty() ? from : records.get(records.size() - 1).offset + 1;
+        }
+    }
+
+    SimFetching(SimCluster cluster, int id) {
+        host = Objects.requireNonNull(cluster.machine(id).host());
         Loop loop = host.newLoop("kafka");
-        String address = cluster.machine(1).address();
-        Weft weft = Weft.on(List.of(loop), List.of(address));
-        long none = Long.MAX_VALUE;
-        SharedSettings settings = new SharedSettings(1, 2, none, none, none, none, 1 << 20);
+        String address = cluster.machine(id).address();
+        Weft weft = Weft.inNode(List.of(loop), address);
         TopicTable topics = new TopicTable(loop, weft);
+        Supplier<LeaderEpochs> epochs = () -> epochs(cluster.node(id).lineage());
         MemoryShare share = host.memory().share(MemoryUse.KAFKA_NOTES);
-        return new Fetcher.Context(
+        context = new Fetcher.Context(
                 loop,
                 weft.log(),
-                weft.log()::boundsAsync,
-                new PartitionSummaries(loop, weft.log(), topics, share, 2),
+                new Extents(loop, weft.log(), topics, epochs),
                 topics,
-                new BlockCache(List.of(loop), List.of(loop), address, host.memory(), 1 << 20),
+                new BlockCache(List.of(loop), List.of(host.newLoop("kafka-scan")), address, host.memory(), 64 << 10),
                 new Budget(loop, share, 8),
                 new Budget(loop, share, 8),
                 new Budget(loop, share, 8),
-                () -> settings,
-                () -> LeaderEpochs.NONE);
+                () -> SETTINGS,
+                epochs);
+    }
+
+    private static LeaderEpochs epochs(Lineage lineage) {
+        return lineage == null
+                ? LeaderEpochs.NONE
+                : new LeaderEpochs(
+                        lineage.number(),
+                        lineage.ancestors().stream().collect(Collectors.toMap(Ancestor::number, Ancestor::sharedEnd)));
+    }
+
+    boolean isAlive() {
+        return host.isAlive();
+    }
+
+    int epoch() {
+        return context.epochs().get().current();
+    }
+
+    /** A consumer with every right, which asks for positions. */
+    Connection connect() {
+        return new Connection(Principal.TRUSTED, "test-weft.position");
+    }
+
+    /** One client's connection. */
+    final class Connection {
+        private final Caller caller;
+        private final Fetcher fetcher = new Fetcher(context);
+
+        Connection(Principal principal, String clientId) {
+            caller = new Caller(principal, Software.JAVA, (short) 7, clientId, "", 0, () -> {});
+        }
+
+        CompletableFuture<List<Fetched>> fetch(Map<TopicPartition, Long> offsets, int partitionBytes, int waitMs) {
+            List<TopicPartition> partitions = List.copyOf(offsets.keySet());
+            List<FetchTopic> topics = partitions.stream()
+                    .map(partition -> new FetchTopic()
+                            .setTopic(partition.topic())
+                            .setPartitions(List.of(new FetchPartition()
+                                    .setPartition(partition.partition())
+                                    .setFetchOffset(offsets.get(partition))
+                                    .setPartitionMaxBytes(partitionBytes))))
+                    .toList();
+            FetchRequestData request =
+                    new FetchRequestData().setMinBytes(1).setMaxWaitMs(waitMs).setTopics(topics);
+            return ask(() -> fetcher.fetch(
+                    caller,
+                    request,
+                    response -> IntStream.range(0, partitions.size())
+                            .mapToObj(i -> decode(
+                                    partitions.get(i),
+                                    topics.get(i).partitions().get(0).fetchOffset(),
+                                    ((FetchResponseData) response)
+                                            .responses()
+                                            .get(i)
+                                            .partitions()
+                                            .get(0)))
+                            .toList()));
+        }
+
+        /** Takes a time, or one of the negative numbers of {@link ListOffsetsRequest}. */
+        CompletableFuture<ListOffsetsPartitionResponse> list(TopicPartition partition, long timestamp) {
+            ListOffsetsTopic topic = new ListOffsetsTopic()
+                    .setName(partition.topic())
+                    .setPartitions(List.of(new ListOffsetsPartition()
+                            .setPartitionIndex(partition.partition())
+                            .setTimestamp(timestamp)));
+            return ask(() -> new OffsetFinder(context, caller)
+                            .find(new ListOffsetsRequestData().setTopics(List.of(topic))))
+                    .thenApply(response -> response.topics().get(0).partitions().get(0));
+        }
+
+        CompletableFuture<Long> endOfEpoch(TopicPartition partition, int epoch) {
+            OffsetForLeaderEpochRequestData request = new OffsetForLeaderEpochRequestData();
+            request.topics()
+                    .add(new OffsetForLeaderTopic()
+                            .setTopic(partition.topic())
+                            .setPartitions(List.of(new OffsetForLeaderPartition()
+                                    .setPartition(partition.partition())
+                                    .setLeaderEpoch(epoch))));
+            return ask(() -> EpochEnds.find(context, caller.principal(), request))
+                    .thenApply(response -> response.topics()
+                            .iterator()
+                            .next()
+                            .partitions()
+                            .get(0)
+                            .endOffset());
+        }
+
+        /** A real connection's first request for a topic waits for the table too. */
+        private <T> CompletableFuture<T> ask(Supplier<CompletableFuture<T>> request) {
+            return Futures.on(
+                    context.loop(),
+                    () -> (context.topics().all().isEmpty() ? context.topics().refresh() : completedFuture(null))
+                            .thenCompose(known -> request.get()));
+        }
+    }
+
+    private static Fetched decode(TopicPartition partition, long from, PartitionData answer) {
+        List<Seen> records = new ArrayList<>();
+        FetchResponse.recordsOrFail(answer)
+                .batches()
+                .forEach(batch -> assertThat(batch.countOrNull()).isPositive());
+        FetchResponse.recordsOrFail(answer).records().forEach(record -> {
+            long position = Stream.of(record.headers())
+                    .filter(header -> header.key().equals("weft.position"))
+                    .mapToLong(header -> Long.parseLong(new String(header.value(), UTF_8)))
+                    .findAny()
+                    .orElse(-1);
+            records.add(new Seen(record.offset(), position, record.timestamp()));
+        });
+        return new Fetched(
+                partition,
+                from,
+                Errors.forCode(answer.errorCode()),
+                answer.logStartOffset(),
+                answer.highWatermark(),
+                records);
     }
 }

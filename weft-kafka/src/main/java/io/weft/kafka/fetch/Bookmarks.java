@@ -1,0 +1,40 @@
+package io.weft.kafka.fetch;
+
+import io.weft.kafka.common.Budget;
+import io.weft.kafka.offset.Extent;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one connection's last fetch left each of its partitions, so that the next one reads on from there. Without a bookmark
+ * the index must look the offset up, which is slower, and as right.
+ */
+final class Bookmarks {
+    private static final int BOOKMARK_BYTES = 160;
+
+    /** So many are kept whatever the memory. */
+    private static final int FEW = 16;
+
+    private final Budget memory;
+    private Map<TopicPartition, Bookmark> marks = Map.of();
+
+    /** The first record at or above {@code offset} lies at or after {@code position}, where {@code counted} is the count. */
+    record Bookmark(long offset, long position, long counted, int leaderEpoch, Extent.Scheme scheme) {}
+
+    Bookmarks(Budget memory) {
+        this.memory = memory;
+    }
+
+    @Nullable
+    Bookmark at(TopicPartition partition, long offset, int leaderEpoch) {
+        Bookmark mark = marks.get(partition);
+        return mark != null && mark.offset == offset && mark.leaderEpoch == leaderEpoch ? mark : null;
+    }
+
+    void replace(Map<TopicPartition, Bookmark> next) {
+        memory.giveBack((long) marks.size() * BOOKMARK_BYTES);
+        marks = next.size() <= FEW || memory.freeBytes() > 0 ? next : Map.of();
+        memory.take((long) marks.size() * BOOKMARK_BYTES);
+    }
+}

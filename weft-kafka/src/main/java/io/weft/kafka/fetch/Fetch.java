@@ -1,0 +1,295 @@
+package io.weft.kafka.fetch;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.weft.client.WeftException;
+import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.Futures;
+import io.weft.kafka.fetch.Bookmarks.Bookmark;
+import io.weft.kafka.fetch.Gathering.Wanted;
+import io.weft.kafka.offset.Extent;
+import io.weft.kafka.offset.Extents.Query;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.topicindex.Lookup;
+import io.weft.protocol.topicindex.Place;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One fetch. It asks the index what its partitions hold, and reads those records, counting their offsets. If they are too few it
+ * waits for more. Those lie beyond what the index has said, and the topic may have changed in between, so it asks again before it answers.
+ */
+final class Fetch {
+    private static final int MAX_FETCH_BYTES = 16 << 20;
+    private static final int MAX_WAIT_MS = 30_000;
+
+    /** What is in the log already is worth waiting for, however impatient the client is. */
+    private static final int LEAST_READ_MS = 250;
+
+    /** How long a fetch that has enough goes on filling itself while it is behind. */
+    private static final long FILL_NS = 25_000_000;
+
+    private static final long ROOM_NS = 1_000_000_000;
+
+    /** After so many positions without a record, asking the index for the next one is quicker than reading on. */
+    private static final int LONG_GAP = 1 << 14;
+
+    private final Fetcher.Context context;
+    private final Principal principal;
+    private final FetchRequestData request;
+    private final Bookmarks bookmarks;
+    private final Gathering.Room room;
+    private final long startNs;
+    private final List<Wanted> admitted = new ArrayList<>();
+    private final List<Gathering> partitions = new ArrayList<>();
+
+    /** For the partitions that took records beyond their first extent. */
+    private final Map<Gathering, Extent> later = new HashMap<>();
+
+    private @Nullable Walk walk;
+    private boolean hasErrors;
+    private boolean isCutShort;
+
+    Fetch(Fetcher.Context context, Caller caller, FetchRequestData request, int leaderEpoch, Bookmarks bookmarks) {
+        this.context = context;
+        this.principal = caller.principal();
+        this.request = request;
+        this.bookmarks = bookmarks;
+        this.startNs = context.loop().nowNs();
+        this.room = new Gathering.Room(
+                context.loop().allocator(),
+                Math.max(0, Math.min(MAX_FETCH_BYTES, request.maxBytes())),
+                context.unsent(),
+                leaderEpoch,
+                caller.clientId().contains(Gathering.POSITION_HEADER));
+    }
+
+    /** Returns a partition's part of the response, which {@link #run} fills in unless it has an error. */
+    PartitionData add(String topic, FetchPartition wanted, Errors error) {
+        PartitionData answer = new PartitionData()
+                .setPartitionIndex(wanted.partition())
+                .setHighWatermark(Extent.UNKNOWN)
+                .setRecords(MemoryRecords.EMPTY);
+        if (error == Errors.NONE) {
+            admitted.add(new Wanted(new TopicPartition(topic, wanted.partition()), wanted, answer));
+        } else {
+            refuse(answer, error);
+        }
+        return answer;
+    }
+
+    CompletableFuture<Void> run() {
+        return locate().thenCompose(located -> readKnown())
+                .thenCompose(read -> awaitNew())
+                .thenCompose(waited -> awaitRoom())
+                .thenRun(this::finish)
+                .exceptionallyCompose(thrown -> {
+                    if (!(Futures.cause(thrown) instanceof WeftException)) {
+                        return failedFuture(thrown);
+                    }
+                    admitted.forEach(wanted -> refuse(wanted.response(), Errors.NOT_LEADER_OR_FOLLOWER));
+                    return completedFuture(null);
+                });
+    }
+
+    /** Ends its waiting, since the connection has closed. */
+    void cutShort() {
+        isCutShort = true;
+        if (walk != null) {
+            walk.step(true);
+        }
+    }
+
+    void release() {
+        partitions.forEach(Gathering::release);
+        context.unsent().giveBack(room.takenBytes);
+    }
+
+    private CompletableFuture<Void> locate() {
+        List<Query> queries = admitted.stream()
+                .map(wanted -> bookmark(wanted) != null
+                        ? Query.of(wanted.name())
+                        : new Query(
+                                wanted.name(),
+                                Lookup.atOffset(
+                                        wanted.name().partition(),
+                                        wanted.request().fetchOffset())))
+                .toList();
+        return context.extents().find(principal, queries).thenCompose(extents -> {
+            for (int i = 0; i < extents.size(); i++) {
+                Bookmark mark = bookmark(admitted.get(i));
+                if (mark != null && !mark.scheme().equals(extents.get(i).scheme())) {
+                    bookmarks.replace(Map.of());
+                    return locate();
+                }
+            }
+            for (int i = 0; i < extents.size() && !isCutShort; i++) {
+                begin(admitted.get(i), extents.get(i));
+            }
+            return completedFuture(null);
+        });
+    }
+
+    private @Nullable Bookmark bookmark(Wanted wanted) {
+        return bookmarks.at(wanted.name(), wanted.request().fetchOffset(), room.leaderEpoch);
+    }
+
+    private void begin(Wanted wanted, Extent extent) {
+        long offset = wanted.request().fetchOffset();
+        Bookmark mark = bookmark(wanted);
+        setBounds(wanted.response(), extent, extent.latest());
+        context.cache().dropBelow(extent.logStart());
+        if (offset < extent.earliest() || offset > extent.highest()) {
+            refuse(wanted.response(), Errors.OFFSET_OUT_OF_RANGE);
+        } else if (mark != null && mark.position() >= extent.start().position()) {
+            partitions.add(new Gathering(principal, wanted, extent, mark.position(), mark.counted(), room));
+        } else {
+            // Where offsets are positions, an offset is its own place. Elsewhere it is never beyond that.
+            Place from = extent.from(offset);
+            partitions.add(new Gathering(principal, wanted, extent, from.position(), from.offset(), room));
+        }
+    }
+
+    private CompletableFuture<Void> readKnown() {
+        long fillEndNs = context.loop().nowNs() + FILL_NS;
+        CompletableFuture<Void> read = walk(
+                () -> hasErrors
+                        || (room.takenBytes >= Math.max(1, request.minBytes())
+                                && context.loop().nowNs() - fillEndNs >= 0),
+                Math.max(LEAST_READ_MS, leftMs()));
+        Walk started = Objects.requireNonNull(walk);
+        if (!read.isDone()) {
+            context.loop().schedule(FILL_NS, () -> started.step(false));
+        }
+        return read;
+    }
+
+    private CompletableFuture<Void> awaitNew() {
+        List<Gathering> open = partitions.stream().filter(Fetch::isCaughtUp).toList();
+        open.forEach(partition -> partition.cursor = context.cache()
+                .meetingPoint(
+                        partition.cursor,
+                        Math.max(partition.cursor, partition.extent.end().position())));
+        if (hasErrors
+                || room.takenBytes >= request.minBytes()
+                || leftMs() <= 0
+                || !partitions.stream().allMatch(Partition::isDone)) {
+            return completedFuture(null);
+        }
+        open.forEach(partition -> partition.until = Long.MAX_VALUE);
+        return walk(() -> room.takenBytes >= request.minBytes(), leftMs()).thenCompose(waited -> confirm());
+    }
+
+    private CompletableFuture<Void> confirm() {
+        List<Gathering> beyond = partitions.stream()
+                .filter(partition ->
+                        partition.takenEnd() > partition.extent.end().position())
+                .toList();
+        long end =
+                beyond.stream().mapToLong(partition -> partition.cursor).max().orElse(0);
+        return context.extents()
+                .find(
+                        principal,
+                        end,
+                        beyond.stream()
+                                .map(partition -> Query.of(partition.name))
+                                .toList())
+                .thenAccept(extents ->
+                        IntStream.range(0, beyond.size()).forEach(i -> later.put(beyond.get(i), extents.get(i))));
+    }
+
+    private CompletableFuture<Void> walk(BooleanSupplier hasEnough, long timeoutMs) {
+        walk = new Walk(context, partitions, hasEnough);
+        return walk.start(isCutShort ? 0 : timeoutMs);
+    }
+
+    /** A fetch that found no memory for its first record is answered empty, when asking again is worth it. */
+    private CompletableFuture<Void> awaitRoom() {
+        CompletableFuture<Void> waited = new CompletableFuture<>();
+        Runnable end = () -> waited.complete(null);
+        if (!room.starved || room.takenBytes > 0 || context.unsent().hasRoomOrElse(end)) {
+            return completedFuture(null);
+        }
+        context.loop().schedule(ROOM_NS, end);
+        return waited;
+    }
+
+    private void finish() {
+        Map<TopicPartition, Bookmark> marks = new HashMap<>();
+        boolean sameHistory = context.epochs().get().current() == room.leaderEpoch;
+        for (Gathering partition : partitions) {
+            Extent extent = later.getOrDefault(partition, partition.extent);
+            if (!sameHistory || !extent.scheme().equals(partition.extent.scheme()) || !agrees(partition, extent)) {
+                refuse(partition.response, Errors.NOT_LEADER_OR_FOLLOWER);
+                continue;
+            }
+            // A client knows that it is at a partition's end when its offset is the watermark.
+            boolean isAtEnd = extent.latest() == Extent.UNKNOWN && isCaughtUp(partition);
+            setBounds(
+                    partition.response.setRecords(partition.records()),
+                    extent,
+                    isAtEnd ? partition.nextOffset() : extent.latest());
+            if (!isAdrift(partition)) {
+                long position = Math.min(partition.cursor, extent.end().position());
+                marks.put(
+                        partition.name,
+                        new Bookmark(
+                                partition.nextOffset(),
+                                position,
+                                partition.counted(),
+                                room.leaderEpoch,
+                                extent.scheme()));
+            }
+        }
+        bookmarks.replace(isCutShort ? Map.of() : marks);
+    }
+
+    /** The log and the index can differ for a moment, while one has heard of a recovery and the other has not. */
+    private static boolean agrees(Gathering partition, Extent extent) {
+        return extent.latest() == Extent.UNKNOWN
+                || partition.takenEnd() != extent.end().lastEnd()
+                || partition.nextOffset() == extent.latest();
+    }
+
+    private static boolean isCaughtUp(Partition partition) {
+        return !partition.isStopped()
+                && partition.cursor >= partition.extent.end().lastEnd();
+    }
+
+    private static boolean isAdrift(Gathering partition) {
+        return partition.extent.latest() != Extent.UNKNOWN
+                && !partition.isWholeLog()
+                && !partition.isStopped()
+                && !isCaughtUp(partition)
+                && (partition.isEmpty() || partition.cursor - partition.takenEnd() >= LONG_GAP);
+    }
+
+    private long leftMs() {
+        return Math.min(MAX_WAIT_MS, request.maxWaitMs())
+                - TimeUnit.NANOSECONDS.toMillis(context.loop().nowNs() - startNs);
+    }
+
+    private static void setBounds(PartitionData answer, Extent extent, long watermark) {
+        answer.setLogStartOffset(extent.earliest()).setHighWatermark(watermark).setLastStableOffset(watermark);
+    }
+
+    private void refuse(PartitionData answer, Errors error) {
+        hasErrors = true;
+        answer.setErrorCode(error.code());
+    }
+}

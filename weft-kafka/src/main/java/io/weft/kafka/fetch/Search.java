@@ -1,0 +1,231 @@
+package io.weft.kafka.fetch;
+
+import io.weft.kafka.offset.Extent;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.topicindex.Lookup;
+import io.weft.protocol.topicindex.Place;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.jspecify.annotations.Nullable;
+
+/** One row of ListOffsets that takes reading the log. It goes in rounds, each of which begins with a fresh extent. */
+abstract class Search {
+    final TopicPartition name;
+    final ListOffsetsPartitionResponse answer;
+    final Searched searched;
+    final Searched.Key key;
+    private final Principal principal;
+    private boolean isOver;
+
+    Search(
+            Principal principal,
+            TopicPartition name,
+            Extent extent,
+            ListOffsetsPartitionResponse answer,
+            Searched searched) {
+        this.principal = principal;
+        this.name = name;
+        this.answer = answer;
+        this.searched = searched;
+        this.key =
+                new Searched.Key(name, extent.scheme().created(), extent.topic() == null ? principal.readScope() : 0);
+    }
+
+    /** What the next round needs from the index beside the extent. */
+    abstract @Nullable Lookup lookup();
+
+    abstract Partition beginRound(Extent extent);
+
+    /** Is shown each record of the round, and returns whether to read on. */
+    abstract boolean see(long offset, long timestampMs);
+
+    /** The round may have run out of time. Returns whether the answer is complete. */
+    abstract boolean endRound(Partition round);
+
+    final boolean isOver() {
+        return isOver;
+    }
+
+    final void onRoundEnded(Partition round) {
+        isOver = endRound(round);
+    }
+
+    final Partition round(Extent extent, long position) {
+        Place from = extent.from(position);
+        return new Partition(principal, name, extent, from.position(), from.offset()) {
+            @Override
+            boolean take(Block block, int row, long offset) {
+                return see(offset, block.timestamp(row));
+            }
+        };
+    }
+
+    /** Finds the first record whose own timestamp has reached a time. */
+    static final class ByTime extends Search {
+        final long timeMs;
+
+        /** Every record below this position is earlier. */
+        long position;
+
+        private boolean hasReachedEnd;
+
+        ByTime(
+                Principal principal,
+                TopicPartition name,
+                Extent extent,
+                ListOffsetsPartitionResponse answer,
+                Searched searched,
+                long timeMs) {
+            super(principal, name, extent, answer, searched);
+            this.timeMs = timeMs;
+            this.position = searched.from(key, timeMs);
+        }
+
+        @Override
+        Lookup lookup() {
+            return Lookup.atTime(name.partition(), timeMs, position);
+        }
+
+        @Override
+        Partition beginRound(Extent extent) {
+            return round(extent, position);
+        }
+
+        @Override
+        boolean see(long offset, long timestampMs) {
+            if (timestampMs >= timeMs) {
+                answer.setOffset(offset).setTimestamp(timestampMs);
+            }
+            return timestampMs < timeMs;
+        }
+
+        /** A consumer that is told of no such record goes to the end. So what came during the search is searched too. */
+        @Override
+        boolean endRound(Partition round) {
+            position = round.cursor;
+            searched.reached(key, timeMs, position);
+            boolean ends = round.isStopped() || (round.isDone() && hasReachedEnd);
+            hasReachedEnd |= round.isDone();
+            return ends;
+        }
+    }
+
+    /** Finds the first record with the highest timestamp. The index knows that time, unless a trimmed record was as late. */
+    static final class LatestTime extends Search {
+        private final long highestMs;
+        private final boolean isKept;
+        private final long end;
+        private long position;
+
+        LatestTime(
+                Principal principal,
+                TopicPartition name,
+                Extent extent,
+                ListOffsetsPartitionResponse answer,
+                Searched searched) {
+            super(principal, name, extent, answer, searched);
+            this.highestMs = extent.end().latestMs();
+            this.isKept = highestMs > extent.start().latestMs();
+            this.end = extent.end().lastEnd();
+        }
+
+        @Override
+        Lookup lookup() {
+            return isKept
+                    ? Lookup.atTime(name.partition(), highestMs, position)
+                    : Lookup.atPosition(name.partition(), position);
+        }
+
+        @Override
+        Partition beginRound(Extent extent) {
+            Partition round = round(extent, position);
+            round.until = Math.min(round.until, end);
+            return round;
+        }
+
+        @Override
+        boolean see(long offset, long timestampMs) {
+            if (answer.offset() < 0 || timestampMs > answer.timestamp()) {
+                answer.setOffset(offset).setTimestamp(timestampMs);
+            }
+            return timestampMs < highestMs;
+        }
+
+        @Override
+        boolean endRound(Partition round) {
+            position = round.cursor;
+            return round.isDone();
+        }
+    }
+
+    /** Finds the latest offset where offsets are positions and the index has none. It reads backwards, in growing windows. */
+    static final class LastRecord extends Search {
+        private static final int FIRST_WINDOW = 1 << 10;
+
+        private final long end;
+        private long window = FIRST_WINDOW;
+
+        /** No record lies from here to the end, but in the window. */
+        private long vacantFrom;
+
+        private long windowFrom;
+
+        /** How far the window has been read, or -1 before it is chosen. */
+        private long position = -1;
+
+        LastRecord(
+                Principal principal,
+                TopicPartition name,
+                Extent extent,
+                ListOffsetsPartitionResponse answer,
+                Searched searched) {
+            super(principal, name, extent, answer, searched);
+            this.end = extent.end().position();
+            this.vacantFrom = end;
+        }
+
+        @Override
+        @Nullable
+        Lookup lookup() {
+            return null;
+        }
+
+        @Override
+        Partition beginRound(Extent extent) {
+            if (position < 0) {
+                vacantFrom = searched.vacantFrom(key, vacantFrom);
+                windowFrom = Math.max(extent.start().position(), vacantFrom - window);
+                position = windowFrom;
+            }
+            Partition round = round(extent, position);
+            round.until = vacantFrom;
+            return round;
+        }
+
+        @Override
+        boolean see(long offset, long timestampMs) {
+            answer.setOffset(offset + 1);
+            return true;
+        }
+
+        @Override
+        boolean endRound(Partition round) {
+            Extent extent = round.extent;
+            if (extent.latest() != Extent.UNKNOWN) {
+                answer.setOffset(extent.latest());
+                return true;
+            } else if (!round.isDone()) {
+                position = round.cursor;
+                return false;
+            }
+            position = -1;
+            window *= 2;
+            vacantFrom = Math.min(vacantFrom, Math.max(windowFrom, answer.offset()));
+            searched.vacant(key, vacantFrom, end);
+            if (answer.offset() < 0 && windowFrom <= extent.start().position()) {
+                answer.setOffset(extent.earliest());
+            }
+            return answer.offset() >= 0;
+        }
+    }
+}

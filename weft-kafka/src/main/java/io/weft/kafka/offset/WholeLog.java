@@ -1,0 +1,108 @@
+package io.weft.kafka.offset;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.weft.client.Bounds;
+import io.weft.client.Log;
+import io.weft.kafka.common.LeaderEpochs;
+import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topicindex.AskPlaces.Answer;
+import io.weft.protocol.topicindex.AskPlaces.Question;
+import io.weft.protocol.topicindex.Lookup;
+import io.weft.protocol.topicindex.Place;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The extent of {@link TopicTable#WHOLE_LOG}, whose offsets are positions. As a rule that is the log's bounds. But a user may
+ * see only some topics, and a recovery may have given up the last messages, so then it is put together from the topics.
+ */
+final class WholeLog {
+    private final Log log;
+    private final Supplier<CompletableFuture<Bounds>> askBounds;
+    private final TopicTable topics;
+    private final Supplier<CompletableFuture<?>> refreshTopics;
+
+    WholeLog(
+            Log log,
+            Supplier<CompletableFuture<Bounds>> askBounds,
+            TopicTable topics,
+            Supplier<CompletableFuture<?>> refreshTopics) {
+        this.log = log;
+        this.askBounds = askBounds;
+        this.topics = topics;
+        this.refreshTopics = refreshTopics;
+    }
+
+    /** With a time, the extent has found a place before which every message is earlier. */
+    CompletableFuture<Extent> find(Principal principal, LeaderEpochs epochs, OptionalLong timeMs) {
+        boolean seesAll = principal.mayAll(Right.READ);
+        return askBounds.get().thenCompose(bounds -> {
+            boolean endsInRecord = seesAll && !epochs.beganAt(bounds.end());
+            if (endsInRecord && timeMs.isEmpty()) {
+                return completedFuture(Extent.byPosition(null, bounds, 0, bounds.start(), bounds.end()));
+            }
+            return refreshTopics.get().thenCompose(fresh -> {
+                List<Topic> seen = topics.all().stream()
+                        .filter(topic -> principal.may(Right.READ, topic.name()))
+                        .toList();
+                return log.placesAsync(bounds.end(), questions(seen, timeMs))
+                        .thenApply(answers -> answers.isPresent()
+                                ? joined(seen, answers.get(), bounds, seesAll)
+                                : uncounted(seen, bounds, seesAll));
+            });
+        });
+    }
+
+    private static List<Question> questions(List<Topic> seen, OptionalLong timeMs) {
+        Lookup start = Lookup.atPosition(Lookup.WHOLE_TOPIC, 0);
+        Lookup found = timeMs.isEmpty() ? start : Lookup.atTime(Lookup.WHOLE_TOPIC, timeMs.getAsLong(), 0);
+        List<Lookup> lookups = List.of(start, Lookup.end(Lookup.WHOLE_TOPIC), found);
+        return seen.stream().map(topic -> new Question(topic.name(), lookups)).toList();
+    }
+
+    private static Extent joined(List<Topic> seen, List<Answer> answers, Bounds bounds, boolean seesAll) {
+        long start = answers.stream().mapToLong(Answer::start).reduce(bounds.start(), Math::max);
+        long earliest = seesAll ? start : 0;
+        long latest = 0;
+        long uncountedEnd = 0;
+        long found = bounds.end();
+        long lostMs = Long.MIN_VALUE;
+        long latestMs = Long.MIN_VALUE;
+        for (int i = 0; i < seen.size(); i++) {
+            Topic topic = seen.get(i);
+            Place first = answers.get(i).places().get(0);
+            Place last = answers.get(i).places().get(1);
+            // The whole log shows the messages of an earlier topic of this name, and the index has dropped their count.
+            boolean hasForebear = topic.base() > 0 && topic.created() > start;
+            boolean hidesSome = hasForebear || topic.highestFloor() > start;
+            uncountedEnd = Math.max(uncountedEnd, hasForebear ? topic.created() : 0);
+            earliest = Math.max(earliest, first.lastEnd() > start ? 0 : first.lastEnd());
+            latest = Math.max(latest, hasForebear && last.messages() == 0 ? 0 : last.lastEnd());
+            found = Math.min(
+                    found, hidesSome ? start : answers.get(i).places().get(2).position());
+            lostMs = Math.max(lostMs, hasForebear ? Long.MAX_VALUE : first.latestMs());
+            latestMs = Math.max(latestMs, Math.max(lostMs, last.latestMs()));
+        }
+        latest = Math.max(latest, earliest);
+        long end = Math.max(bounds.end(), Math.max(start, latest));
+        return new Extent(
+                null,
+                Extent.BY_POSITION,
+                start,
+                Extent.place(start, earliest, lostMs),
+                Extent.place(end, latest < uncountedEnd ? Extent.UNKNOWN : latest, latestMs),
+                Extent.place(found, Extent.UNKNOWN, latestMs));
+    }
+
+    private static Extent uncounted(List<Topic> seen, Bounds bounds, boolean seesAll) {
+        long lossEnd = seen.stream().mapToLong(Topic::highestFloor).max().orElse(0);
+        long earliest = seesAll ? bounds.start() : Math.min(bounds.start(), lossEnd);
+        return Extent.byPosition(null, bounds, 0, earliest, Extent.UNKNOWN);
+    }
+}

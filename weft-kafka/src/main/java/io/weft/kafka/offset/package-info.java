@@ -1,0 +1,2 @@
+/** Kafka's offsets, as the topic index counts them. */
+package io.weft.kafka.offset;
