@@ -338,7 +338,7 @@ public final class Coordinator implements Tenant<GroupTable> {
             if (bucket == null) {
                 break;
             }
-            for (String name : bucket.state().names()) {
+            for (String name : bucket.hasState() ? bucket.state().names() : List.<String>of()) {
                 if (request.commitsTo == 0
                         || existing(bucket, name).hasCommitIn(request.commitsFrom, request.commitsTo)) {
                     names.add(name);
@@ -348,6 +348,9 @@ public final class Coordinator implements Tenant<GroupTable> {
         }
         if (bucket == null) {
             refuseForNow(lane, reply);
+        } else if (request.commitsTo != 0) {
+            // Every trim asks this, and can do with a stale answer.
+            reply.send(new GroupNames(names, number));
         } else {
             bucket.reply(reply, new GroupNames(names, number));
         }

@@ -133,6 +133,11 @@ final class Shard {
         }
 
         @Override
+        public boolean hasState() {
+            return buckets.get(bucket).hasTenantState();
+        }
+
+        @Override
         public boolean hasMemory(int bytes, int percent) {
             return memory.hasRoomForGroups(bytes, percent);
         }

@@ -79,6 +79,9 @@ public interface Tenant<S extends Tenant.State<S>> {
 
         S state();
 
+        /** False until {@link #state} is first called. From then on the state is in every checkpoint. */
+        boolean hasState();
+
         /** Whether the states of its shard can grow by so much, and keep within a percentage of their memory. */
         boolean hasMemory(int bytes, int percent);
 

@@ -153,12 +153,7 @@ public final class SegmentWriter {
     }
 
     public static int segmentBytes(Settings settings, Kind kind) {
-        long most = switch (kind) {
-            case BATCHES -> StoreSettings.mostSegmentBytes(settings);
-            // They are freed by trims, so they must be as small beside the limit.
-            case TOPIC_INDEX -> Math.min(StoreSettings.mostSegmentBytes(settings), MAX_SYSTEM_SEGMENT_BYTES);
-            default -> MAX_SYSTEM_SEGMENT_BYTES;
-        };
+        long most = kind == Kind.BATCHES ? StoreSettings.mostSegmentBytes(settings) : MAX_SYSTEM_SEGMENT_BYTES;
         return (int) Math.min(settings.get(StoreSettings.SEGMENT_BYTES), Math.max(256, most));
     }
 
