@@ -193,10 +193,17 @@ class KeepingTest {
         StoreRig rig = new StoreRig(8, 2, 5, "retention.bytes", "512KiB");
         List<StoreRig.Load> loads =
                 rig.ids().stream().map(node -> rig.new Load(node)).toList();
-        rig.run(10_000);
-        for (int node : rig.ids()) {
-            assertThat(rig.machine(node).disk().usedBytes()).isBetween(400L << 10, 768L << 10);
+        rig.run(6_000);
+        // Segments linger before they close, and do so in bursts, so one moment says little about the rest of a disk.
+        Map<Integer, Long> sums = new HashMap<>();
+        for (int sample = 0; sample < 40; sample++) {
+            rig.run(97);
+            for (int node : rig.ids()) {
+                sums.merge(node, rig.machine(node).disk().usedBytes(), Long::sum);
+                assertThat(rig.machine(node).disk().usedBytes()).isBetween(400L << 10, 832L << 10);
+            }
         }
+        assertThat(sums.values()).allSatisfy(sum -> assertThat(sum / 40).isLessThan(768L << 10));
         loads.forEach(StoreRig.Load::finish);
         rig.awaitWhole();
 
