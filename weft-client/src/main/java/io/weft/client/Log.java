@@ -7,13 +7,6 @@ import io.weft.protocol.index.IndexMessages.SeekTime;
 import io.weft.protocol.lag.LagMessages.AskTopicCounts;
 import io.weft.protocol.lag.LagMessages.NamedCount;
 import io.weft.protocol.lag.LagMessages.TopicCounts;
-import io.weft.protocol.summary.Summary;
-import io.weft.protocol.summary.SummaryMessages;
-import io.weft.protocol.summary.SummaryMessages.AskSummaries;
-import io.weft.protocol.summary.SummaryMessages.AskTopicLosses;
-import io.weft.protocol.summary.SummaryMessages.Partitioned;
-import io.weft.protocol.summary.SummaryMessages.SetPartitions;
-import io.weft.protocol.summary.SummaryMessages.TopicLosses;
 import io.weft.protocol.topicindex.AskIndexers;
 import io.weft.protocol.topicindex.AskPlaces;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
@@ -22,7 +15,6 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,12 +23,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** Questions about the log as a whole. Each fails with a {@link WeftException} if the cluster cannot answer. */
 public final class Log {
-    /** Of topics' names in one question. Well below what a node takes in one request. */
-    private static final int MAX_CHARS_ASKED = 1 << 20;
 
     private final Weft weft;
     private final ReadLoop home;
@@ -82,34 +71,6 @@ public final class Log {
                         }));
     }
 
-    /**
-     * What the log holds of each of some topics, including all that was acknowledged before this was called. The topics must
-     * differ. Partitions are told apart only if they are those of {@link #setPartitionsAsync}.
-     */
-    public CompletableFuture<List<Summary>> summarizeAsync(List<Partitioned> topics) {
-        int count = 0;
-        for (int partitions = 0, chars = 0; count < topics.size(); count++) {
-            partitions += topics.get(count).partitions();
-            chars += topics.get(count).topic().length();
-            if (partitions > SummaryMessages.MAX_PARTITIONS_ASKED || chars > MAX_CHARS_ASKED) {
-                List<Partitioned> rest = topics.subList(count, topics.size());
-                return summarizeAsync(topics.subList(0, count))
-                        .thenCompose(first -> summarizeAsync(rest)
-                                .thenApply(later -> Stream.concat(first.stream(), later.stream())
-                                        .toList()));
-            }
-        }
-        return askIfUpgraded(new AskSummaries(topics))
-                .thenCompose(answer -> answer.isEmpty()
-                        ? boundsAsync()
-                                .thenApply(bounds -> Collections.nCopies(
-                                        topics.size(), new Summary(bounds.start(), bounds.end(), null)))
-                        : CompletableFuture.completedFuture(answer.get().topics().stream()
-                                .map(topic -> new Summary(
-                                        answer.get().start(), answer.get().end(), topic))
-                                .toList()));
-    }
-
     /** How many messages each topic has had, by name. Rates follow from two calls. */
     public CompletableFuture<Map<String, TopicTotal>> topicCountsAsync() {
         return askLag(new AskTopicCounts()).thenApply(Log::totals);
@@ -141,21 +102,7 @@ public final class Log {
         return byName;
     }
 
-    /** For the Kafka listener: what trims have taken from each topic. Empty until every node runs release 0.3. */
-    public CompletableFuture<Optional<TopicLosses>> topicLossesAsync() {
-        return askIfUpgraded(new AskTopicLosses());
-    }
-
-    /** For the Kafka listener: has each of these topics' partitions summarized. It needs the admin right. */
-    public CompletableFuture<?> setPartitionsAsync(List<Partitioned> topics) {
-        SetPartitions request = new SetPartitions(topics);
-        return weft.admin()
-                .change(
-                        request,
-                        (onSet, onFailure) -> home.loop().execute(() -> home.askLag(request, onSet, onFailure)));
-    }
-
-    /** Empty if the cluster keeps no summaries yet. */
+    /** Empty until an upgraded log has been counted. */
     <R> CompletableFuture<Optional<R>> askIfUpgraded(Request<R> request) {
         return askLag(request)
                 .thenApply(Optional::of)

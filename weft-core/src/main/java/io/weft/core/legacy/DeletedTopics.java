@@ -1,9 +1,7 @@
 package io.weft.core.legacy;
 
+import io.weft.core.legacy.SummaryMessages.TopicSummary;
 import io.weft.protocol.front.Buckets;
-import io.weft.protocol.summary.Contents;
-import io.weft.protocol.summary.SummaryMessages.TopicSummary;
-import io.weft.protocol.summary.Track;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;

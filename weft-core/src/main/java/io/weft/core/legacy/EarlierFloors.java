@@ -1,20 +1,18 @@
 package io.weft.core.legacy;
 
-import java.util.ArrayList;
 import io.weft.core.cluster.Cluster;
-import java.util.stream.Collectors;
-import io.weft.protocol.wire.Failure;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.weft.protocol.summary.SummaryMessages.Partitioned;
-import io.weft.protocol.summary.SummaryMessages;
-
+import io.weft.core.legacy.SummaryMessages.Partitioned;
 import io.weft.core.legacy.TallyMessages.AskStoredSummary;
 import io.weft.core.legacy.TallyMessages.StoredSummary;
 import io.weft.protocol.topic.Topic;
+import io.weft.protocol.wire.Failure;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Gives topics, during an upgrade, the floors that the root will give them at its end: one past the last message that each
@@ -40,7 +38,12 @@ public final class EarlierFloors {
                 onFailure);
     }
 
-    private void complete(Cluster cluster, List<Topic> topics, long start, Consumer<List<Topic>> onDone, Consumer<Failure> onFailure) {
+    private void complete(
+            Cluster cluster,
+            List<Topic> topics,
+            long start,
+            Consumer<List<Topic>> onDone,
+            Consumer<Failure> onFailure) {
         List<Topic> done = new ArrayList<>();
         List<Partitioned> missing = new ArrayList<>();
         int partitions = 0;

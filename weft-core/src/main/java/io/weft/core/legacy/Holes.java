@@ -1,6 +1,5 @@
 package io.weft.core.legacy;
 
-import io.weft.protocol.summary.Track;
 import java.util.Map;
 import java.util.TreeMap;
 

@@ -1,11 +1,9 @@
 package io.weft.core.legacy;
 
+import io.weft.core.legacy.SummaryMessages.Partitioned;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
-import io.weft.protocol.summary.SummaryMessages.AskTopicLosses;
-import io.weft.protocol.summary.SummaryMessages.Partitioned;
-import io.weft.protocol.summary.SummaryMessages.SetPartitions;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
@@ -33,6 +31,12 @@ public final class OldQuestions {
 
     @Tag(0x4C68E3B5)
     record AskStoredCounts() implements Request<Done> {}
+
+    @Tag(0x58C3F1A7)
+    record AskTopicLosses() implements Request<Done> {}
+
+    @Tag(0x4E6D80AB)
+    record SetPartitions(List<Partitioned> topics) implements Request<Done> {}
 
     private OldQuestions() {}
 

@@ -1,12 +1,14 @@
 package io.weft.core.legacy;
 
+import static io.weft.core.legacy.SummaryMessages.WHOLE_LOG;
 import static io.weft.core.legacy.TallyMessages.WHOLE_TOPIC;
-import static io.weft.protocol.summary.SummaryMessages.WHOLE_LOG;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.Retention;
 import io.weft.core.host.Setting;
+import io.weft.core.legacy.SummaryMessages.Partitioned;
+import io.weft.core.legacy.SummaryMessages.TopicSummary;
 import io.weft.core.legacy.TallyMessages.AddSummary;
 import io.weft.core.legacy.TallyMessages.AskStoredSummary;
 import io.weft.core.legacy.TallyMessages.FillSummary;
@@ -20,10 +22,6 @@ import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.front.Buckets;
-import io.weft.protocol.summary.Contents;
-import io.weft.protocol.summary.SummaryMessages.Partitioned;
-import io.weft.protocol.summary.SummaryMessages.TopicSummary;
-import io.weft.protocol.summary.Track;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Request;
@@ -203,8 +201,8 @@ public final class SummaryTable implements RootPart {
 
     static long[] endsOfLoss(TopicSummary summary, long start) {
         long[] ends = IntStream.range(0, summary.partitions().size())
-                .mapToLong(partition -> Math.min(
-                        start, Contents.of(start, start, summary, partition).endOfLoss()))
+                .mapToLong(partition ->
+                        Math.min(start, Contents.of(start, summary, partition).endOfLoss()))
                 .toArray();
         return DeletedTopics.highest(ends) == 0 ? new long[0] : ends;
     }

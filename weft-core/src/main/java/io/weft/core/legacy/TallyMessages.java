@@ -1,11 +1,10 @@
 package io.weft.core.legacy;
 
+import io.weft.core.legacy.SummaryMessages.Edge;
+import io.weft.core.legacy.SummaryMessages.Partitioned;
+import io.weft.core.legacy.SummaryMessages.TopicSummary;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
-import io.weft.protocol.summary.SummaryMessages.Edge;
-import io.weft.protocol.summary.SummaryMessages.Partitioned;
-import io.weft.protocol.summary.SummaryMessages.TopicSummary;
-import io.weft.protocol.summary.Track;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;

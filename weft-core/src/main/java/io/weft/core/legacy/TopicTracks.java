@@ -2,10 +2,8 @@ package io.weft.core.legacy;
 
 import static io.weft.core.legacy.TallyMessages.WHOLE_TOPIC;
 
-import io.weft.protocol.summary.Contents;
-import io.weft.protocol.summary.SummaryMessages.Edge;
-import io.weft.protocol.summary.SummaryMessages.TopicSummary;
-import io.weft.protocol.summary.Track;
+import io.weft.core.legacy.SummaryMessages.Edge;
+import io.weft.core.legacy.SummaryMessages.TopicSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -112,7 +110,7 @@ final class TopicTracks {
     List<Contents> losses(int count, long start, long blindEnd, Edge known) {
         TopicSummary summary = summary(count, start, blindEnd, new TrackBuilder(), known);
         return IntStream.range(0, count)
-                .mapToObj(partition -> Contents.of(start, start, summary, partition))
+                .mapToObj(partition -> Contents.of(start, summary, partition))
                 .toList();
     }
 

@@ -1,8 +1,7 @@
 package io.weft.core.legacy;
 
-import static io.weft.protocol.summary.Track.FIELDS;
+import static io.weft.core.legacy.Track.FIELDS;
 
-import io.weft.protocol.summary.Track;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 

@@ -1,9 +1,7 @@
 package io.weft.core.legacy;
 
+import io.weft.core.legacy.SummaryMessages.Edge;
 import io.weft.core.legacy.TallyMessages.NamedEdge;
-import io.weft.protocol.summary.Contents;
-import io.weft.protocol.summary.SummaryMessages;
-import io.weft.protocol.summary.SummaryMessages.Edge;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.weft.core.topic;
 
-import io.weft.core.legacy.EarlierFloors;
 import static io.weft.protocol.topic.TopicMessages.TOPICS_AT_ONCE;
 
 import io.weft.core.broker.BrokerSettings;
@@ -13,6 +12,7 @@ import io.weft.core.front.FrontRoutes;
 import io.weft.core.front.PendingChange;
 import io.weft.core.front.RequestLimiter;
 import io.weft.core.host.Settings;
+import io.weft.core.legacy.EarlierFloors;
 import io.weft.core.settings.KafkaSettings;
 import io.weft.core.topic.TopicRegistry.AdoptTopics;
 import io.weft.core.topic.TopicRegistry.DeleteEmptyTopics;

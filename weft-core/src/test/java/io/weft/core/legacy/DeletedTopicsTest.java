@@ -2,8 +2,6 @@ package io.weft.core.legacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.protocol.summary.Contents;
-import io.weft.protocol.summary.Track;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
@@ -12,8 +10,7 @@ class DeletedTopicsTest {
     void atTheBoundTheOldestLossesBecomeDoubts() {
         DeletedTopics deleted = new DeletedTopics();
         for (long end = 1; end <= 200; end++) {
-            deleted.add(
-                    "t" + end, Collections.nCopies(4096, new Contents(end, end, Track.EMPTY, Track.EMPTY, end, end)));
+            deleted.add("t" + end, Collections.nCopies(4096, new Contents(end, end)));
         }
 
         assertThat(deleted.bytes()).isBetween(4_000_000L, 4L << 20);

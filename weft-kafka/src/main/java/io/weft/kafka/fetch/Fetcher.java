@@ -1,6 +1,5 @@
 package io.weft.kafka.fetch;
 
-import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.Log;
@@ -20,6 +19,7 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;

@@ -47,7 +47,6 @@ public final class TopicTable {
         this.loop = loop;
         this.admin = weft.admin().topics();
         this.follower = admin.follower();
-        follower.onChange(new PartitionRegistrar(loop, weft.log())::onChange);
         loop.execute(this::poll);
     }
 

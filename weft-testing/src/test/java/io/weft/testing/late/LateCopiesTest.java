@@ -61,18 +61,18 @@ class LateCopiesTest {
     /** They store nothing. A heartbeat only lengthens a session. */
     private static final Set<String> READS = Set.of(
             "AskBounds",
+            "AskIndexers",
             "AskLags",
             "AskPin",
+            "AskPlaces",
             "AskReach",
+            "AskResume",
             "AskRetention",
             "AskRootRemains",
-            "AskSummaries",
             "AskTopics",
             "DescribeTopics",
-            "AskTopicLosses",
             "AskGivenUp",
             "AskTopicCounts",
-            "AskTopicTotals",
             "Describe",
             "DescribeGroup",
             "Echo",
@@ -95,7 +95,7 @@ class LateCopiesTest {
      * cold start is in {@link LateConsentTest}. {@code UseTopics} does what a late message would, and {@code DeleteTopics} is in {@code TopicDeletionTest}.
      */
     private static final Set<String> WITHOUT_A_CASE =
-            Set.of("ChangeCluster", "UseTopics", "DeleteTopics", "SetPartitions", "PlanRecovery", "RecoverAt");
+            Set.of("ChangeCluster", "UseTopics", "DeleteTopics", "PlanRecovery", "RecoverAt");
 
     /** {@code call} sends the requests, and {@code later} does what they must not undo. */
     record Case(String name, List<Class<?>> requests, Consumer<Operator> call, Consumer<Operator> later) {

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
+import io.weft.client.Lag;
 import io.weft.client.Publisher;
 import io.weft.client.TopicTotal;
 import io.weft.client.Weft;
-import io.weft.protocol.summary.SummaryMessages.TopicLoss;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -29,13 +29,12 @@ class FirstQuestionTest {
                 for (int i = 0; i < 10; i++) {
                     publisher.publish("orders", new byte[1]).join();
                 }
+                weft.groups().reset("g", 1);
                 weft.admin().trim(6).join();
             }
 
             try (Weft weft = cluster.connect()) {
-                assertThat(weft.log().topicLossesAsync().join())
-                        .hasValueSatisfying(
-                                losses -> assertThat(losses.topics()).containsExactly(new TopicLoss("orders", 6)));
+                assertThat(weft.groups().lag("g")).hasValue(new Lag(4, true, Map.of(), 5, true));
             }
             try (Weft weft = cluster.connect()) {
                 assertThat(weft.log().topicCountsAsync().join()).isEqualTo(Map.of("orders", new TopicTotal(10, true)));

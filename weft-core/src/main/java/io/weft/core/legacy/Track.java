@@ -1,4 +1,4 @@
-package io.weft.protocol.summary;
+package io.weft.core.legacy;
 
 /**
  * Where some of the log's messages lie, such as one topic's: runs of positions, in order and apart. A run begins and ends
@@ -63,37 +63,5 @@ public record Track(long[] fields) {
             }
         }
         return low;
-    }
-
-    /** How many messages lie at or after a position. Those of a run that it cuts are taken to be evenly spread. */
-    public long countFrom(long position) {
-        long count = 0;
-        for (int run = runAt(position); run < runs(); run++) {
-            count += position <= first(run)
-                    ? count(run)
-                    : 1 + Math.round((count(run) - 2.0) * (last(run) - position) / Math.max(1, inner(run)));
-        }
-        return count;
-    }
-
-    /** Where the run ends that a position cuts so that {@link #countFrom} must guess. Otherwise that position. */
-    public long endOfDoubt(long position) {
-        int run = runAt(position);
-        boolean cut = run < runs() && first(run) < position && position < last(run);
-        return cut && count(run) > 2 && widestGap(run) > 0 ? last(run) + 1 : position;
-    }
-
-    /** The first position from this one on that may hold a message as late as a time, or the largest long. */
-    long next(long position, long timeMs) {
-        for (int run = runAt(position); run < runs(); run++) {
-            if (latestMs(run) >= timeMs) {
-                return Math.max(position, first(run));
-            }
-        }
-        return Long.MAX_VALUE;
-    }
-
-    private long inner(int run) {
-        return last(run) - first(run) - 1;
     }
 }

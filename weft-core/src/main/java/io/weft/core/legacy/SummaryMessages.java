@@ -1,13 +1,11 @@
-package io.weft.protocol.summary;
+package io.weft.core.legacy;
 
-import io.weft.protocol.admin.AdminChange;
 import io.weft.protocol.batch.Topics;
-import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
 
-/** What clients ask of the {@code SUMMARY} service. Until a cluster is upgraded, each is refused as invalid. */
+/** What clients of release 0.3 ask about summaries, and the parts of the answers. */
 public final class SummaryMessages {
     /** Stands for a topic's name, and means every message. */
     public static final String WHOLE_LOG = "";
@@ -15,24 +13,9 @@ public final class SummaryMessages {
     public static final int MAX_PARTITIONS = 4096;
 
     /** In one request. */
-    public static final int MAX_PARTITIONS_ASKED = 4 * MAX_PARTITIONS;
+    static final int MAX_PARTITIONS_ASKED = 4 * MAX_PARTITIONS;
 
     private SummaryMessages() {}
-
-    /** Asks what trims have taken from each topic that the sender may read. It is refused as invalid before format 3. */
-    @Tag(0x58C3F1A7)
-    public record AskTopicLosses() implements Request<TopicLosses> {
-        @Override
-        public int release() {
-            return 3;
-        }
-    }
-
-    /** For the log that begins at {@code start}. It has deleted topics too, and the highest end first. */
-    public record TopicLosses(long start, List<TopicLoss> topics) {}
-
-    /** {@code end} is one past the last message that it has surely lost. */
-    public record TopicLoss(String topic, long end) {}
 
     /** A topic whose messages fall into partitions by their routing number modulo {@code partitions}. */
     public record Partitioned(String topic, int partitions) {
@@ -44,10 +27,6 @@ public final class SummaryMessages {
             }
         }
     }
-
-    /** Has each of these topics' partitions summarized, in place of any others that it had. It needs the admin right. With a ticket, it goes to {@code FRONT}. */
-    @Tag(0x4E6D80AB)
-    public record SetPartitions(List<Partitioned> topics) implements AdminChange<Done> {}
 
     /** The answer covers all that was acknowledged before this was sent. It needs the right to read the topics. */
     @Tag(0xC336D86B)

@@ -1,2 +1,0 @@
-/** Summaries of what the log holds. */
-package io.weft.protocol.summary;
