@@ -1,7 +1,17 @@
 package io.weft.testing.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.weft.protocol.memory.MemoryShare;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.Semaphore;
+import javax.net.ssl.SSLEngine;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.Channel;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.SslContext;
@@ -53,6 +63,9 @@ class TlsTransportTest {
     private final CompletableFuture<Connection> paused = new CompletableFuture<>();
     private final AtomicInteger arrived = new AtomicInteger();
     private final Random random = new Random(1);
+    private final MemoryBudget memory = MemoryBudget.unlimited();
+    private final CompletableFuture<Channel> secured = new CompletableFuture<>();
+    private final Semaphore unanswered = new Semaphore(0);
     private Transport client;
     private Loop loop;
     private Connection connection;
@@ -108,6 +121,58 @@ class TlsTransportTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"JDK", "OPENSSL"})
+    void framesThatWaitForRoomComeWholeInTheirTurn(SslProvider provider) throws Exception {
+        memory.with(MemoryUse.UNFINISHED_FRAMES, 1 << 20).with(MemoryUse.UNFINISHED_SMALL_FRAMES, 1 << 10);
+        connect(provider);
+        List<MemoryShare> shares =
+                List.of(memory.share(MemoryUse.UNFINISHED_FRAMES), memory.share(MemoryUse.UNFINISHED_SMALL_FRAMES));
+        for (int round = 0; round < 20; round++) {
+            byte[] body = new byte[(300 << 10) + random.nextInt(1 << 20)];
+            random.nextBytes(body);
+            shares.forEach(share -> share.take(share.limitBytes()));
+            loop.execute(() -> send(body));
+            while (!shares.get(0).isAwaited()) {
+                Thread.sleep(1);
+            }
+            shares.forEach(share -> share.giveBack(share.limitBytes()));
+            assertThat(Arrays.mismatch(echoes.take(), body)).isEqualTo(-1);
+        }
+    }
+
+    /** The node decrypts past Netty's bound on such replies, so none may pile up for a client that would not read them. */
+    @Test
+    void requestsForKeyUpdatesShareOneReply() throws Exception {
+        connect(SslProvider.JDK);
+        loop.execute(() -> send(new byte[1]));
+        echoes.take();
+        Channel channel = secured.get();
+        AtomicInteger encryptedBytes = new AtomicInteger();
+        channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object bytes) {
+                encryptedBytes.addAndGet(((ByteBuf) bytes).readableBytes());
+                context.fireChannelRead(bytes);
+            }
+        });
+        SSLEngine engine = channel.pipeline().get(SslHandler.class).engine();
+        for (int update = 0; update < 1_000; update++) {
+            CompletableFuture.runAsync(
+                            () -> {
+                                assertThatCode(engine::beginHandshake).doesNotThrowAnyException();
+                                connection.send(connection.frame(FrameType.CHUNK, 0));
+                            },
+                            loop)
+                    .get();
+            unanswered.acquire();
+        }
+        loop.execute(() -> send(new byte[1]));
+        echoes.take();
+
+        assertThat(encryptedBytes.get()).as("one update and the echo").isBetween(50, 200);
+    }
+
     private void send(byte[] body) {
         connection.send(connection.frame(FrameType.BYTES, 0), Unpooled.wrappedBuffer(body));
     }
@@ -117,7 +182,6 @@ class TlsTransportTest {
         Path ca = folder.resolve("ca.pem");
         SslContext server = Tls.server(ca, folder.resolve("node.pem"), folder.resolve("node.key"));
         InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        MemoryBudget memory = MemoryBudget.unlimited();
         ConnectionLimit clients = new ConnectionLimit(1, memory.share(MemoryUse.CONNECTIONS), true);
         Listener listener = new Listener(node, new Listener.Options(any, "", server, Gate.OPEN, clients, memory));
         Routes echo = new Routes()
@@ -125,6 +189,7 @@ class TlsTransportTest {
                     arrived.incrementAndGet();
                     session.connection().send(session.connection().frame(FrameType.BYTES, 0), body.retainedSlice());
                 })
+                .onFrame(FrameType.CHUNK, (session, body) -> unanswered.release())
                 .onFrame(FrameType.EPOCHS, (session, body) -> {
                     session.connection().setReading(false);
                     paused.complete(session.connection());
@@ -136,6 +201,7 @@ class TlsTransportTest {
                 .trustManager(ca.toFile())
                 .build();
         client = new Transport(new Credentials("", "", tls), escaped::add);
+        client.onSecured(secured::complete);
         loop = client.newLoop("client");
         Routes listen =
                 new Routes().onFrame(FrameType.BYTES, (session, body) -> echoes.add(ByteBufUtil.getBytes(body)));

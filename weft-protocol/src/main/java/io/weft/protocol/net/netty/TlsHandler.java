@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Netty's TLS, with two copies fewer. It encrypts each written buffer where it is. With BoringSSL, whose engine takes and
  * gives any number of bytes, it also decrypts straight into the buffers that a plain socket would be read into.
+ *
+ * <p>That path writes nothing, so it needs none of Netty's bound on replies to a peer's requests for key updates. BoringSSL keeps one
+ * such reply however many were asked for, and sends it with the next write. Every other path is Netty's own, with its bound.
  */
 final class TlsHandler extends SslHandler {
     private final ByteBuffer[] plain = new ByteBuffer[1];
