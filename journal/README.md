@@ -47,6 +47,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | Question | Answer |
 | --- | --- |
 | [How do publishers share brokers near and beyond capacity?](flow-control.md) | One signal, the time to store a batch, steers windows, the choice of broker and resends |
+| [What happens to frames when a node is short of memory?](frames-take-turns.md) | They wait in order and run to their end. Only a peer that stands still or trickles is closed |
 | [What may a refusal or a restart cost a publisher?](refusals-and-resuming.md) | Only the refused message. A resumed load checks that its input is the same |
 
 ## Speed
@@ -74,6 +75,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | --- | --- |
 | [Where are topics kept, and how does everyone learn of a change in time?](root-topics.md) | In the root. Each change takes effect at a position, and an empty epoch marks it |
 | [How do Kafka's producers keep their order across listeners?](kafka-producers.md) | Each is a named publisher, which the next listener fences. A retry that may have been forgotten is refused |
+| [How are Kafka's producers held back under overload?](kafka-overload.md) | By not being read, in a fair queue that stays two seconds ahead of the cluster, and by throttling |
 | [How is a partition served from one log?](kafka-partitions.md) | As a view over shared scans. Summaries in the root give its own bounds |
 | [How do Kafka's groups work without a lasting coordinator?](kafka-groups.md) | On named offsets, under a fence that only rises |
 | [What should Kafka's clients be told?](kafka-settings-and-errors.md) | Only settings that hold, and errors on which they really act |

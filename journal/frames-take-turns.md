@@ -1,0 +1,62 @@
+# What happens to frames when a node is short of memory?
+
+They wait in order and run to their end. Only a peer that stands still or trickles is closed.
+
+## The problem
+
+Release 0.3 closed whichever connection did not fit. Two cases on healthy clusters showed that this collapses: three nodes with 768 MiB of buffers, and one limited link to the clients.
+
+| Case | The link needs | 0.3 | Now |
+| --- | --- | --- | --- |
+| 128 clients each publish 8 MB, over 1 Gbit/s | 8.2 s | 96 to 112 lost after 30 s, about 3,450 resends | None lost, 9.7 s, 92 resends |
+| 48 readers of one message of 8 MB, over 200 Mbit/s | 15.4 s | 0 or 1 done in 40 to 60 s. 1.49 GB sent in one run | All done in 16.4 s. 402 MB sent for 384 |
+| The same with 12 GiB of buffers, so that nothing is closed | | 19 to 24 s, and 26 s | |
+
+The last column is one run each, on a busy machine, with this change alone: brokers gave no credit yet.
+Arriving frames doubled their buffers, so those that were half done needed the largest steps and were thrown away. Leaving frames were judged by Netty's count of pending bytes, which falls only when a
+whole buffer has gone. The third row shows a second fault: readers asked other replicas for a frame that was flowing, and all the copies shared one link.
+
+## What was chosen
+
+- **Reserve the whole length, or wait unread.** The buffer still grows by doubling, so a peer that only announces a frame allocates nothing, and it gets no place in the queue before 1 KiB has come.
+- **Two queues each way.** In one queue a batch of 10 KB would wait behind a gigabyte of large ones. In the burst above, a quiet publisher's longest wait was 319 ms.
+- **Small reads while anybody waits.** A read brings up to 256 KiB, and 2,000 waiting connections would hold 500 MB outside any share. With reads of 4 KiB, only the first to wait on each loop holds more.
+- **Services reserve before they build.** A feed server does not know a frame's size beforehand. It drops the piece, waits, and asks its cache again, so a waiting pull holds nothing. A subscription that has waited two
+  heartbeats reads its batch from the replica a second time. That is the cost.
+- **A pace in proportion to what is held:** all of it within a minute, with 2 to 4 s of slack, counted only while the memory is wanted.
+- **`WAITING` frames,** and progress in each of the reader's judges: the fetcher, a pull's silence, the laggard among relays, the follower of entries and `stallTimeout`.
+
+## What was not
+
+These were reasoned about, and not built.
+
+| Option | Why not |
+| --- | --- |
+| A fixed least rate, such as 32 KB/s | A large node has thousands of holders on one link. They would all fall below it together, and all be closed. In proportion, all holders together need only one share a minute |
+| Only a deadline for each frame | A peer that sends a byte a second would keep its room for longer than other publishers' timeout |
+| Taking back the unused part of a stalled frame's room | Half-done frames can then fill the share, and none can end |
+| Closing no one who moves at all | A trickle holds the room for ever |
+| Asking the next replica whenever one says to wait | A fetch cannot be withdrawn, so each frame could cross the link three times |
+
+## Wrong guesses
+
+- I took it that clients already heard of unfinished frames. The wrapper that checks a node's history dropped `onArriving`, so no client's session ever did.
+- Counting the bytes that Netty has passed on did not seem enough either. The kernel can take 4 MB, and asks for more only after a third of them, so a reader at 200 KB/s would show nothing for 6 s. Hence `TCP_NOTSENT_LOWAT`.
+  Its cost to quick readers was not measured apart.
+- With progress counted, readers of relays still got 2.4 copies of each frame in the simulator. When a reader's own link is full, its echoes are late at random, and it left one relay after another.
+  While a frame flows it now needs the stricter verdict that subscribers use. It then gets under 1.05 copies, or 1.34 where the relays' links are thin and it moves from a full one to an idle one.
+
+## Two leads
+
+**Paused readers kept 59 MB on a broker after a full trim.** A range that waits for `sendfile` pins its copy, and takes no memory, so nothing ever closed such a reader. A replica now closes one whose range has outlived its copy by 5 to 10 s.
+`CrowdedReadersTest` stages it.
+
+**TLS key updates.** Netty 4.2.22 bounds the replies that a peer can have queued by asking for key updates. `TlsHandler` decrypts past that code, but never writes there, and BoringSSL keeps only one reply.
+A thousand requests got one, with the next write (`TlsTransportTest`).
+
+## What is left
+
+- A reply or a frame of entries reserves nothing. If it finds the socket full and `unsent_frames` spent, its connection is still closed.
+- Each client that stops in the middle of a frame keeps its turn for 2 to 4 s. Hundreds of them with large frames delay the large frames behind them by minutes. Small frames are not held up by those.
+- A call's own timeout runs on while its reply flows.
+- Readers of release 0.3 are not told to wait, so they ask every replica, and reconnect after 20 s.
