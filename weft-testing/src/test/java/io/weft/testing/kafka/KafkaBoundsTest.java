@@ -252,7 +252,7 @@ class KafkaBoundsTest extends OnThreeListeners {
         assertThat(cluster.weft.groups().lag("lagging"))
                 .hasValue(new Lag(1, true, Map.of("lagging/0", 1L, "lagging/1", 0L)));
         Cli weft = Cli.at(cluster.nodes.node(1).address());
-        assertThat(weft.run("groups list").expect(0).out()).containsPattern("lagging +offsets +0 +- +1 +lagging");
+        assertThat(weft.run("groups list").expect(0).out()).containsPattern("lagging +offsets +0 +- +1 +0 +lagging");
         assertThat(weft.run("topics --rates").expect(0).out()).containsPattern("lagging +0 +3");
     }
 

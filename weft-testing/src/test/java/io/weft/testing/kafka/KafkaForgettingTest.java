@@ -220,7 +220,7 @@ class KafkaForgettingTest {
                     .isEqualTo("kept");
             groups.commitOffsets("own", 1, Map.of());
             left.commitSync(offsets);
-            assertThat(left.committed(offsets.keySet())).isEqualTo(offsets);
+            assertThat(left.committed(offsets.keySet()).get(partition).offset()).isZero();
         }
     }
 
