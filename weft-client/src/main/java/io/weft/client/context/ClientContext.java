@@ -3,6 +3,7 @@ package io.weft.client.context;
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.front.Describe.Topology;
 import io.weft.protocol.lag.LagMessages.AskLags;
+import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Failure;
@@ -46,8 +47,9 @@ public final class ClientContext {
     public ClientContext(Loop unbound, List<String> seeds, Binding binding) {
         this.loop = new BoundLoop(unbound, binding, this::onStranger);
         this.binding = binding;
-        this.calls = new FrontCalls(loop, Service.FRONT, new Describe(), seeds);
-        this.lagCalls = new FrontCalls(loop, Service.LAG, new AskLags(List.of(), false, 0), seeds);
+        boolean inNode = binding.history().equals(History.NONE);
+        this.calls = new FrontCalls(loop, Service.FRONT, new Describe(), seeds, inNode);
+        this.lagCalls = new FrontCalls(loop, Service.LAG, new AskLags(List.of(), false, 0), seeds, inNode);
         onHistoryEnded(this::close);
     }
 

@@ -42,6 +42,10 @@ final class FrontCalls {
     private final Service service;
     private final Request<?> greeting;
     private final List<String> seeds;
+
+    /** Whether the client runs within its first seed, which knows every request that the client does. */
+    private final boolean inNode;
+
     private final ArrayDeque<Call<?>> waiting = new ArrayDeque<>();
     private final Set<Call<?>> running = new LinkedHashSet<>();
 
@@ -61,7 +65,8 @@ final class FrontCalls {
     private @Nullable Failure closedBy;
 
     /** {@code greeting} is a request without effect that this service answers in every release. */
-    FrontCalls(Loop loop, Service service, Request<?> greeting, List<String> seeds) {
+    FrontCalls(Loop loop, Service service, Request<?> greeting, List<String> seeds, boolean inNode) {
+        this.inNode = inNode;
         this.service = service;
         this.greeting = greeting;
         this.loop = loop;
@@ -217,6 +222,10 @@ final class FrontCalls {
             } else if (release == 0) {
                 // A node drops the connection at a request that it does not know, so its release must be known first.
                 used.call(greeting, attemptNs, answer -> attempt(), onAttemptFailed);
+            } else if (inNode && !connectedTo.equals(seeds.get(0))) {
+                current = addresses.indexOf(seeds.get(0));
+                disconnect();
+                loop.execute(this::attempt);
             } else {
                 loop.execute(() -> fail(Request.TOO_NEW));
             }

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.weft.client.Publisher;
+import io.weft.client.Weft;
 import io.weft.kafka.common.Software;
 import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.topicindex.AskPlaces;
@@ -22,11 +24,15 @@ import io.weft.testing.kafka.SimFetching.Seen;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -36,6 +42,7 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The listener's offsets in the simulator, against a plain model. Run more with {@code -Dweft.seeds=N}, from {@code -Dweft.seed=FIRST}. */
 class KafkaOffsetsTest {
@@ -149,6 +156,29 @@ class KafkaOffsetsTest {
         assertThat(model.of(ORDERS)).last().matches(entry -> entry.offset() < entry.position());
     }
 
+    /** After a few seconds a client leaves its first node for any other. */
+    @Test
+    void aListenerAsksNoOlderNodeWhatOnlyItsOwnCanAnswer() throws IOException {
+        StoredKafkaCluster stored = new StoredKafkaCluster();
+        SimCluster cluster = stored.load();
+        List.of(2, 3).forEach(id -> cluster.machine(id).speakRelease(3));
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        List<Connection> connections = Stream.generate(() -> new SimFetching(cluster, 1).connect())
+                .limit(4)
+                .toList();
+        long last = stored.messages().stream()
+                .filter(message -> ORDERS.equals(new TopicPartition(message.topic(), message.partition())))
+                .mapToLong(StoredKafkaCluster.Stored::position)
+                .max()
+                .orElseThrow();
+
+        for (int round = 0; round < 3; round++) {
+            assertThat(connections).allMatch(connection -> latest(connection, cluster, ORDERS) == last + 1);
+            cluster.world().run(ofSeconds(6));
+        }
+    }
+
     /** The brokers lose what was written in the middle, and keep what came before and after. */
     @ParameterizedTest
     @MethodSource("seeds")
@@ -231,6 +261,43 @@ class KafkaOffsetsTest {
         assertThat(Stream.of(1L, 2L).map(offset -> fetch(connection, cluster, new TopicPartition("single", 0), offset)))
                 .extracting(Fetched::error, Fetched::watermark)
                 .containsExactly(tuple(Errors.NONE, 1L), tuple(Errors.OFFSET_OUT_OF_RANGE, 1L));
+    }
+
+    /** The listener is on a node of its own, so the indexer is a full round trip away. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30, 700})
+    void aProducerWaitsForOneMoreRoundTripThanAPublisher(int pauseMs) {
+        SimCluster cluster = new SimCluster(1, 1);
+        int node = cluster.addNode("relay");
+        Duration roundTrip = ofMillis(2);
+        create(cluster.start()).world().network().setDelay(roundTrip.dividedBy(2));
+        Loop loop = cluster.machine(node).host().newLoop("publisher");
+        Publisher publisher =
+                cluster.await(Weft.inNode(List.of(loop), cluster.machine(node).address())
+                        .publisher()
+                        .openAsync());
+        SimListener.Connection producer = new SimListener(cluster, node).connect(Software.JAVA);
+
+        long publishNs = medianNs(cluster, pauseMs, i -> publisher.publish("single", new byte[1]));
+        long produceNs = medianNs(
+                cluster,
+                pauseMs,
+                i -> producer.appendAsync("orders", 1, OnThreeListeners.batch(7, 0, 2 * i))
+                        .thenAccept(offset -> assertThat(offset).isEqualTo(2L * i)));
+
+        assertThat(produceNs - publishNs).isLessThanOrEqualTo(roundTrip.toNanos());
+    }
+
+    private static long medianNs(SimCluster cluster, int pauseMs, IntFunction<CompletableFuture<?>> send) {
+        long[] waits = new long[21];
+        for (int i = 0; i < waits.length; i++) {
+            cluster.world().run(ofMillis(pauseMs));
+            long startNs = cluster.world().nowNs();
+            cluster.await(send.apply(i));
+            waits[i] = cluster.world().nowNs() - startNs;
+        }
+        Arrays.sort(waits);
+        return waits[waits.length / 2];
     }
 
     private record ReaderOf(String topic) implements Principal {
