@@ -37,7 +37,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 /** A listener's side for producers, without sockets, on a node of the simulator. */
 final class SimListener {
     final Listeners listeners;
-    int format = 3;
     boolean hasJustWoken;
 
     private final SimCluster cluster;
@@ -62,7 +61,7 @@ final class SimListener {
                 IssuedIds.of(weft, host.historyGate()),
                 listeners,
                 new TopicTable(loop, weft),
-                new Unpacker(() -> format),
+                new Unpacker(cluster.node(node)::format),
                 new Budget(loop, share, 1),
                 new OpenQueues(share, 1 << 20),
                 () -> settings,
