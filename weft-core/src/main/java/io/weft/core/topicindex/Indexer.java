@@ -1,5 +1,6 @@
 package io.weft.core.topicindex;
 
+import io.weft.protocol.topicindex.Lookup;
 import io.micrometer.core.instrument.Counter;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Host;
@@ -72,6 +73,11 @@ final class Indexer {
     private Runnable onProgress = () -> {};
     private long lastRoundBytes;
     private long preparedTrim = -1;
+
+    /** Versions of the table of topics: the one by which the tail counts, and the last whose deletions have been looked into. */
+    private long countedVersion;
+
+    private long checkedVersion = -1;
     private int ticksSinceRound;
     private boolean storing;
     private boolean stopped;
@@ -99,6 +105,7 @@ final class Indexer {
         this.counted = host.metrics().counter("weft.indexer.counted");
         long from = state.counted().min().orElseThrow();
         this.firstAnswered = state.counted().max().orElseThrow();
+        this.countedVersion = state.topicsVersion();
         this.tail = new Tail(state, from, this::revive);
         this.lookups = new Lookups(state, samples, replays, tail, memoryBytes / 8);
         this.feed = feeds.open(from, state.owned()::get, tail::needsRows, this::pull);
@@ -132,6 +139,7 @@ final class Indexer {
     void update(IndexState later) {
         if (state.update(later)) {
             tail.forgetTopics();
+            countedVersion = state.topicsVersion();
             pull();
         } else {
             onVoid.run();
@@ -141,6 +149,7 @@ final class Indexer {
     void onTick() {
         ticksSinceRound++;
         unrevived.forEach(this::askToRevive);
+        checkDeletions();
         pull();
     }
 
@@ -228,6 +237,27 @@ final class Indexer {
                     LOG.debug("The topic index will store its samples again: {}", failure.message());
                     loop.schedule(TICK_NS, () -> storing = false);
                 });
+    }
+
+    /** The tail notices only the messages that it counts once it knows of their topic's deletion. */
+    private void checkDeletions() {
+        if (checkedVersion == countedVersion || position() < 0) {
+            return;
+        }
+        for (Topic topic : state.deletedAfter(checkedVersion)) {
+            List<Lookup> since =
+                    List.of(Lookup.atPosition(Lookup.WHOLE_TOPIC, topic.deleted()), Lookup.end(Lookup.WHOLE_TOPIC));
+            Futures.await(
+                    loop,
+                    answer(new Question(topic.name(), since)),
+                    found -> {
+                        if (found.places().get(1).messages() > found.places().get(0).messages()) {
+                            revive(topic);
+                        }
+                    },
+                    failure -> checkedVersion = Math.min(checkedVersion, topic.version() - 1));
+        }
+        checkedVersion = countedVersion;
     }
 
     private void revive(Topic topic) {

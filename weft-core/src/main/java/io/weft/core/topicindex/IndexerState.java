@@ -1,5 +1,6 @@
 package io.weft.core.topicindex;
 
+import java.util.List;
 import io.weft.core.index.ListedTopics;
 import io.weft.core.topicindex.IndexMessages.Bucket;
 import io.weft.core.topicindex.IndexMessages.IndexState;
@@ -54,6 +55,18 @@ final class IndexerState {
     @Nullable
     Topic topicOf(long id) {
         return owned.get(Topics.bucket(id)) ? topics.topic(id) : null;
+    }
+
+    /** Of the table of topics. */
+    long topicsVersion() {
+        return topics.version();
+    }
+
+    /** Its topics that were deleted after a version of the table. */
+    List<Topic> deletedAfter(long version) {
+        return topics.all().stream()
+                .filter(topic -> topic.isDeleted() && topic.version() > version && topicOf(topic.id()) != null)
+                .toList();
     }
 
     /** For any thread. The end is read first, so the names are at least as new. */
