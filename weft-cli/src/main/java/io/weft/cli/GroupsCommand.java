@@ -271,7 +271,7 @@ final class GroupsCommand {
                                     group.members.size(),
                                     orDash(group.position),
                                     orDash(group.lag),
-                                    orDash(group.lost),
+                                    (group.lost == null || group.lostIsExact ? "" : "<=") + orDash(group.lost),
                                     group.topics.isEmpty() ? "*" : String.join(",", group.topics)))
                             .toList());
         }

@@ -3,6 +3,7 @@ package io.weft.core.lag;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.legacy.SummaryTable;
+import io.weft.core.legacy.SummaryTable.Total;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
@@ -23,16 +24,17 @@ import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 
 /**
- * How many messages of each topic an earlier release had trimmed, which the index never saw. That is the old summaries' total, less
- * what the index counts in the ranges that they covered. The leader works it out once, and the summaries are then emptied.
+ * How many messages of each topic an earlier release had trimmed, which the index never saw. The old summaries show that, except
+ * where the log begins inside one of their runs. Then it is their total, less what the index counts in the ranges that they covered. The leader works it out once, and the summaries are then emptied.
  */
 public final class InheritedTotals implements RootPart {
     private static final long TICK_NS = 100_000_000;
@@ -42,17 +44,15 @@ public final class InheritedTotals implements RootPart {
 
     private final RootState root;
     private final SummaryTable summaries;
-    private Trimmed trimmed = new Trimmed(false, new long[0], new long[0]);
+    private Trimmed trimmed = new Trimmed(false, List.of());
 
-    /** The topics are ids, in rising order. Those whose count is not known are left out. */
+    /** Unless it is exact, the topic may have had more. */
     @Sized
-    record Trimmed(boolean settled, long[] topics, long[] messages) {
-        /** Negative if it is not known. */
-        long of(long topic) {
-            int index = Arrays.binarySearch(topics, topic);
-            return index < 0 ? -1 : messages[index];
-        }
-    }
+    record Count(long topic, long messages, boolean exact) {}
+
+    /** In no order. */
+    @Sized
+    record Trimmed(boolean settled, List<Count> topics) {}
 
     @Tag(0x4F27C0B8)
     record Inherit(Trimmed trimmed) implements Request<Done>, Upgrade.Format4 {}
@@ -110,16 +110,18 @@ public final class InheritedTotals implements RootPart {
             return;
         }
         long[] ranges = summaries.countedRanges(plan.countedFrom());
-        Map<String, Long> totals = summaries.totals(plan.countedFrom());
-        boolean isCountable = plan.countedFrom() > 0
-                && GivenUp.of(root.view()).endPosition() <= plan.countedFrom()
-                && ranges.length <= Math.min(AskPlaces.MAX_LOOKUPS, MAX_LOOKUPS / Math.max(1, totals.size()));
+        Map<String, Total> totals = plan.countedFrom() == 0 ? Map.of() : summaries.totals(plan.countedFrom());
+        List<String> cut = totals.entrySet().stream()
+                .filter(topic -> topic.getValue().cut())
+                .map(Map.Entry::getKey)
+                .toList();
+        boolean isCountable = GivenUp.of(root.view()).endPosition() <= plan.countedFrom()
+                && ranges.length <= Math.min(AskPlaces.MAX_LOOKUPS, MAX_LOOKUPS / Math.max(1, cut.size()));
         List<Lookup> lookups = Arrays.stream(ranges)
                 .mapToObj(position -> Lookup.atPosition(Lookup.WHOLE_TOPIC, position))
                 .toList();
-        List<Question> questions = totals.keySet().stream()
+        List<Question> questions = cut.stream()
                 .filter(topic -> isCountable)
-                .sorted(Comparator.comparingLong(Topics::id))
                 .map(topic -> new Question(topic, lookups))
                 .toList();
         index.ask(
@@ -133,20 +135,26 @@ public final class InheritedTotals implements RootPart {
 
     /** The index counts from the first range's beginning, so only a trim beyond that range's end has spoilt an answer. */
     private static Trimmed subtract(
-            Map<String, Long> totals, long[] ranges, List<Question> questions, List<Answer> answers) {
-        LongStream.Builder topics = LongStream.builder();
-        LongStream.Builder messages = LongStream.builder();
+            Map<String, Total> totals, long[] ranges, List<Question> questions, List<Answer> answers) {
+        Map<String, Long> kept = new TreeMap<>();
         for (int i = 0; i < answers.size(); i++) {
             Answer answer = answers.get(i);
             if (answer.start() <= ranges[1] && answer.countedFrom() == ranges[0]) {
-                long count = totals.getOrDefault(questions.get(i).topic(), 0L);
-                for (int at = 1; at < ranges.length; at++) {
-                    count += (at % 2 == 0 ? 1 : -1) * answer.places().get(at).messages();
-                }
-                topics.add(Topics.id(questions.get(i).topic()));
-                messages.add(count);
+                long count = IntStream.range(1, ranges.length)
+                        .mapToLong(at ->
+                                (at % 2 == 0 ? -1 : 1) * answer.places().get(at).messages())
+                        .sum();
+                kept.put(questions.get(i).topic(), count);
             }
         }
-        return new Trimmed(true, topics.build().toArray(), messages.build().toArray());
+        List<Count> counts = new ArrayList<>();
+        totals.forEach((topic, total) -> counts.add(
+                kept.containsKey(topic)
+                        ? new Count(
+                                Topics.id(topic),
+                                Math.max(total.trimmed(), total.messages() - kept.get(topic)),
+                                total.whole())
+                        : new Count(Topics.id(topic), total.trimmed(), total.whole() && !total.cut())));
+        return new Trimmed(true, counts);
     }
 }

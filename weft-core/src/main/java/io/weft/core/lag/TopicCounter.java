@@ -1,6 +1,7 @@
 package io.weft.core.lag;
 
 import io.weft.core.lag.InheritedTotals.AskTrimmed;
+import io.weft.core.lag.InheritedTotals.Count;
 import io.weft.core.lag.InheritedTotals.Trimmed;
 import io.weft.core.legacy.SummaryMessages.Edge;
 import io.weft.core.legacy.SummaryMessages.Partitioned;
@@ -20,8 +21,10 @@ import io.weft.protocol.topicindex.Place;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Answers questions about whole topics. While an upgraded log is being counted they fail as unavailable. */
 record TopicCounter(Sources sources) {
@@ -74,16 +77,20 @@ record TopicCounter(Sources sources) {
     }
 
     private TopicCounts totals(List<Topic> topics, List<Answer> answers, Trimmed earlier) {
+        Map<Long, Count> inherited =
+                earlier.topics().stream().collect(Collectors.toMap(Count::topic, count -> count, (a, b) -> a));
         TopicCounts totals = new TopicCounts(new ArrayList<>(), new ArrayList<>());
         for (int i = 0; i < topics.size(); i++) {
             Topic topic = topics.get(i);
             Answer answer = answers.get(i);
-            long before = topic.created() >= answer.countedFrom() ? 0 : earlier.of(topic.id());
+            Count before = topic.created() >= answer.countedFrom()
+                    ? new Count(topic.id(), 0, true)
+                    : inherited.getOrDefault(topic.id(), new Count(topic.id(), 0, false));
             totals.topics()
                     .add(new NamedCount(
                             topic.name(),
-                            Math.max(0, before) + answer.places().get(1).messages()));
-            if (before < 0 || sources.skippedTo(answer) > topic.created()) {
+                            before.messages() + answer.places().get(1).messages()));
+            if (!before.exact() || sources.skippedTo(answer) > topic.created()) {
                 totals.inexact().add(topic.name());
             }
         }

@@ -216,14 +216,29 @@ public final class SummaryTable implements RootPart {
         return ranges.add(covered).build().toArray();
     }
 
-    /** How many messages each topic has had. Those are left out of which some may have been trimmed below a position uncounted. */
-    public Map<String, Long> totals(long start) {
-        Map<String, Long> totals = new TreeMap<>();
+    /**
+     * A topic's count, with the log beginning at some position.
+     *
+     * @param trimmed surely lie below that position
+     * @param cut whether a run reaches across it, so that more may
+     * @param whole false if some may have been trimmed before they were counted
+     */
+    public record Total(long messages, long trimmed, boolean cut, boolean whole) {}
+
+    public Map<String, Total> totals(long start) {
+        Map<String, Total> totals = new TreeMap<>();
         topics.forEach((name, topic) -> {
-            if (start <= covered && topic.listedAt >= holes.endBelow(start) && !name.equals(WHOLE_LOG)) {
-                totals.put(name, topic.whole.count());
-            }
+            Track track = topic.whole.build();
+            int kept = track.runAt(start);
+            totals.put(
+                    name,
+                    new Total(
+                            topic.whole.count(),
+                            IntStream.range(0, kept).mapToLong(track::count).sum(),
+                            kept < track.runs() && track.first(kept) < start,
+                            start <= covered && topic.listedAt >= holes.endBelow(start)));
         });
+        totals.remove(WHOLE_LOG);
         return totals;
     }
 

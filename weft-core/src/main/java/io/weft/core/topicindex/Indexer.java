@@ -1,6 +1,5 @@
 package io.weft.core.topicindex;
 
-import io.weft.protocol.topicindex.Lookup;
 import io.micrometer.core.instrument.Counter;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Host;
@@ -15,6 +14,7 @@ import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
 import io.weft.protocol.topicindex.AskPlaces.Question;
+import io.weft.protocol.topicindex.Lookup;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.Map;
@@ -251,7 +251,8 @@ final class Indexer {
                     loop,
                     answer(new Question(topic.name(), since)),
                     found -> {
-                        if (found.places().get(1).messages() > found.places().get(0).messages()) {
+                        if (found.places().get(1).messages()
+                                > found.places().get(0).messages()) {
                             revive(topic);
                         }
                     },

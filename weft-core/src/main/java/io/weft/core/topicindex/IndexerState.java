@@ -1,6 +1,5 @@
 package io.weft.core.topicindex;
 
-import java.util.List;
 import io.weft.core.index.ListedTopics;
 import io.weft.core.topicindex.IndexMessages.Bucket;
 import io.weft.core.topicindex.IndexMessages.IndexState;
@@ -11,6 +10,7 @@ import io.weft.protocol.batch.Topics;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicFollower;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weft.client.GroupInfo;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Lag;
+import io.weft.client.TopicTotal;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import io.weft.testing.cluster.SimCluster;
@@ -42,6 +43,28 @@ class TrimInAnUpgradeTest {
         cluster.machines().forEach(SimMachine::cutPower);
         start();
         assertThat(cluster.await(weft.log().topicTotalsAsync())).containsAllEntriesOf(totals);
+    }
+
+    /** The trim is waiting when the upgrade ends, and takes what the old totals would be compared with. */
+    @Test
+    void aTotalThatCannotBeCarriedOverExactlySaysSo() {
+        cluster.machine(3).speakRelease(3);
+        start();
+        long last = cluster.await(cluster.await(weft.publisher().openAsync()).publish("plain", new byte[1]));
+        weft.admin().trim(last + 1);
+        cluster.world().run(ofSeconds(1));
+        endUpgrade();
+
+        Map<String, TopicTotal> totals = cluster.await(weft.log().topicCountsAsync());
+        stored.messages().stream()
+                .filter(message -> !message.topic().equals("deleted"))
+                .collect(Collectors.groupingBy(Stored::topic, Collectors.counting()))
+                .forEach((topic, before) -> {
+                    long count = before + (topic.equals("plain") ? 1 : 0);
+                    TopicTotal total = totals.get(topic);
+                    assertThat(total.messages()).as(topic).isBetween(total.exact() ? count : 1, count);
+                });
+        assertThat(totals.get("gone").exact()).isTrue();
     }
 
     /** Those commits are positions. */
@@ -104,9 +127,7 @@ class TrimInAnUpgradeTest {
                 .forEach(group ->
                         assertThat(lag(group).exact()).isEqualTo(lag(group).messages() == 0));
 
-        cluster.stop(3);
-        cluster.machine(3).speakRelease(4);
-        cluster.start(3);
+        endUpgrade();
         cluster.awaitStatus("it is trimmed", report -> report.start() == end - 1);
     }
 
@@ -120,6 +141,12 @@ class TrimInAnUpgradeTest {
 
         assertThat(cluster.await(weft.admin().trim(end))).isEqualTo(end);
         assertThat(cluster.node(1).format()).isEqualTo(3);
+    }
+
+    private void endUpgrade() {
+        cluster.stop(3);
+        cluster.machine(3).speakRelease(4);
+        cluster.start(3);
     }
 
     private void start() {
