@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- Only bench/compare uses this, to fetch the Kafka server. It is no module of Weft. -->
+<!-- Only bench/compare and weft-kafka/interop/compare use this, to fetch the Kafka server. It is no module of Weft. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.weft</groupId>

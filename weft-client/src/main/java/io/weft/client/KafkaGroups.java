@@ -22,7 +22,7 @@ public final class KafkaGroups {
     /** Every write by a listener sets this. */
     public static final String IDLE = "#idle";
 
-    /** The reserved group whose offsets are the topics' numbers of partitions. */
+    /** The reserved group whose offsets were the topics' numbers of partitions, before format 4. */
     public static final String PARTITION_COUNTS = "__weft_partitions";
 
     /** The read-only topic that has every message. */
@@ -39,24 +39,15 @@ public final class KafkaGroups {
     private static final Pattern DELETION_MARK = Pattern.compile("^deleted=\\p{XDigit}+ ");
 
     private static final String DELETION_TRACE = "#gone";
-    private static final int DELETION_TRACES = 1021;
 
     private KafkaGroups() {}
 
-    /** The name of the entry that a topic's deletion leaves in {@link #PARTITION_COUNTS} for good. Many topics share one. */
-    public static String deletionTrace(String topic) {
-        return DELETION_TRACE + Math.floorMod(topic.hashCode(), DELETION_TRACES);
-    }
-
+    /** Whether this is an entry that a topic's deletion under release 0.3 leaves in {@link #PARTITION_COUNTS}. */
     public static boolean isDeletionTrace(String name) {
         return name.startsWith(DELETION_TRACE);
     }
 
-    /** The note of an entry of {@link #PARTITION_COUNTS} while its topic is being deleted. */
-    public static String withDeletionMark(String note, int ticket) {
-        return "deleted=" + Integer.toHexString(ticket) + " " + withoutDeletionMark(note);
-    }
-
+    /** Release 0.3 marks the note of an entry of {@link #PARTITION_COUNTS} while its topic is being deleted. */
     public static String withoutDeletionMark(String note) {
         return DELETION_MARK.matcher(note).replaceFirst("");
     }

@@ -10,7 +10,6 @@ import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.publish.ListTopics;
-import io.weft.protocol.topic.TopicChange;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
@@ -24,7 +23,6 @@ import java.util.function.Predicate;
 /** The root's list of names before it has adopted the topics. Its commands have the results that they had in earlier releases. */
 public final class OldTopicList implements SummaryTable.TopicList {
     private final RootState root;
-    private final Consumer<String> revive;
     private final SortedSet<String> topics = new TreeSet<>();
     private Consumer<String> onListing = topic -> {};
     private Predicate<String> forget = topic -> true;
@@ -39,8 +37,7 @@ public final class OldTopicList implements SummaryTable.TopicList {
         static final TopicCount LEAST = new TopicCount(64);
     }
 
-    OldTopicList(RootState root, Consumer<String> revive) {
-        this.revive = revive;
+    OldTopicList(RootState root) {
         this.root = root;
     }
 
@@ -63,24 +60,10 @@ public final class OldTopicList implements SummaryTable.TopicList {
     /** From a command: the log holds a message of this topic, which may have been on its way while the topic was deleted. */
     @Override
     public void relist(String topic) {
-        if (TopicRegistry.isAdopted(root.view())) {
-            revive.accept(topic);
-        } else if (!topics.contains(topic)
+        if (!topics.contains(topic)
                 && topics.size() < SettingsInForce.of(root.view()).get(BrokerSettings.TOPICS_MAX)) {
             topics.add(topic);
         }
-    }
-
-    void onUse(List<String> names) {
-        names.forEach(onListing);
-    }
-
-    void onChanges(List<TopicChange> changes) {
-        changes.stream()
-                .filter(TopicChange.DeleteEmpty.class::isInstance)
-                .map(TopicChange::topic)
-                .filter(forget)
-                .forEach(topics::remove);
     }
 
     void set(List<String> names) {

@@ -74,7 +74,7 @@ public final class TopicRegistry implements RootPart {
 
     public TopicRegistry(RootState root) {
         this.root = root;
-        this.old = new OldTopicList(root, this::relist);
+        this.old = new OldTopicList(root);
     }
 
     public static boolean isAdopted(ClusterView view) {
@@ -124,11 +124,7 @@ public final class TopicRegistry implements RootPart {
         requests.command(RegisterTopics.class, this::use);
         requests.command(UnlistTopics.class, old::delete);
         requests.command(AdoptTopics.class, this::adopt);
-        requests.command(EditTopics.class, edit -> {
-            Refusals refusals = editor().change(edit.changes, edit.checkOnly);
-            old.onChanges(edit.changes);
-            return refusals;
-        });
+        requests.command(EditTopics.class, edit -> editor().change(edit.changes, edit.checkOnly));
         requests.command(DeleteEmptyTopics.class, this::deleteEmpty);
         requests.command(ReviveTopic.class, this::revive);
         requests.query(ListTopics.class, this::list);
@@ -171,9 +167,6 @@ public final class TopicRegistry implements RootPart {
 
     private ListTopics.Names use(RegisterTopics request) {
         boolean hasRoom = store == null ? old.add(request) : editor().use(request.topics(), request.quota());
-        if (store != null && hasRoom) {
-            old.onUse(request.topics());
-        }
         return hasRoom ? new ListTopics.Names(List.of()) : names();
     }
 
@@ -208,13 +201,6 @@ public final class TopicRegistry implements RootPart {
             editor().put(topic.withDeleted(Topic.NOT_DELETED));
         }
         return new Done();
-    }
-
-    private void relist(String name) {
-        Topic topic = store().find(name);
-        if (topic != null && topic.highestFloor() <= root.view().start()) {
-            revive(new ReviveTopic(name, topic.version()));
-        }
     }
 
     Collection<Topic> withRetention() {

@@ -14,6 +14,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -61,6 +62,29 @@ class KafkaTopicsTest extends OnThreeListeners {
             RecordMetadata told = sent.get(Integer.parseInt(record.value())).get();
             assertThat(record.partition() + "@" + record.offset()).isEqualTo(told.partition() + "@" + told.offset());
         }
+    }
+
+    @Test
+    void deletedRecordsAreHiddenFromBothKindsOfClient() throws Exception {
+        List<TopicPartition> partitions = cluster.create("cut", 2);
+        try (Admin admin = cluster.admin();
+                KafkaProducer<String, String> producer = cluster.producer()) {
+            for (int i = 0; i < 6; i++) {
+                producer.send(new ProducerRecord<>("cut", i % 2, null, "" + i)).get();
+            }
+
+            assertThat(admin.deleteRecords(Map.of(partitions.get(0), RecordsToDelete.beforeOffset(2)))
+                            .lowWatermarks()
+                            .get(partitions.get(0))
+                            .get()
+                            .lowWatermark())
+                    .isEqualTo(2);
+        }
+
+        assertThat(cluster.values("cut")).containsExactly("1", "3", "4", "5");
+        assertThat(cluster.fetchAll(partitions))
+                .extracting(ConsumerRecord::value)
+                .containsExactlyInAnyOrder("1", "3", "4", "5");
     }
 
     @Test
