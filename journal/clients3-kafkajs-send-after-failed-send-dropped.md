@@ -6,8 +6,8 @@
 
 **Cause.** kafkajs took the number back, and the same records under the same number were taken for a retry.
 
-**Fix.** [No batch of kafkajs is acknowledged as a retry once other records have followed it](clients3-kafkajs-equal-sends-lost-at-restart.md). Such a repeat is stored if this connection answered the last one with an error that kafkajs does not retry, [in time to be heard](review-kafkajs-third-try-stored-twice.md), and fails otherwise.
+**Fix.** [No batch of kafkajs is acknowledged as a retry once other records have followed it](clients3-kafkajs-equal-sends-lost-at-restart.md). Such a repeat [always fails](review-kafkajs-third-try-stored-twice.md).
 
-**Test.** `KafkaJsTest.anEqualSendIsStoredAfterOneThatFailedForAnotherPartition`.
+**Test.** `KafkaJsTest.anEqualSendIsNotAcknowledgedForOneThatFailedForAnotherPartition`.
 
-**Cost.** If the client timed out before another partition's error came, its retry can be stored twice, and fails with that error.
+**Cost.** It takes a new producer to store those records again.

@@ -11,7 +11,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
-import io.weft.kafka.common.KafkaJs;
 import io.weft.kafka.common.Software;
 import io.weft.kafka.fetch.EpochEnds;
 import io.weft.kafka.fetch.Fetcher;
@@ -243,7 +242,8 @@ final class Client extends ChannelInboundHandlerAdapter {
 
     /** Whether a request that is too large gets an answer, by its API, version and correlation id. */
     boolean takesRefusalOf(ByteBuf start) {
-        return KafkaJs.produces(software, start.getShort(0), start.getShort(Short.BYTES));
+        return start.getShort(0) == ApiKeys.PRODUCE.id
+                && software.quirks().judgesWholeSends(start.getShort(Short.BYTES));
     }
 
     /** Takes over the start of such a request. */
@@ -254,7 +254,7 @@ final class Client extends ChannelInboundHandlerAdapter {
                 new RequestHeader(ApiKeys.PRODUCE, start.getShort(Short.BYTES), "", start.getInt(Integer.BYTES)),
                 frame);
         exchanges.add(exchange);
-        finish(exchange, exchange.encode(Refusals.ofTooLargeSend()));
+        finish(exchange, exchange.encode(Producer.failedSend(Errors.MESSAGE_TOO_LARGE)));
     }
 
     /** Takes over a whole request. */
@@ -295,11 +295,6 @@ final class Client extends ChannelInboundHandlerAdapter {
                 header.apiKey() == ApiKeys.PRODUCE || body.remaining() <= MAX_OTHER_BYTES, "the request is too large");
         return lane.parser().parse(header, body).thenCompose(parsed -> {
             exchange.parsedBytes = parsed.heldBytes();
-            // kafkajs sends one when it has mixed up its brokers, and would report its records as sent.
-            MalformedException.require(
-                    !(parsed.request().data() instanceof ProduceRequestData produce
-                            && produce.topicData().isEmpty()),
-                    "a produce request has no topics");
             return answer(exchange, parsed.request());
         });
     }

@@ -50,8 +50,7 @@ record Lane(
                         new Unpacker(options.format()),
                         new Budget(loop, requests, 2 * options.threads()),
                         new OpenQueues(producers, producers.limitBytes() / 16 * 11 / options.threads()),
-                        options.shared(),
-                        control.contact::hasJustWoken),
+                        options.shared()),
                 new Fetcher.Context(
                         loop,
                         log,

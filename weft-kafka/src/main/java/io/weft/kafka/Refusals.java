@@ -2,15 +2,12 @@ package io.weft.kafka;
 
 import io.weft.client.WeftException;
 import io.weft.kafka.common.Software;
-import java.util.List;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -51,17 +48,6 @@ final class Refusals {
             heartbeat.setErrorMessage(told.getMessage());
         }
         return response.data();
-    }
-
-    /** For kafkajs, which never splits a send, and goes by the first error whatever partition that names. */
-    static ProduceResponseData ofTooLargeSend() {
-        ProduceResponseData response = new ProduceResponseData();
-        response.responses()
-                .add(new TopicProduceResponse()
-                        .setPartitionResponses(List.of(new PartitionProduceResponse()
-                                .setBaseOffset(-1)
-                                .setErrorCode(Errors.MESSAGE_TOO_LARGE.code()))));
-        return response;
     }
 
     static ProduceResponseData ofLateSend(AbstractRequest request) {

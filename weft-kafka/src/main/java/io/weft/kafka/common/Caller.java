@@ -21,6 +21,10 @@ public record Caller(
     /** The listener itself. */
     public static final Caller SELF = new Caller(Principal.TRUSTED, Software.UNNAMED, (short) 0, "", "", 0, () -> {});
 
+    public Quirks quirks() {
+        return software.quirks();
+    }
+
     /** Refuses a request that its sender may have given up. A client that means it sends it again, on a new connection. */
     public ApiException refuseAsLate() {
         hangUp.run();

@@ -11,6 +11,8 @@ import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.Node;
 
 /**
@@ -22,6 +24,9 @@ public final class Listeners {
     /** How much sooner a client may hear of a change than a listener that was up throughout. */
     private static final long SKEW_NS = 2_000_000_000;
 
+    /** Twice the age at which kafkajs, by default, asks for metadata before a send. */
+    private static final long STALE_METADATA_NS = TimeUnit.MINUTES.toNanos(10);
+
     /** A turn of the ring divided by the golden ratio. Its multiples are spread evenly, however many there are. */
     private static final int GOLDEN_STEP = 0x9E3779B9;
 
@@ -30,6 +35,7 @@ public final class Listeners {
     private final int selfId;
     private final FirstVisits firstVisits = new FirstVisits();
     private volatile List<Node> nodes = List.of();
+    private volatile OptionalLong tookOverNs = OptionalLong.empty();
     private long version;
     private long changedVersion;
     private long changedNs;
@@ -71,6 +77,16 @@ public final class Listeners {
     public boolean isHome() {
         List<Node> now = nodes;
         return !now.isEmpty() && now.get(0).id() == selfId;
+    }
+
+    /** Whether it is the home in the place of node 1. */
+    public boolean isStandIn() {
+        return isHome() && selfId != KafkaJs.LEADER_ID;
+    }
+
+    /** Whether kafkajs may still know another home. */
+    public boolean hasJustBecomeHome() {
+        return isHome() && tookOverNs.isPresent() && loop.nowNs() - tookOverNs.getAsLong() < STALE_METADATA_NS;
     }
 
     public FirstVisits firstVisits() {
@@ -120,6 +136,9 @@ public final class Listeners {
                 if (!now.equals(nodes)) {
                     changedVersion = version;
                     changedNs = System.nanoTime() - (hasSelf(now) && hasSelf(nodes) ? SKEW_NS : 0);
+                    if (!isHome() && (now.size() > 1 || !nodes.isEmpty())) {
+                        tookOverNs = OptionalLong.of(loop.nowNs());
+                    }
                     nodes = now;
                 }
                 if (!isHome()) {

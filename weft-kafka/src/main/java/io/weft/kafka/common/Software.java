@@ -15,6 +15,7 @@ public enum Software {
     PERHAPS_LIBRDKAFKA;
 
     private static final short KAFKAJS_API_VERSIONS = 2;
+    private static final Quirks KAFKAJS = new KafkaJs();
 
     public static Software of(ApiVersionsRequest request) {
         String name = request.data().clientSoftwareName();
@@ -26,6 +27,10 @@ public enum Software {
             case "sarama", "kafka-python" -> SARAMA_OR_PYTHON;
             default -> PERHAPS_LIBRDKAFKA;
         };
+    }
+
+    public Quirks quirks() {
+        return this == PERHAPS_KAFKAJS ? KAFKAJS : Quirks.NONE;
     }
 
     public boolean isNamed() {

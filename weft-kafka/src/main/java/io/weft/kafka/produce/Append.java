@@ -46,9 +46,6 @@ final class Append {
     /** Whether any listener must take it, since its client might not send it again if it were refused. */
     boolean goesAnywhere;
 
-    /** That of its whole request. */
-    Ending ending = new Ending(0);
-
     /** Whether the partition's batch before it, on this connection, was refused for the moment and never queued. */
     boolean followsRefusal;
 

@@ -53,13 +53,6 @@ record Doubts(Batch last, List<Long> overtaken) {
         return new Doubts(next, List.copyOf(all.subList(Math.max(0, all.size() - MAX_OVERTAKEN), all.size())));
     }
 
-    /** As they are once the send of these records has ended. */
-    Doubts without(long digest) {
-        return new Doubts(
-                last.digest == digest ? NONE.last : last,
-                overtaken.stream().filter(each -> each != digest).toList());
-    }
-
     byte[] bytes() {
         ByteBuffer out = ByteBuffer.allocate(LEAST_BYTES + overtaken.size() * Long.BYTES)
                 .put(VERSION)

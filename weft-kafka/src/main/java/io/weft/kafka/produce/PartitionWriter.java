@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>Only the partition's leader opens the name, so listeners do not take turns at it. Safety does not rest on that.
- * Clients that may have a {@link io.weft.kafka.common.KafkaJs home} have a name for each client id, which the home opens too.
- * Any listener opens it for kafkajs, which may still go by the leaders from before an upgrade.
+ * Clients that may have a {@linkplain io.weft.kafka.common.Quirks#home home} have a name for each client id, which the home opens too.
+ * Any listener opens it for kafkajs, which might not send again what was refused.
  */
 final class PartitionWriter extends AppendQueue {
     private static final int CLOSED_BYTES = 112;

@@ -3,10 +3,9 @@ package io.weft.kafka.produce;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Caller;
-import io.weft.kafka.common.KafkaJs;
 import io.weft.kafka.common.Listeners;
+import io.weft.kafka.common.Quirks;
 import io.weft.kafka.common.SharedSettings;
-import io.weft.kafka.common.Software;
 import io.weft.kafka.offset.StoredBatches;
 import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.Recreation;
@@ -19,11 +18,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
@@ -37,7 +34,6 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /**
  * Answers one connection's produce requests, on its loop. Each partition is answered with Weft's full acknowledgement,
@@ -51,17 +47,15 @@ public final class Producer {
     private final PartitionWriters writers;
     private final Origin origin;
     private final StoredBatches stored;
+    private final KafkaJsSends sends;
     private final Map<Key, Sequence> sequences = new HashMap<>();
     /** Hashes of the partitions whose last batch was sent back for a retry before it reached its sequence. */
     private final Set<Integer> refused = new HashSet<>();
-
-    private int unansweredRequests;
 
     /**
      * What the connections of one loop share.
      *
      * @param unanswered the batches that have been published and have no outcome yet
-     * @param hasJustWoken whether a request that is read now may have waited out a pause
      */
     public record Context(
             Loop loop,
@@ -72,8 +66,7 @@ public final class Producer {
             Unpacker unpacker,
             Budget unanswered,
             OpenQueues open,
-            Supplier<SharedSettings> shared,
-            BooleanSupplier hasJustWoken) {}
+            Supplier<SharedSettings> shared) {}
 
     private record Key(long producerId, String topic, int partition, boolean renumbered) {}
 
@@ -81,6 +74,7 @@ public final class Producer {
         this.context = context;
         this.writers = writers;
         this.origin = origin;
+        this.sends = new KafkaJsSends(context, origin);
         this.stored = new StoredBatches(context.weft().log());
     }
 
@@ -95,7 +89,7 @@ public final class Producer {
             }
             publisher.closeAsync();
             return new InitProducerIdResponseData()
-                    .setProducerEpoch(KafkaJs.firstEpoch(caller, request))
+                    .setProducerEpoch(caller.quirks().firstEpoch(request))
                     .setProducerId(ProducerIds.of(publisher.id(), context.loop().wallMs()));
         });
     }
@@ -103,64 +97,27 @@ public final class Producer {
     /** The request's bytes are in use until the result is complete, which it always becomes. */
     public CompletableFuture<ProduceResponseData> produce(Caller caller, ProduceRequestData request) {
         Recreation recreation = new Recreation(context.topics(), request);
-        return storeOrHangUp(caller, request).thenApply(recreation::check);
+        return sends.screen(caller, request, () -> store(caller, request).thenApply(recreation::check));
     }
 
-    private CompletableFuture<ProduceResponseData> storeOrHangUp(Caller caller, ProduceRequestData request) {
-        if (firstBatchOfKafkaJs(caller, request).filter(this::mustStartAfresh).isPresent()) {
-            caller.hangUp().run();
-            return CompletableFuture.failedFuture(Errors.REQUEST_TIMED_OUT.exception());
-        }
-        Ending ending = new Ending(context.loop().nowNs());
-        boolean waited = mayBeHeldUp();
-        return store(caller, request, ending).thenApply(response -> {
-            ending.onAnswer(response, context.loop().nowNs(), waited || mayBeHeldUp());
-            return response;
-        });
+    /** For a client that {@linkplain Quirks#judgesWholeSends goes by the first error}, whatever partition that names. */
+    public static ProduceResponseData failedSend(Errors error) {
+        ProduceResponseData response = new ProduceResponseData();
+        response.responses()
+                .add(new TopicProduceResponse()
+                        .setPartitionResponses(List.of(
+                                new PartitionProduceResponse().setBaseOffset(-1).setErrorCode(error.code()))));
+        return response;
     }
 
-    /**
-     * Whether the home closes the connection in place of an answer. kafkajs then drops that broker with all that it has acknowledged,
-     * picks another seed if it was that, and begins no send until it has new metadata. That is needed while this listener
-     * stands in for node 1, since its seed may be this broker, known by the leader's id alone. When node 1 returns, it could give the
-     * seed this listener's own id during a request, and so never release an idempotent producer's lock.
-     */
-    private boolean mustStartAfresh(DefaultRecordBatch batch) {
-        Listeners listeners = context.listeners();
-        return listeners.isHome()
-                && listeners.selfId() != KafkaJs.LEADER_ID
-                && batch.hasProducerId()
-                && listeners.firstVisits().add(batch.producerId());
-    }
-
-    /** An idempotent kafkajs has two requests under way on a connection only after a timeout. */
-    private boolean mayBeHeldUp() {
-        return unansweredRequests > 0 || context.hasJustWoken().getAsBoolean();
-    }
-
-    /** With acks=0 it would not hear of an error. */
-    private Optional<DefaultRecordBatch> firstBatchOfKafkaJs(Caller caller, ProduceRequestData request) {
-        if (caller.software() != Software.PERHAPS_KAFKAJS || request.acks() == 0) {
-            return Optional.empty();
-        }
-        return request.topicData().stream()
-                .flatMap(topic -> topic.partitionData().stream())
-                .findFirst()
-                .flatMap(Append::batchOf)
-                .filter(batch -> KafkaJs.sent(caller, batch));
-    }
-
-    private CompletableFuture<ProduceResponseData> store(Caller caller, ProduceRequestData request, Ending ending) {
+    private CompletableFuture<ProduceResponseData> store(Caller caller, ProduceRequestData request) {
         ProduceResponseData response = new ProduceResponseData();
         CompletableFuture<ProduceResponseData> answered = new CompletableFuture<>();
         AtomicInteger left = new AtomicInteger(1);
         Runnable onAnswered = () -> {
             if (left.decrementAndGet() == 0) {
                 // The last answer may come from a writer on another loop.
-                context.loop().execute(() -> {
-                    unansweredRequests--;
-                    answered.complete(response);
-                });
+                context.loop().execute(() -> answered.complete(response));
             }
         };
         for (TopicProduceData topic : request.topicData()) {
@@ -175,7 +132,6 @@ public final class Producer {
                     Append append = new Append(
                             origin, topic.name(), context.topics().partitions(topic.name()), data, answer, onAnswered);
                     append.follows = origin.follows(request.acks());
-                    append.ending = ending;
                     append.isAwaited = request.acks() != 0;
                     append.timeoutMs = request.timeoutMs();
                     context.topics().checkSize(topic.name(), append.batch.sizeInBytes());
@@ -193,7 +149,6 @@ public final class Producer {
                 }
             }
         }
-        unansweredRequests++;
         onAnswered.run();
         return request.acks() == 0 ? answered : answered.thenCompose(stored::number);
     }
@@ -232,8 +187,8 @@ public final class Producer {
     }
 
     private Consumer<Append> writer(Caller caller, Append append) {
-        boolean apart = KafkaJs.mayHaveHome(caller, append.batch);
-        boolean ofKafkaJs = apart && KafkaJs.sent(caller, append.batch);
+        boolean apart = caller.quirks().mayHaveHome(caller.version(), append.batch);
+        boolean ofKafkaJs = apart && caller.quirks().renumbers(caller.version(), append.batch);
         append.goesAnywhere = ofKafkaJs && append.isAwaited;
         PartitionWriter.Key key =
                 new PartitionWriter.Key(append.topic, append.partition, apart ? caller.clientId() : null, ofKafkaJs);
@@ -242,7 +197,7 @@ public final class Producer {
 
     private Sequence sequence(Caller caller, Append append) {
         context.ids().check(append.batch.producerId());
-        boolean renumbered = KafkaJs.sent(caller, append.batch);
+        boolean renumbered = caller.quirks().renumbers(caller.version(), append.batch);
         Key key = new Key(append.batch.producerId(), append.topic, append.partition, renumbered);
         Sequence known = sequences.get(key);
         if (known != null) {

@@ -3,7 +3,6 @@ package io.weft.kafka.produce;
 import io.weft.client.Publisher;
 import io.weft.kafka.common.Software;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.protocol.Errors;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A batch is in the name's note, {@link Doubts}, before it is published.
- *   <li>A repeat of one that is in doubt is not stored, unless this connection has already {@linkplain Ending ended} a send of it.
+ *   <li>A repeat of one that is in doubt is never stored, since no listener can know whether its client heard an earlier answer.
  *   <li>It gets the first offset only if that is right for a new send too: the client has heard of no other success with that
  *       offset, and nothing has followed it in the partition. Any other repeat gets an error, which ends its send.
  *   <li>Numbers cannot show that a batch was given up. So its connection must be younger than any other's last write, or its
@@ -24,14 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RenumberedSequence extends Sequence {
     private Doubts doubts = Doubts.NONE;
-    /** What they were after this connection's last batch. */
-    private Doubts ownDoubts = Doubts.NONE;
-    /** Of that batch. */
-    private long ownDigest;
-    /** Of its request. */
-    private Ending ending = new Ending(0);
-    /** When this connection first refused a repeat of that batch. */
-    private OptionalLong refusedNs = OptionalLong.empty();
 
     /** The batch that this open has noted last, or found to be a retry, until it has been dealt with. */
     private @Nullable Append numbered;
@@ -70,16 +61,8 @@ final class RenumberedSequence extends Sequence {
             return true;
         }
         Doubts.Batch batch = new Doubts.Batch(digest, append.batch.baseSequence(), (int) next);
-        boolean follows = doubts.equals(ownDoubts);
-        if (follows && (digest == ownDigest ? ending.hasFailedForGood() : ending.mayHaveFailedForGood())) {
-            doubts = doubts.without(ownDigest);
-        }
         boolean repeats = doubts.isRepeatedBy(batch);
         doubts = repeats ? doubts : doubts.with(batch);
-        refusedNs = repeats && follows && digest == ownDigest ? refusedNs : OptionalLong.empty();
-        ownDoubts = doubts;
-        ownDigest = digest;
-        ending = append.ending;
         append.sequence = doubts.last().place();
         if (!repeats) {
             numbered = append;
@@ -115,9 +98,10 @@ final class RenumberedSequence extends Sequence {
     }
 
     private void refuseAsRepeat() {
-        refusedNs = OptionalLong.of(refusedNs.orElse(context.loop().nowNs()));
-        ending.onRefused(refusedNs.getAsLong());
-        queue.remove().fail(Errors.DUPLICATE_SEQUENCE_NUMBER, "a batch with these records has been stored");
+        queue.remove()
+                .fail(
+                        Errors.DUPLICATE_SEQUENCE_NUMBER,
+                        "a batch with these records has been stored, and this may or may not be its retry");
     }
 
     @Override

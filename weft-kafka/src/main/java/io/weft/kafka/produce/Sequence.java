@@ -60,6 +60,8 @@ class Sequence extends AppendQueue {
     /** How many more gaps are put down to a failure here. A client told of a gap may renumber what it has in flight, and
      * librdkafka ends if it was told that the missing batch may have been written. */
     private int excusedGaps;
+    /** The term of the batch that failed. Its retry fills no gap in a later one. */
+    private int excusedTerm;
 
     Sequence(Producer.Context context, String name, Software software) {
         super(context);
@@ -70,7 +72,9 @@ class Sequence extends AppendQueue {
     @Override
     void add(Append append) {
         append.opensBefore = opens;
-        excusedGaps = append.followsRefusal ? KEPT_OUTCOMES : excusedGaps;
+        if (append.followsRefusal) {
+            excuseGaps(append.term());
+        }
         super.add(append);
     }
 
@@ -121,11 +125,11 @@ class Sequence extends AppendQueue {
                                     after.get().position(),
                                     -distance(append, after.get().orderedBefore())));
             return false;
-        } else if (excusedGaps == 0 && !noted.equals(GapNote.of(term, next, current.id()))) {
+        } else if (!isExcused(append) && !noted.equals(GapNote.of(term, next, current.id()))) {
             noteGap(current);
             return false;
         }
-        queue.remove().fail(gap(current), "expected the sequence number " + (next & Integer.MAX_VALUE));
+        queue.remove().fail(gap(append, current), "expected the sequence number " + (next & Integer.MAX_VALUE));
         return true;
     }
 
@@ -229,14 +233,23 @@ class Sequence extends AppendQueue {
      * itself when it hears of a gap. librdkafka is ended by a gap right after an acknowledged batch, and by an unknown
      * producer id for a batch that it has retried. So it hears of the latter only if the name may have expired.
      */
-    private Errors gap(Publisher current) {
-        if (excusedGaps > 0) {
+    private Errors gap(Append append, Publisher current) {
+        if (isExcused(append)) {
             excusedGaps--;
             return Errors.REQUEST_TIMED_OUT;
         }
         return next == 0 && current.mayHaveExpired() && software == Software.PERHAPS_LIBRDKAFKA
                 ? Errors.UNKNOWN_PRODUCER_ID
                 : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+    }
+
+    private void excuseGaps(int failedTerm) {
+        excusedGaps = KEPT_OUTCOMES;
+        excusedTerm = failedTerm;
+    }
+
+    private boolean isExcused(Append append) {
+        return excusedGaps > 0 && append.term() <= excusedTerm;
     }
 
     private static boolean liesBefore(Append append, long count) {
@@ -307,7 +320,7 @@ class Sequence extends AppendQueue {
 
     @Override
     void failQueue(Errors error, @Nullable String message) {
-        excusedGaps = KEPT_OUTCOMES;
+        excuseGaps(queue.stream().mapToInt(Append::term).reduce(term, Math::max));
         super.failQueue(error, message);
     }
 }

@@ -3,7 +3,6 @@ package io.weft.kafka.topic;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.weft.kafka.common.Caller;
-import io.weft.kafka.common.KafkaJs;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.Operations;
@@ -155,9 +154,7 @@ public final class Discovery {
             Caller caller, MetadataRequestData request, Collection<String> topics, Errors ifUnknown) {
         Principal principal = caller.principal();
         List<Node> nodes = listeners.all();
-        Node home = KafkaJs.asksForMetadata(caller) && !nodes.isEmpty()
-                ? new Node(KafkaJs.LEADER_ID, nodes.get(0).host(), nodes.get(0).port())
-                : null;
+        Node home = caller.quirks().home(caller.version(), nodes);
         int epoch = epochs.get().current();
         MetadataResponseData response = new MetadataResponseData().setClusterId(clusterId(epoch));
         if (request.includeClusterAuthorizedOperations()) {

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * kafkajs has stored "a" and moved to another connection, which it keeps when a request times out. Where a neighbour writes
@@ -42,7 +41,6 @@ class KafkaJsPauseTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRetryIsStoredOnceThoughItsFirstTryWasAcknowledgedAfterAPause(boolean waitedInTheSocket) {
-        listener.hasJustWoken = waitedInTheSocket;
         CompletableFuture<Object> first = moved.appendAsync("t", 0, KafkaJsTest.batchOf(7, 1, "b"));
         if (!waitedInTheSocket) {
             cluster.world().run(ofNanos(100_000));
@@ -70,16 +68,6 @@ class KafkaJsPauseTest {
     }
 
     @Test
-    void andOneThatFollowsATryWhichWaitedOutASecondStall() {
-        storeAndRefuse();
-        listener.hasJustWoken = true;
-        sendB();
-        listener.hasJustWoken = false;
-
-        assertThatALaterTryIsRefused();
-    }
-
-    @Test
     void andOneThatFollowsATryWhoseAnswerWaitedForAnother() {
         storeAndRefuse();
         CompletableFuture<Object> other = moved.appendAsync("t", 1, KafkaJsTest.batchOf(7, 0, "c"));
@@ -91,7 +79,6 @@ class KafkaJsPauseTest {
 
     /** Both refusals came too late for the client, which the listener cannot see. */
     @Test
-    @ExpectedToFail("review-kafkajs-third-try-stored-twice")
     void andOneThatFollowsTwoStallsOfTheNetwork() {
         storeAndRefuse();
         sendB();
@@ -100,22 +87,15 @@ class KafkaJsPauseTest {
     }
 
     @Test
-    void aRepeatThatWasRefusedIsStoredIfTheProgramGoesOnSendingIt() {
+    void aProgramThatGoesOnSendingEqualRecordsNeedsANewProducer() {
         storeAndRefuse();
-
-        assertThat(sendB()).isEqualTo(DUPLICATE_SEQUENCE_NUMBER);
-        assertThat(sendB()).isInstanceOf(Long.class);
-        assertThat(sendB()).as("a retry of that one").isEqualTo(DUPLICATE_SEQUENCE_NUMBER);
-        assertThatALaterTryIsRefused("a", "b", "b");
-    }
-
-    @Test
-    void aProgramThatNeverWaitsIsNotRefusedForEver() {
-        sendB();
-        for (int i = 0; i < 12 && sendB() == DUPLICATE_SEQUENCE_NUMBER; i++) {
+        for (int i = 0; i < 30; i++) {
+            assertThat(sendB()).isEqualTo(DUPLICATE_SEQUENCE_NUMBER);
             cluster.world().run(ofMillis(100));
         }
 
+        listener.listeners.firstVisits().add(8);
+        assertThat(moved.append("t", 0, KafkaJsTest.batchOf(8, 0, "b"))).isInstanceOf(Long.class);
         assertThat(ownValues()).containsExactly("a", "b", "b");
     }
 

@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An idempotent kafkajs has not heard that "a" was stored under the number 0. */
 class KafkaJsRetryTest {
@@ -77,13 +77,13 @@ class KafkaJsRetryTest {
     }
 
     @Test
-    void equalRecordsAreStoredOnceTheOvertakenSendHasEnded() {
+    void anOvertakenSendStaysInDoubtWhateverFollows() {
         send(0, "b");
         assertThat(send(1, "a")).isEqualTo(DUPLICATE_SEQUENCE_NUMBER);
         send(1, "c");
 
-        assertThat(send(2, "a")).isInstanceOf(Long.class);
-        assertThat(listener.values("t")).containsExactly("a", "b", "c", "a");
+        assertThat(send(2, "a")).isEqualTo(DUPLICATE_SEQUENCE_NUMBER);
+        assertThat(listener.values("t")).containsExactly("a", "b", "c");
     }
 
     /** When a connection closes, the sends that waited for it open it again, and later ones open another. */
@@ -109,13 +109,45 @@ class KafkaJsRetryTest {
         assertThat(listener.values("t")).containsExactly("a", "b", "c");
     }
 
-    /** kafkajs retries a send that went to two brokers while one still answers, so the retry takes the next number. */
+    /** Node 1 takes over from node 2. kafkajs retries a send that went to both, and the retry takes the next numbers. */
     @Test
-    @ExpectedToFail("fix16-kafkajs-sendbatch-stored-twice-at-move")
-    void aRetryThatFollowsItsOwnAcknowledgementIsNotStored() {
-        send(1, "a");
+    void aRetryThatFollowsItsOwnAcknowledgementAtANewHomeIsNotStored() {
+        SimCluster moved = new SimCluster(2, 1).set("kafka.port", "9092").start();
+        List.of("t", "u")
+                .forEach(topic ->
+                        moved.await(moved.client(topic).admin().topics().create(topic, 1, Map.of())));
+        SimListener home = new SimListener(moved, 1);
+        Connection line = home.connect(Software.PERHAPS_KAFKAJS);
+        Object stored = moved.await(line.send(sendBatch(0, "a", "x")));
 
-        assertThat(listener.values("t")).containsExactly("a");
+        assertThat(moved.await(line.send(sendBatch(0, "a", "x"))))
+                .as("a plain retry")
+                .isInstanceOf(Long.class)
+                .isEqualTo(stored);
+        assertThat(moved.await(line.send(sendBatch(1, "a", "x")))).isEqualTo(DUPLICATE_SEQUENCE_NUMBER);
+        assertThat(moved.await(line.send(sendBatch(1, "a", "x")))).isEqualTo(DUPLICATE_SEQUENCE_NUMBER);
+        assertThat(moved.await(line.send(sendBatch(1, "a", "y")))).isInstanceOf(Long.class);
+        assertThat(home.values("t")).containsExactly("a", "a");
+        assertThat(home.values("u")).containsExactly("x", "y");
+    }
+
+    @Test
+    void equalSendsOfSeveralTopicsAreStoredWhereTheHomeHasNotMoved() {
+        cluster.await(cluster.client("admin").admin().topics().create("u", 1, Map.of()));
+        cluster.world().run(ofSeconds(1));
+        for (int sequence = 1; sequence < 4; sequence++) {
+            assertThat(cluster.await(connection.send(sendBatch(sequence, "tick", "tock"))))
+                    .isInstanceOf(Long.class);
+        }
+
+        assertThat(listener.values("u")).hasSize(3);
+    }
+
+    private static ProduceRequestData sendBatch(int sequence, String forT, String forU) {
+        ProduceRequestData request = Line.produce("t", KafkaJsTest.batchOf(ID, sequence, forT));
+        ProduceRequestData second = Line.produce("u", KafkaJsTest.batchOf(ID, sequence, forU));
+        request.topicData().add(second.topicData().iterator().next().duplicate());
+        return request;
     }
 
     private Object send(int sequence, String value) {

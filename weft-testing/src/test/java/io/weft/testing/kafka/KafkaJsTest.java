@@ -1,8 +1,6 @@
 package io.weft.testing.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -93,7 +91,7 @@ class KafkaJsTest extends OnThreeListeners {
 
     /** The first send ran out of retries unseen, so the last looks like its retry. */
     @Test
-    void aNewSendIsNotTakenForOneThatFailedWithEqualRecordsAndIsStoredInTheEnd() throws Exception {
+    void aNewSendIsNotTakenForOneThatFailedWithEqualRecordsAndIsStoredByANewProducer() throws Exception {
         cluster.create("valve", 1);
         long id = newProducer();
         try (Line line = line(1)) {
@@ -106,14 +104,14 @@ class KafkaJsTest extends OnThreeListeners {
     }
 
     @Test
-    void aNewSendIsStoredThoughOneThatFailedHadEqualRecords() throws Exception {
+    void aNewSendIsNotAcknowledgedForOneThatFailedAndHadEqualRecords() throws Exception {
         cluster.create("tap", 2);
         long id = newProducer();
         try (Line line = line(1)) {
             sendBesideAHugeRecord(line, "tap", id, "open");
 
             assertThat(send(line, "tap", 0, id, 0, "shut")).isInstanceOf(Long.class);
-            assertThat(send(line, "tap", 0, id, 1, "open")).isInstanceOf(Long.class);
+            sendUntilStored(line, "tap", id, 1, "open");
         }
         assertThat(cluster.values("tap")).containsExactly("open", "shut", "open");
     }
@@ -133,8 +131,26 @@ class KafkaJsTest extends OnThreeListeners {
     void aRequestWithNoTopicsIsNotAnsweredAsASuccess() throws Exception {
         try (Line line = line(1)) {
             line.send(new ProduceRequestData().setAcks((short) -1), 7);
+            assertThat(line.outcome()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+            line.send(new ProduceRequestData().setAcks((short) -1), 7);
 
             assertThatThrownBy(() -> line.receive(ProduceResponseData.class)).isInstanceOf(IOException.class);
+        }
+    }
+
+    /** sarama begins each epoch with one. */
+    @Test
+    void butTheConnectionGoesOnAfterIt() throws Exception {
+        cluster.create("epochs", 1);
+        long id = newProducer();
+        try (Line line = line(1)) {
+            for (int sequence = 0; sequence < 3; sequence++) {
+                line.send(new ProduceRequestData().setAcks((short) -1), 7);
+                line.outcome();
+
+                assertThat(send(line, "epochs", 0, id, sequence, "v" + sequence))
+                        .isInstanceOf(Long.class);
+            }
         }
     }
 
@@ -208,7 +224,7 @@ class KafkaJsTest extends OnThreeListeners {
     }
 
     @Test
-    void aRepeatThatWasRefusedIsStoredInTheEndIfTheProgramSendsItAgain() throws Exception {
+    void aRepeatThatWasRefusedIsStoredIfANewProducerSendsIt() throws Exception {
         cluster.create("again", 1);
         long id = newProducer();
         try (Line line = line(1)) {
@@ -256,14 +272,14 @@ class KafkaJsTest extends OnThreeListeners {
     }
 
     @Test
-    void anEqualSendIsStoredAfterOneThatFailedForAnotherPartition() throws Exception {
+    void anEqualSendIsNotAcknowledgedForOneThatFailedForAnotherPartition() throws Exception {
         cluster.create("plant", 2);
         long id = newProducer();
         try (Line line = line(1)) {
             sendBesideAHugeRecord(line, "plant", id, "open");
             sendSurely(1, "plant", newProducer(), 0, "shut");
 
-            assertThat(send(line, "plant", 0, id, 0, "open")).isInstanceOf(Long.class);
+            sendUntilStored(line, "plant", id, 0, "open");
         }
         assertThat(cluster.values("plant")).containsExactly("open", "shut", "open");
     }
@@ -336,31 +352,12 @@ class KafkaJsTest extends OnThreeListeners {
         }
     }
 
-    /**
-     * The repeat is refused for a second at least. After 1.5 s of prompt refusals it must be stored at the very next try.
-     * Only a stall excuses the listener, whose client may then have heard nothing.
-     */
+    /** It may be a retry, however often it comes, so only another producer can store it. */
     private static void sendUntilStored(Line line, String topic, long id, int sequence, String value) throws Exception {
-        long beganNs = System.nanoTime();
-        assertThat(send(line, topic, 0, id, sequence, value)).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
-        long answeredNs = System.nanoTime();
-        long calmSinceNs = answeredNs;
-        long sentNs = beganNs;
-        while (sentNs - calmSinceNs < MILLISECONDS.toNanos(1_500)) {
-            assertThat(sentNs - beganNs).as("it is refused for too long").isLessThan(SECONDS.toNanos(8));
-            Thread.sleep(100);
-            long refusedNs = answeredNs;
-            sentNs = System.nanoTime();
-            Object outcome = send(line, topic, 0, id, sequence, value);
-            answeredNs = System.nanoTime();
-            if (outcome instanceof Long) {
-                assertThat(refusedNs - beganNs).as("the last refusal").isGreaterThanOrEqualTo(SECONDS.toNanos(1));
-                return;
-            }
-            assertThat(outcome).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
-            calmSinceNs = answeredNs - refusedNs > MILLISECONDS.toNanos(700) ? answeredNs : calmSinceNs;
+        for (int tries = 0; tries < 3; tries++) {
+            assertThat(send(line, topic, 0, id, sequence, value)).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
         }
-        assertThat(send(line, topic, 0, id, sequence, value)).isInstanceOf(Long.class);
+        assertThat(send(line, topic, 0, newProducer(), 0, value)).isInstanceOf(Long.class);
     }
 
     /** Tries until the send would end, with an offset or an error. */

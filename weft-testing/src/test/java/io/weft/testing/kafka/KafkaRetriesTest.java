@@ -32,6 +32,17 @@ class KafkaRetriesTest extends OnThreeListeners {
         id = newProducer(one);
     }
 
+    /** No retry of the refused batch can fill such a gap, and sarama would go on retrying a timeout. */
+    @Test
+    void aRefusalExcusesNoGapInALaterEpoch() throws Exception {
+        assertThat(one.append(topic, batch(id, 5, 0))).isInstanceOf(Long.class);
+        assertThat(one.append(topic, batch(id, 3, 0))).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
+
+        for (int epoch = 6; epoch < 9; epoch++) {
+            assertThat(one.append(topic, batch(id, epoch, 2))).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        }
+    }
+
     @Test
     void aProducerThatMovesBetweenListenersGetsItsFirstOffsets() throws Exception {
         List<Object> offsets = new ArrayList<>();

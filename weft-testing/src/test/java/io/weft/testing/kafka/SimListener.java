@@ -37,7 +37,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 /** A listener's side for producers, without sockets, on a node of the simulator. */
 final class SimListener {
     final Listeners listeners;
-    boolean hasJustWoken;
 
     private final SimCluster cluster;
     private final Loop loop;
@@ -64,8 +63,7 @@ final class SimListener {
                 new Unpacker(cluster.node(node)::format),
                 new Budget(loop, share, 1),
                 new OpenQueues(share, 1 << 20),
-                () -> settings,
-                () -> hasJustWoken);
+                () -> settings);
         writers = new PartitionWriters(List.of(context), share);
         cluster.world().run(ofSeconds(1));
     }
@@ -118,6 +116,11 @@ final class SimListener {
         CompletableFuture<Object> appendAsync(String topic, int partition, MemoryRecords records) {
             ProduceRequestData request = Line.produce(topic, records);
             request.topicData().iterator().next().partitionData().get(0).setIndex(partition);
+            return send(request);
+        }
+
+        /** The first partition's offset, or its error. */
+        CompletableFuture<Object> send(ProduceRequestData request) {
             return Futures.on(loop, () -> producer.produce(caller, request)).handle((response, thrown) -> {
                 if (thrown != null) {
                     return Errors.forException(thrown);
