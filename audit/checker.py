@@ -14,6 +14,7 @@ from itertools import groupby
 from group_rules import GroupRules
 from histories import NEVER, SLACK_NS, History, Report, Sent, highest_before, kafka_hash
 from kafka_rules import KafkaRules
+from offsets import UNKNOWN, Offsets
 from operation_rules import OperationRules
 
 # For each call, the failures that the manual lets a correct caller see.
@@ -41,6 +42,7 @@ class Checker(GroupRules, KafkaRules, OperationRules):
         return [history for history in self.histories if history.kind in kinds]
 
     def check(self):
+        Offsets(self.histories, self.run, self.report).translate()
         self.merge_log()
         self.check_run()
         self.check_attempts()
@@ -120,7 +122,7 @@ class Checker(GroupRules, KafkaRules, OperationRules):
         if message is None or message.outcome:
             return self.fail("outcome-order", f"{history.name} got a surplus {kind} for {message_id}")
         message.outcome, message.outcome_time, message.code = kind, time, detail
-        if kind == "ack":
+        if kind == "ack" and detail != UNKNOWN:
             self.place(message, int(detail), time, history)
 
     def merge_read(self, history, time, position, message_id, content, extras, routing):

@@ -3,6 +3,7 @@
 from functools import lru_cache
 
 from histories import NEVER, SLACK_NS
+from offsets import UNKNOWN
 
 
 class KafkaRules:
@@ -75,8 +76,7 @@ class KafkaRules:
             if (self.span(partition, kept, earliest) or latest > self.end_after(answered)
                     or self.span(partition, max(kept, latest), self.end_before(int(asked)))):
                 self.fail("edges", f"{history.name} was told {earliest} to {latest} for {partition} at {answered}")
-            exact = latest in (0, earliest) or self.span(partition, latest - 1, latest)
-            self.counts["exact latest offsets" if exact else "latest offsets too high"] += 1
+            self.counts["latest offsets"] += 1
 
     def check_searches(self, history):
         """A search by time gives the partition's first kept record whose timestamp has reached it."""
@@ -89,6 +89,8 @@ class KafkaRules:
             return max(stamps(partition)[span.start:span.stop], default=-1) >= time
 
         for _, answered, (asked, topic, *numbers) in history.all("found"):
+            if numbers[-1] == UNKNOWN:
+                continue
             index, count, time, offset = map(int, numbers)
             partition, kept = (topic, index, count), self.start_after(answered)
             self.counts["searches by time"] += 1

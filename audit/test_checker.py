@@ -65,6 +65,17 @@ CORRECT = {
         seek 59 1
         message 59 1 a1 t/y/2 5 -
         at 59 2""",
+    "d-kafka-consumer": """{"kind": "reader", "topics": ["t"], "partition": [0, 1]}
+        seek 30 t:0:1@2
+        numbered 31 t:0:1 2 2
+        message 31 2 a3 t/x/4 5 -
+        at 31 t:0:1@3
+        numbered 32 t:0:1 3 5
+        message 32 5 m0 t/y/8 5 -
+        at 32 t:0:1@4""",
+    "d-kafka-search": """{"kind": "search"}
+        found 20 19000000000 t 0 1 5 t:0:1=0
+        edges 21 20000000000 t 0 1 t:0:1@1 t:0:1@4""",
     "chooser": """{"kind": "member", "group": "c", "by_key": true, "topics": ["t"]}
         opening 30
         poll 31
@@ -234,6 +245,15 @@ PLANTED = [
     ("edges", ("search", "1 1 6", "1 2 6")),
     ("edges", ("search", "1 1 6", "1 1 5")),
     ("edges", ("search", "1 1 6", "1 1 9")),
+    ("offset", ("d-kafka-consumer", "t:0:1 3 5", "t:0:1 5 5")),
+    ("offset", ("d-kafka-consumer", "t:0:1 3 5", "t:0:1 2 5")),
+    ("offset", ("d-kafka-consumer", "at 32", "numbered 32 t:0:1 4 5\nat 32")),
+    ("offset", ("d-kafka-search", "@4", "@6")),
+    ("offset", ("d-kafka-search", "@4", "@4\nedges 8 7000000000 t 0 1 t:0:1@0 t:0:1@3")),
+    ("offset", ("d-kafka-search", "=0", "=7")),
+    ("search", ("d-kafka-search", "=0", "=3")),
+    ("edges", ("d-kafka-search", "@4", "@3")),
+    ("reader", ("d-kafka-consumer", "seek 30 t:0:1@2", "seek 30 t:0:1@1")),
     ("false-reset", ("c-kafka-consumer", "58 1 0", "58 1 1")),
     ("reader", ("c-kafka-consumer", "seek 59 1\nmessage 59 1 a1 t/y/2 5 -", "seek 59 1")),
     ("reader", ("c-kafka-consumer", "trimmed 58 1 0\n", "")),
@@ -309,6 +329,13 @@ def main():
     assert "outcome-order" in violations(around_a_loss, kafka), "a success overtook a loss"
     for rule, *edits in PLANTED:
         assert rule in violations(edits, kafka), f"{rule} missed {edits} from Kafka's producer"
+    producer = {"m": "m-kafka-producer"}
+    assert not violations([("m", "m0 5", "m0 t:0:1=3")], producer)
+    assert "reassigned" in violations([("m", "m0 5", "m0 t:0:1=2")], producer), "another record's offset"
+    assert "offset" in violations([("m", "m0 5", "m0 t:0:1=-1")], producer), "no offset"
+    upgraded, sparse = ("run", '"base"', '"upgrades": true, "base"'), [("d-kafka-consumer", "t:0:1 3 5", "t:0:1 4 5"),
+                                                                     ("d-kafka-consumer", "@4", "@5"), ("d-kafka-search", "@4", "@5")]
+    assert "offset" in violations(sparse) and not violations([upgraded, *sparse]), "counting may start at an upgrade"
     passed = ("c-kafka-consumer", "trimmed 58 1 0\n", "")
     retention, calm = ("run", "0}", '0, "may_trim": true}'), ("run", "newer 0", "newer 0\nhealthy 0")
     later = [("a", "send 1 a0", "send 6 a0"), ("a", "ack 2 a0", "ack 7 a0")]

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -25,14 +27,16 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
 
 /**
- * Kafka's own Java client on the topics that Weft's clients use. An offset is a global position, so
- * the same rules judge both. Kafka orders only a partition, so each partition has its own record.
+ * Kafka's own Java client on the topics that Weft's clients use. The checker turns its offsets into
+ * positions, so the same rules judge both. Kafka orders only a partition, so each partition has its own record.
  */
 final class KafkaClients {
   static final String TOPIC = "orders";
   static final String QUIET = "quiet";
   static final String WHOLE_LOG = "__weft_log";
   static final Duration POLL = Duration.ofMillis(200);
+  private static final String POSITION = "weft.position";
+  private static final Map<String, Integer> PARTITIONS = new ConcurrentHashMap<>();
   private final Recorder recorder;
   private final Random random;
 
@@ -60,6 +64,7 @@ final class KafkaClients {
     List<History> histories = new ArrayList<>();
     try (var producer = new KafkaProducer<>(settings, bytes, bytes)) {
       int partitions = producer.partitionsFor(TOPIC).size();
+      PARTITIONS.put(TOPIC, partitions);
       while (histories.size() < partitions) {
         String header = "{'kind':'publisher','timeout_ms':600000,'repeats':" + repeats + "}";
         histories.add(recorder.history("kafka-producer", header));
@@ -80,7 +85,7 @@ final class KafkaClients {
             record,
             (result, failure) -> {
               if (failure == null) {
-                history.event("ack", draft.id(), result.offset());
+                history.event("ack", draft.id(), recordAt(new TopicPartition(TOPIC, result.partition()), result.offset()));
               } else {
                 history.event("error", "send", "KAFKA", draft.id(), failure);
               }
@@ -115,7 +120,8 @@ final class KafkaClients {
                     partitions.size());
         histories.put(partition, recorder.history("kafka-consumer", header));
         histories.get(partition).event("seek", recorder.base);
-        consumer.seek(partition, recorder.base);
+        seekBase(consumer, partition);
+        resumed.put(partition, consumer.position(partition));
       }
       boolean idle = false;
       while (!idle || !hasReachedTheEnds(consumer, partitions, consumer::position)) {
@@ -128,10 +134,10 @@ final class KafkaClients {
                   record(history, record);
                   resumed.put(partition, record.offset() + 1);
                 }
-                history.event("at", consumer.position(partition));
+                history.event("at", offset(partition, consumer.position(partition)));
                 if (topic.equals(QUIET) && !recorder.finishing() && random.nextInt(20) == 0) {
-                  consumer.seek(partition, resumed.getOrDefault(partition, recorder.base));
-                  history.event("seek", consumer.position(partition));
+                  consumer.seek(partition, resumed.get(partition));
+                  history.event("seek", offset(partition, consumer.position(partition)));
                 }
               });
         } catch (OffsetOutOfRangeException e) {
@@ -157,6 +163,7 @@ final class KafkaClients {
       try (History history = recorder.history("kafka-member", header);
           var consumer = consumer(settings)) {
         history.event("opening");
+        partitionsOf(consumer, TOPIC);
         consumer.subscribe(List.of(TOPIC));
         while (recorder.finishing() || System.nanoTime() < leaveNs) {
           if (pollAndCommit(consumer, history) && recorder.finishing() && hasCommittedAll(consumer)) {
@@ -180,7 +187,7 @@ final class KafkaClients {
       history.event("committed");
       return records.isEmpty();
     } catch (NoOffsetForPartitionException e) {
-      e.partitions().forEach(partition -> consumer.seek(partition, recorder.base));
+      e.partitions().forEach(partition -> seekBase(consumer, partition));
     } catch (OffsetOutOfRangeException e) {
       e.partitions().forEach(partition -> skipTrimmed(consumer, partition, history));
     } catch (CommitFailedException | RebalanceInProgressException e) {
@@ -209,9 +216,35 @@ final class KafkaClients {
   }
 
   static Set<TopicPartition> partitionsOf(KafkaConsumer<?, ?> consumer, String topic) {
-    return consumer.partitionsFor(topic).stream()
-        .map(info -> new TopicPartition(topic, info.partition()))
-        .collect(Collectors.toSet());
+    Set<TopicPartition> partitions =
+        consumer.partitionsFor(topic).stream()
+            .map(info -> new TopicPartition(topic, info.partition()))
+            .collect(Collectors.toSet());
+    PARTITIONS.merge(topic, partitions.size(), Math::max);
+    return partitions;
+  }
+
+  /** An offset as offsets.py reads it. Those of the whole log are positions already. */
+  static String offset(TopicPartition partition, long offset) {
+    return partition.topic().equals(WHOLE_LOG) ? "" + offset : name(partition) + "@" + offset;
+  }
+
+  /** The same for the offset of one record. */
+  static String recordAt(TopicPartition partition, long offset) {
+    return name(partition) + "=" + offset;
+  }
+
+  private static String name(TopicPartition partition) {
+    return partition.topic() + ":" + partition.partition() + ":" + PARTITIONS.get(partition.topic());
+  }
+
+  /** If the log had older messages, a topic is read from its beginning, and those are not recorded. */
+  private void seekBase(KafkaConsumer<?, ?> consumer, TopicPartition partition) {
+    if (recorder.base == 0 || partition.topic().equals(WHOLE_LOG)) {
+      consumer.seek(partition, recorder.base);
+    } else {
+      consumer.seekToBeginning(List.of(partition));
+    }
   }
 
   private static void skipTrimmed(
@@ -220,23 +253,36 @@ final class KafkaClients {
     if (consumer.position(partition) >= start) {
       history.event("error", "fetch", "OUT_OF_RANGE", consumer.position(partition), "start", start);
     }
-    history.event("trimmed", start, consumer.position(partition));
+    history.event("trimmed", offset(partition, start), offset(partition, consumer.position(partition)));
     consumer.seek(partition, start);
   }
 
-  private static void record(History history, ConsumerRecord<byte[], byte[]> record) {
+  private void record(History history, ConsumerRecord<byte[], byte[]> record) {
     List<Header> headers = new ArrayList<>();
     record.headers().forEach(header -> headers.add(new Header(header.key(), header.value())));
     String topic = record.topic();
     if (topic.equals(WHOLE_LOG)) {
       topic = new String(headers.remove(headers.size() - 1).value(), StandardCharsets.UTF_8);
     }
+    // A listener of release 0.3 adds no position, since its offsets are positions.
+    long position = record.offset();
+    if (record.headers().lastHeader(POSITION) != null) {
+      position = Long.parseLong(new String(headers.remove(headers.size() - 1).value(), StandardCharsets.UTF_8));
+    }
+    if (position < recorder.base) {
+      return;
+    } else if (!record.topic().equals(WHOLE_LOG)) {
+      history.event("numbered", name(new TopicPartition(topic, record.partition())), record.offset(), position);
+    } else if (position != record.offset()) {
+      history.event("error", "fetch", "OFFSET_IS_NOT_POSITION", record.offset(), position);
+    }
     String content = History.content(topic, record.key(), record.value());
     String extras = History.extras(record.timestamp(), headers);
-    history.event("message", record.offset(), History.id(record.value()), content, extras, "-");
+    history.event("message", position, History.id(record.value()), content, extras, "-");
   }
 
   static KafkaConsumer<byte[], byte[]> consumer(Map<String, Object> settings) {
+    settings.put("client.id", POSITION + "-" + UUID.randomUUID());
     settings.put("enable.auto.commit", false);
     settings.putIfAbsent("auto.offset.reset", "none");
     settings.put("default.api.timeout.ms", 600_000);

@@ -68,10 +68,10 @@ final class KafkaQuestions {
     var answers = consumer.offsetsForTimes(times, Duration.ofSeconds(20));
     var starts = consumer.beginningOffsets(partitions);
     for (TopicPartition p : partitions) {
-      long offset = answers.get(p) == null ? -1 : answers.get(p).offset();
+      String offset = answers.get(p) == null ? "-1" : KafkaClients.recordAt(p, answers.get(p).offset());
       String about = asked + " " + p.topic() + " " + p.partition() + " " + partitions.size();
       history.event("found", about, time, offset);
-      history.event("edges", about, starts.get(p), ends.get(p));
+      history.event("edges", about, KafkaClients.offset(p, starts.get(p)), KafkaClients.offset(p, ends.get(p)));
     }
   }
 }

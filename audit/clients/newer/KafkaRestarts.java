@@ -58,7 +58,7 @@ final class KafkaRestarts {
     consumer.assign(partitions);
     consumer
         .beginningOffsets(partitions)
-        .forEach((p, earliest) -> waiting.put(p, Math.max(recorder.base, earliest - back)));
+        .forEach((p, earliest) -> waiting.put(p, recorder.base == 0 ? Math.max(0, earliest - back) : earliest));
     waiting.forEach(consumer::seek);
     // A partition with no record from there on never answers.
     long deadlineNs = System.nanoTime() + (2000 + 2L * workMs) * 1_000_000;
@@ -86,7 +86,13 @@ final class KafkaRestarts {
       landed.forEach(
           (p, at) ->
               history.event(
-                  "restart", policy, topic, p.partition(), partitions.size(), waiting.remove(p), at));
+                  "restart",
+                  policy,
+                  topic,
+                  p.partition(),
+                  partitions.size(),
+                  KafkaClients.offset(p, waiting.remove(p)),
+                  at < 0 ? "-1" : KafkaClients.offset(p, at)));
     }
   }
 }
