@@ -91,10 +91,6 @@ final class BandwidthProbe {
         @Override
         public void onFrame(FrameType type, ByteBuf body) {
             long nowNs = loop.nowNs();
-            if (!Submissions.takesPadding(connection.peerRelease())) {
-                connection.close();
-                return;
-            }
             require(type == FrameType.OUTCOMES && body.readableBytes() == BrokerOutcomes.HEADER_BYTES, "bad pong");
             if (BrokerOutcomes.residenceUs(body) != BrokerOutcomes.PONG) {
                 return;

@@ -18,7 +18,7 @@ final class Batch {
     enum State {
         /** It is to be sent, or sent again. */
         QUEUED,
-        /** It takes part of its link's window. */
+        /** It awaits an answer on its link. */
         SENT,
         /** Its shard has it, and waits for an earlier one. */
         HELD,
@@ -45,10 +45,18 @@ final class Batch {
         /** Whether its broker is still receiving what was sent. */
         boolean isUploading(long nowNs);
 
-        /** Frees its part of the window. */
+        boolean wasHeardSince(long sinceNs);
+
+        /** A batch that was left there has been sent elsewhere. */
+        void onReplaced();
+
+        /** It no longer counts as on its way. */
         void discount(Batch batch);
 
         void remove(Batch batch);
+
+        /** Has it again without an upload, if it was left there for a silence that has ended. */
+        boolean takesBack(Owner owner, Batch batch, long nowNs);
     }
 
     final ByteBuf bytes;
@@ -88,6 +96,9 @@ final class Batch {
     /** Whether that was refused for a topic. */
     boolean isCutForTopic;
 
+    /** Whether its publisher had no backlog when it last tried to send it. */
+    boolean isQuiet;
+
     boolean wasHeld;
     /** Why the publisher has given up on it, if it has. From then on that request is sent in its place. */
     @Nullable
@@ -97,6 +108,10 @@ final class Batch {
     /** The broker that had it last, which a resend avoids. */
     @Nullable
     Carrier lastLink;
+
+    /** The connection that went silent with it, and may still bring it to its broker. */
+    @Nullable
+    Uplink leftOn;
 
     // Set by the link that carries it, which keeps its batches in a list.
     @Nullable
@@ -140,7 +155,11 @@ final class Batch {
         sentNs = nowNs;
         actedNs = nowNs;
         asksSinceSend = 0;
+        if (leftOn != null && lastLink != null && givenUpFor == null) {
+            lastLink.onReplaced();
+        }
         lastLink = carrier;
+        leftOn = null;
     }
 
     /** Frees its bytes and delivers its outcome, which is its position unless there is a failure. */
@@ -170,6 +189,11 @@ final class Batch {
             sum += array[0] + array[array.length / 2] + array[array.length - 1];
         }
         return sum;
+    }
+
+    /** What sending it uploads. */
+    int payloadBytes() {
+        return givenUpFor == null ? bytes.readableBytes() : 0;
     }
 
     boolean isSettled() {

@@ -59,16 +59,38 @@ final class BrokerChooser {
 
     /** A link that is up: a free and quick one if possible, else the one to wait for. Null if none is up. */
     @Nullable
-    Link choose(long publisher, InFlight inFlight, boolean quiet, Batch.@Nullable Carrier avoid, long nowNs) {
+    Link choose(long publisher, InFlight inFlight, Batch batch, Batch.@Nullable Carrier avoid, long nowNs) {
         runBytes += inFlight.bytes() / Math.max(1, inFlight.size());
         boolean mayStay = avoid == null && inFlight.size() > 1 && runBytes < RUN_BYTES && nowNs - runEndsNs < 0;
         if (!mayStay || current == null || !current.isCrowded() || !isGood(current, nowNs)) {
             Link preferred = avoid == null && brokers.underused ? preferred(publisher, nowNs) : null;
-            current = preferred != null ? preferred : draw(publisher, inFlight, quiet, avoid, nowNs);
+            current = preferred != null ? preferred : draw(publisher, inFlight, batch, avoid, nowNs);
             runBytes = 0;
             runEndsNs = nowNs + RUN_NS;
         }
         return current;
+    }
+
+    /** One more broker to ask for credit: its own first, and then far ones. Null if there is none, or that is still being connected. */
+    @Nullable
+    Link another(long publisher, InFlight inFlight, Waiting waiting, boolean mayGoFar, long nowNs) {
+        int count = links.count();
+        int spread = spread(inFlight, count);
+        for (int i = 0; i < Math.min(count, spread + (mayGoFar ? FAR_FOR_OVERFLOW : 0)); i++) {
+            Link link =
+                    links.want(i < spread ? brokerAt(publisher, i, count) : farBrokerAt(publisher, i, count), nowNs);
+            if (!waiting.isAt(link)
+                    && !link.isDown()
+                    && link.health().state(nowNs).compareTo(State.STUCK) < 0) {
+                return link.isUp() ? link : null;
+            }
+        }
+        return null;
+    }
+
+    private int spread(InFlight inFlight, int count) {
+        long needed = inFlight.bytes() / BYTES_FOR_A_BROKER + inFlight.size() / BATCHES_FOR_A_BROKER;
+        return (int) Math.min(count, leastSpread + needed);
     }
 
     private @Nullable Link preferred(long publisher, long nowNs) {
@@ -94,17 +116,16 @@ final class BrokerChooser {
     }
 
     private boolean isGood(Link link, long nowNs) {
-        return link.isFree(false)
+        return link.hasSpare(nowNs)
                 && link.health().state(nowNs) == State.HEALTHY
                 && link.health().delayNs(nowNs) <= brokers.latency.queuedNs();
     }
 
     /** Draws one of the healthy links that have room. With none, it takes the one that promises the shortest wait. */
     private @Nullable Link draw(
-            long publisher, InFlight inFlight, boolean quiet, Batch.@Nullable Carrier avoid, long nowNs) {
+            long publisher, InFlight inFlight, Batch batch, Batch.@Nullable Carrier avoid, long nowNs) {
         int count = links.count();
-        long needed = inFlight.bytes() / BYTES_FOR_A_BROKER + inFlight.size() / BATCHES_FOR_A_BROKER;
-        int spread = (int) Math.min(count, leastSpread + needed);
+        int spread = spread(inFlight, count);
         int limit = Math.min(count, spread + MOST_FAR);
         Link drawn = null;
         double chances = 0;
@@ -112,7 +133,7 @@ final class BrokerChooser {
         long bestCost = UNUSABLE;
         boolean overloaded = true;
         for (int i = 0, standIns = 0; i < limit; i++) {
-            // Each connection has a window, so with its own a heavy publisher would get round its share this way.
+            // With its own connections it goes far only after a wait, since each broker costs it one more.
             boolean overflows = !ownConnections && overloaded && (drawn != null || best != null);
             if (i >= spread + standIns + (overflows ? FAR_FOR_OVERFLOW : 0)) {
                 break;
@@ -122,7 +143,7 @@ final class BrokerChooser {
             State state = link.isDown() ? State.DOWN : link.health().state(nowNs);
             if (link == avoid || state != State.HEALTHY) {
                 standIns++;
-            } else if (link.isFree(quiet)) {
+            } else if (link.isFree(batch, nowNs) || link.hasSpare(nowNs)) {
                 double share = link.health().share(nowNs);
                 if (share < 1) {
                     link.refreshDelay(nowNs);
@@ -133,7 +154,7 @@ final class BrokerChooser {
                 drawn = drawn == null || brokers.loop.random().nextDouble() * chances < chance ? link : drawn;
                 continue;
             }
-            long cost = link.isUp() ? cost(link, state, link == avoid, quiet, nowNs) : UNUSABLE;
+            long cost = link.isUp() ? cost(link, state, link == avoid, batch, nowNs) : UNUSABLE;
             if (cost < bestCost) {
                 best = link;
                 bestCost = cost;
@@ -144,10 +165,11 @@ final class BrokerChooser {
     }
 
     /** About how long a batch would take through a link that is full, or is not healthy. */
-    private long cost(Link link, State state, boolean avoided, boolean quiet, long nowNs) {
+    private long cost(Link link, State state, boolean avoided, Batch batch, long nowNs) {
         Latency latency = brokers.latency;
         long delayNs = Math.max(link.health().delayNs(nowNs), state == State.HEALTHY ? 0 : 2 * latency.queuedNs());
-        long waitNs = link.isFree(quiet) ? 0 : latency.queuedNs() + link.waitNs(delayNs + latency.usualRoundTripNs());
+        long waitNs =
+                link.isFree(batch, nowNs) ? 0 : latency.queuedNs() + link.waitNs(delayNs + latency.usualRoundTripNs());
         long lastResort = avoided ? 1L << 62 : state.compareTo(State.STUCK) >= 0 ? 1L << 61 : 0;
         return link.weigh(delayNs) + waitNs + lastResort;
     }

@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Brokers {
     private static final Logger LOG = LoggerFactory.getLogger(Brokers.class);
     private static final long TROUBLE_NS = 10_000_000_000L;
+    private static final long LONGEST_GRACE_NS = 2_000_000_000L;
     private static final long WELCOME_NS = 10_000_000_000L;
 
     final Loop loop;
@@ -38,6 +39,11 @@ final class Brokers {
     boolean underused;
     /** Whether all brokers share a machine. Its queues make a busy broker late, and would make any other as late. */
     boolean oneMachine;
+
+    /** When any link last heard its broker. */
+    long heardNs = Long.MIN_VALUE;
+    /** No batch that was left with a silent broker is sent again before this. */
+    long resendsFromNs = Long.MIN_VALUE;
 
     private final ClientContext context;
     private final int lane;
@@ -138,6 +144,13 @@ final class Brokers {
         counts.onSend(again);
         if (!again) {
             hedges.onFirstSend(bytes, nowNs);
+        }
+    }
+
+    /** If no other broker was heard meanwhile, the stall was everybody's, and they come back one by one. */
+    void onSilenceEnded(long silenceNs, long nowNs) {
+        if (heardNs <= nowNs - silenceNs / 2) {
+            resendsFromNs = Math.max(resendsFromNs, nowNs + Math.min(silenceNs / 4, LONGEST_GRACE_NS));
         }
     }
 

@@ -18,6 +18,8 @@ final class Deadlines {
     private static final long OVERDUE_NS = 200_000_000L;
 
     private static final long LONGEST_NS = 1_000_000_000L;
+    /** A large batch may be copied over a thin link, behind a few of its size. */
+    private static final long QUEUE_NS_PER_BYTE = 4_000;
 
     private final Brokers brokers;
     private final Options options;
@@ -70,7 +72,18 @@ final class Deadlines {
      * time. So the timeout begins again whenever a part gets through.
      */
     long timeoutNs(Batch batch) {
-        return Math.max(batch.createdNs, partDoneNs) + options.deliveryTimeoutNs() + probingNs(batch);
+        long endNs = Math.max(batch.createdNs, partDoneNs) + options.deliveryTimeoutNs() + probingNs(batch);
+        // Under lasting overload every batch is called for at its last moment. Giving it up then would waste every
+        // upload.
+        return batch.sends == 0 || batch.firstSentNs >= endNs
+                ? endNs
+                : Math.max(endNs, batch.firstSentNs + lastMomentNs());
+    }
+
+    /** How long a batch that was sent in time has to get through. */
+    private long lastMomentNs() {
+        long timeoutNs = options.deliveryTimeoutNs();
+        return Math.max(timeoutNs / 16, Math.min(timeoutNs / 2, 5 * brokers.latency.busyRoundTripNs()));
     }
 
     /** A probe takes a part of a thin link's time, which must not be held against the batches that wait for that link. */
@@ -91,12 +104,18 @@ final class Deadlines {
         return inFlight.get(0).givenUpFor != null && nowNs >= endNs(inFlight.get(0));
     }
 
+    /** Gives up on a batch that has timed out. */
+    void giveUpIfLate(int index, long nowNs) {
+        Batch batch = inFlight.get(index);
+        if (nowNs >= timeoutNs(batch) && !batch.isSettled() && batch.givenUpFor == null) {
+            inFlight.giveUp(index, Causes.timedOut(options.deliveryTimeoutNs(), brokers.trouble()), nowNs);
+        }
+    }
+
     /** Gives up on the batches that have timed out, and has the overdue ones asked about. */
     void act(long nowNs, Consumer<Batch> ask) {
         for (int i = 0; i < inFlight.size() && nowNs >= timeoutNs(inFlight.get(i)); i++) {
-            if (!inFlight.get(i).isSettled() && inFlight.get(i).givenUpFor == null) {
-                inFlight.giveUp(i, Causes.timedOut(options.deliveryTimeoutNs(), brokers.trouble()), nowNs);
-            }
+            giveUpIfLate(i, nowNs);
         }
         Batch oldest = inFlight.get(0);
         if (oldest.state != State.QUEUED && nowNs >= askNs(oldest, nowNs)) {
@@ -108,14 +127,21 @@ final class Deadlines {
      * Whether a batch that its shard has not seen may be sent through another broker. If its own is only late, that is a
      * hedge and must be paid for, unless the batch is very old. A prompt broker has no queue that it could be in.
      *
-     * <p>While it is first being uploaded, a copy may share the thin link and slow it further. So that must be paid for in full, until
-     * another way has proved quicker or half of its time is gone.
+     * <p>While it is being uploaded, a copy may share the thin link and slow it further. So that must be paid for in full, until
+     * another way has proved quicker.
+     *
+     * @param spare whether another broker has credit to spare. Without, it waits at a busy broker no longer than it would there
      */
-    boolean mayResend(Batch batch, Batch.Carrier carrier, long nowNs) {
+    boolean mayResend(Batch batch, Batch.Carrier carrier, boolean spare, long nowNs) {
         BrokerHealth sentTo = carrier.health();
-        if (batch.sends == 1
-                && carrier.isUploading(nowNs)
-                && nowNs - batch.sentNs < options.deliveryTimeoutNs() / 2 + probingNs(batch)) {
+        boolean queued = carrier.isUploading(nowNs)
+                || !carrier.wasHeardSince(batch.sentNs)
+                || sentTo.delayNs(nowNs) > brokers.latency.lateNs();
+        boolean hasTime = nowNs - batch.sentNs < options.deliveryTimeoutNs() / 2 + probingNs(batch);
+        if (nowNs < brokers.resendsFromNs || (!spare && queued && hasTime)) {
+            return false;
+        }
+        if (carrier.isUploading(nowNs)) {
             if (brokers.hedges.covers(batch.bufferedBytes)) {
                 return brokers.hedges.trySpend(batch.bufferedBytes, nowNs);
             } else if (!brokers.bandwidth.isQuickerElsewhere(
@@ -125,7 +151,8 @@ final class Deadlines {
         }
         if (sentTo.delayNs(nowNs) <= brokers.latency.lateNs()) {
             sentTo.onMissedBatch(nowNs);
-        } else if (nowNs - batch.sentNs < 2 * LONGEST_NS && !brokers.hedges.trySpend(batch.bufferedBytes, nowNs)) {
+        } else if (nowNs - batch.sentNs < 2 * LONGEST_NS + batch.bufferedBytes * QUEUE_NS_PER_BYTE
+                && !brokers.hedges.trySpend(batch.bufferedBytes, nowNs)) {
             brokers.counts.onHedgeRefused();
             return false;
         }

@@ -4,7 +4,6 @@ import static io.weft.protocol.wire.MalformedException.require;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.net.Backoff;
-import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -20,21 +19,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * The way to one broker, for any number of publishers.
  *
- * <p>It owns the connection, the list of batches that await an answer on it, and the publishers that wait for room in its
- * window. It carries batches only while the broker is heard from. A broker answers every ping however busy its disks and
- * shards are, and while a frame is arriving, so a long wait for outcomes is not silence. After silence, the batches go back to their publishers and the
- * connection stays, since outcomes may still come.
+ * <p>It owns the connection, the list of batches that await an answer on it, and the publishers that wait for its credit. It
+ * carries batches only while the broker is heard from. A broker answers every ping however busy its disks and shards are, and speaks
+ * while a frame is arriving or waits unread, so a long wait is not silence. After silence, the batches go back to their publishers.
+ * The connection stays for a while, and if the broker speaks again, it keeps those that nobody else has called for.
  */
 final class Link implements Receiver, Batch.Carrier {
     private static final long MS = 1_000_000L;
     private static final long CONNECT_NS = 2_000 * MS;
+    /** A broker that has nothing of ours is watched this often, while publishers wait for its call. They ask others too. */
+    private static final long CALL_WATCH_NS = CONNECT_NS / 4;
+
     private static final long WEIGHT_KEPT_NS = 500 * MS;
     /** How long it stays connected unwanted. One that is down is tried for a sixth of that. */
     private static final long IDLE_NS = 60_000 * MS;
-    /** Smaller batches share a frame. Larger ones go to the socket from their own buffer. */
-    private static final int COPIED_BYTES = 2 << 10;
 
-    private static final int FRAME_BYTES = 64 << 10;
     private static final int CROWDED_UNITS = 64;
     /** This much on its way counts as doubling a late broker's latency. */
     private static final int DOUBLING_UNITS = 256;
@@ -44,6 +43,19 @@ final class Link implements Receiver, Batch.Carrier {
         CONNECTING,
         UP,
         DOWN
+    }
+
+    /** What a silent connection holds, and so how long it is kept. Closing it withdraws what its broker has not read. */
+    private enum Copies {
+        NONE(3 * CONNECT_NS),
+        WANTED(8 * CONNECT_NS),
+        REPLACED(CONNECT_NS / 2);
+
+        final long patienceNs;
+
+        Copies(long patienceNs) {
+            this.patienceNs = patienceNs;
+        }
     }
 
     /** Passes the reports in a range of a frame to their publishers. */
@@ -60,25 +72,21 @@ final class Link implements Receiver, Batch.Carrier {
     private final Endpoint endpoint;
     private final DeadlineTimer alarm;
     private final OncePerTurn flush;
-    private final Waiters waiters = new Waiters();
+    private final Unanswered unanswered = new Unanswered();
+    private final Turns turns;
+    private final Waiters waiters;
     private final Upload upload = new Upload();
     private final Backoff reconnect = new Backoff(50 * MS, 2 * CONNECT_NS);
     private State state = State.IDLE;
-    private @Nullable Connection connection;
-    private @Nullable ByteBuf frame;
-    private int lastFrameBytes;
-    private @Nullable Batch newest;
-    private int windowUnits;
-    private int unitBytes = 1;
-    private int usedUnits;
-    private int usedBatches;
-    private int usedBytes;
-    /** What quiet publishers have sent out of turn since a waiter was last served. */
-    private int unitsOutOfTurn;
+    private @Nullable Uplink uplink;
+    private Copies copies = Copies.NONE;
 
     private int weight;
     private long wantedNs;
     private long quietSinceNs;
+    /** While it is down: since when it has not been heard. */
+    private long silentSinceNs;
+
     private long pingedNs = DeadlineTimer.NEVER;
     /** While a frame is handled: how long its first report's batch was in the broker, or negative once that is used. */
     private long residenceNs;
@@ -94,6 +102,8 @@ final class Link implements Receiver, Batch.Carrier {
         this.dispatcher = dispatcher;
         this.stranded = stranded;
         this.endpoint = endpoint;
+        this.turns = new Turns(brokers.latency, unanswered);
+        this.waiters = turns.waiters;
         this.alarm = new DeadlineTimer(brokers.timers, this::onAlarm);
         this.flush = new OncePerTurn(loop, this::flush);
     }
@@ -126,6 +136,16 @@ final class Link implements Receiver, Batch.Carrier {
         return upload.isUnderWay(nowNs);
     }
 
+    @Override
+    public boolean wasHeardSince(long sinceNs) {
+        return uplink != null && uplink.credit.heardNs() > sinceNs;
+    }
+
+    @Override
+    public void onReplaced() {
+        copies = copies == Copies.NONE ? copies : Copies.REPLACED;
+    }
+
     /** What part of the batches its lane wants as a preferred broker. */
     int weight() {
         return weight;
@@ -133,28 +153,34 @@ final class Link implements Receiver, Batch.Carrier {
 
     /** Scales a delay up by what is on its way, which the broker may not have seen yet. */
     long weigh(long delayNs) {
-        return delayNs + delayNs / DOUBLING_UNITS * usedUnits;
+        return delayNs + delayNs / DOUBLING_UNITS * unanswered.units;
     }
 
     /** How long one more publisher would wait for its turn, if each batch on its way takes this long. */
     long waitNs(long roundTripNs) {
-        return roundTripNs * (waiters.size() + 1) / Math.max(1, usedBatches);
+        return roundTripNs * (waiters.size() + 1) / Math.max(1, unanswered.batches);
     }
 
-    /** Whether a batch may go now. A publisher with nothing on its way may go a little beyond the window, out of turn. */
-    boolean isFree(boolean quiet) {
-        return (hasRoom(windowUnits) && waiters.isEmpty())
-                || (quiet && unitsOutOfTurn < windowUnits / 4 && hasRoom(Integer.MAX_VALUE));
+    /** Whether a batch may go now. */
+    boolean isFree(Batch batch, long nowNs) {
+        return isUp() && turns.isFree(uplink(), batch, nowNs);
+    }
+
+    /** Whether its broker has room to spare, and would call at once for a batch that the credit does not cover. */
+    boolean hasSpare(long nowNs) {
+        return isUp() && turns.hasSpare(uplink(), nowNs);
     }
 
     /** Whether so much is on its way, here or on the loop's other links, that the cost of each batch matters. */
     boolean isCrowded() {
-        return usedUnits >= CROWDED_UNITS || brokers.busyLinks >= CROWDED_UNITS;
+        return unanswered.units >= CROWDED_UNITS || brokers.busyLinks >= CROWDED_UNITS;
     }
 
     /** The delay that kept a batch away may be old news, and with no batches only a ping brings new. */
     void refreshDelay(long nowNs) {
-        if (isUp() && newest == null && broker.askedNs < nowNs - brokers.latency.pingNs() - health.delayNs(nowNs)) {
+        if (isUp()
+                && unanswered.isEmpty()
+                && broker.askedNs < nowNs - brokers.latency.pingNs() - health.delayNs(nowNs)) {
             broker.askedNs = nowNs;
             ping(nowNs);
         }
@@ -162,7 +188,7 @@ final class Link implements Receiver, Batch.Carrier {
 
     /** The same for its weight, which changes slowly. */
     void refreshWeight(long nowNs) {
-        if (newest == null && nowNs - quietSinceNs > WEIGHT_KEPT_NS) {
+        if (unanswered.isEmpty() && nowNs - quietSinceNs > WEIGHT_KEPT_NS) {
             quietSinceNs = nowNs;
             ping(nowNs);
         }
@@ -172,70 +198,72 @@ final class Link implements Receiver, Batch.Carrier {
         return waiters;
     }
 
+    void addWaiter(Waiters.Waiter waiter, boolean hasBacklog, int waitingBytes) {
+        waiters.add(waiter, hasBacklog, uplink().credit.units(waitingBytes));
+        flush.request();
+    }
+
+    void removeWaiter(Waiters.Waiter waiter) {
+        waiters.remove(waiter);
+        flush.request();
+    }
+
     /** Sends a batch, or the request to give it up, and keeps it until it is answered. */
     void send(Batch.Owner owner, Batch batch, long nowNs) {
-        int length = batch.givenUpFor == null ? batch.bytes.readableBytes() : 0;
         if (batch.givenUpFor != null) {
             question(Submissions.GIVE_UP, owner, batch);
         } else {
-            ByteBuf out = frame();
-            Submissions.writeBatchPrefix(out, owner.confirmed(), length, batch.crc);
-            if (length <= COPIED_BYTES) {
-                out.writeBytes(batch.bytes, 0, length);
-            } else {
-                frame = null;
-                Objects.requireNonNull(connection).send(out, batch.bytes.retainedSlice());
-            }
+            uplink().batch(owner, batch);
+            turns.onSent();
         }
-        if (newest == null) {
+        keep(owner, batch, nowNs);
+    }
+
+    @Override
+    public boolean takesBack(Batch.Owner owner, Batch batch, long nowNs) {
+        boolean has = isUp() && batch.leftOn == uplink && batch.givenUpFor == null;
+        if (has) {
+            batch.leftOn = null;
+            batch.state = Batch.State.SENT;
+            batch.actedNs = nowNs;
+            keep(owner, batch, nowNs);
+        }
+        return has;
+    }
+
+    private void keep(Batch.Owner owner, Batch batch, long nowNs) {
+        if (unanswered.isEmpty()) {
             brokers.busyLinks++;
-            quietSinceNs = nowNs;
-            alarm.ringBy(nowNs + brokers.latency.pingNs());
-        } else {
-            newest.next = batch;
+            expectAnswer(nowNs);
         }
-        batch.previous = newest;
-        newest = batch;
+        unanswered.add(batch, uplink().credit.units(batch.payloadBytes()));
         batch.link = this;
         batch.owner = owner;
-        batch.units = BrokerOutcomes.units(length, unitBytes);
         health.onSent(nowNs);
-        unitsOutOfTurn = usedUnits < windowUnits ? 0 : unitsOutOfTurn + batch.units;
-        usedUnits += batch.units;
-        usedBatches++;
-        usedBytes += batch.bytes.readableBytes();
-        batch.uploadBytes = usedBytes;
+    }
+
+    /** Silence counts from now, unless the broker owes a word already. */
+    private void expectAnswer(long nowNs) {
+        quietSinceNs = unanswered.isEmpty() && pingedNs == DeadlineTimer.NEVER ? nowNs : quietSinceNs;
+        alarm.ringBy(nowNs + brokers.latency.pingNs());
     }
 
     void question(byte kind, Batch.Owner owner, Batch batch) {
-        Submissions.writeQuestion(frame(), kind, owner.confirmed(), owner.id(), batch.sequence, batch.messages);
+        uplink().question(kind, owner, batch);
     }
 
     @Override
     public void discount(Batch batch) {
-        if (batch.units > 0) {
+        if (unanswered.discount(batch)) {
             health.onSettled();
-            usedUnits -= batch.units;
-            usedBatches--;
-            usedBytes -= batch.bytes.readableBytes();
-            batch.units = 0;
         }
     }
 
     @Override
     public void remove(Batch batch) {
         discount(batch);
-        if (batch.previous != null) {
-            batch.previous.next = batch.next;
-        }
-        if (batch.next != null) {
-            batch.next.previous = batch.previous;
-        } else {
-            newest = batch.previous;
-            brokers.busyLinks -= newest == null ? 1 : 0;
-        }
-        batch.previous = null;
-        batch.next = null;
+        unanswered.remove(batch);
+        brokers.busyLinks -= unanswered.isEmpty() ? 1 : 0;
         batch.link = null;
         if (!waiters.isEmpty()) {
             flush.request();
@@ -268,26 +296,24 @@ final class Link implements Receiver, Batch.Carrier {
 
     @Override
     public void onFrame(FrameType type, ByteBuf body) {
-        int release = Objects.requireNonNull(connection).peerRelease();
-        int reportBytes = body.readableBytes() - BrokerOutcomes.headerBytes(release);
+        int reportBytes = body.readableBytes() - BrokerOutcomes.HEADER_BYTES;
         require(
                 type == FrameType.OUTCOMES && reportBytes >= 0 && reportBytes % BrokerOutcomes.BYTES == 0,
                 "bad outcomes");
-        windowUnits = Math.max(1, BrokerOutcomes.windowUnits(body));
-        unitBytes = Math.max(1, BrokerOutcomes.unitBytes(body));
-        brokers.compare(BrokerOutcomes.brokersDigest(body));
         long nowNs = loop.nowNs();
         boolean wasUp = isUp();
+        if (isDown()) {
+            brokers.onSilenceEnded(nowNs - silentSinceNs, nowNs);
+        }
+        uplink().credit.onHeader(body, uplink().connection.peerRelease(), nowNs);
+        brokers.compare(BrokerOutcomes.brokersDigest(body));
         state = State.UP;
+        copies = Copies.NONE;
         reconnect.reset();
         quietSinceNs = nowNs;
         broker.onHeard(nowNs);
-        if (BrokerOutcomes.hasLoad(release)) {
-            onLoad(BrokerOutcomes.delayUs(body), BrokerOutcomes.residenceUs(body), BrokerOutcomes.weight(body), nowNs);
-        } else {
-            // All of its time counts as the way there and back.
-            onLoad(0, reportBytes == 0 ? BrokerOutcomes.PONG : 0, 0, nowNs);
-        }
+        brokers.heardNs = nowNs;
+        onLoad(BrokerOutcomes.delayUs(body), BrokerOutcomes.residenceUs(body), BrokerOutcomes.weight(body), nowNs);
         dispatcher.onReports(this, body, body.writerIndex() - reportBytes, nowNs);
         if (!wasUp) {
             stranded.wakeAll();
@@ -320,45 +346,41 @@ final class Link implements Receiver, Batch.Carrier {
         brokers.underused = weight > 0;
     }
 
-    private boolean hasRoom(int units) {
-        return isUp() && usedUnits < units && Objects.requireNonNull(connection).isWritable();
-    }
-
     private void serveWaiters() {
-        while (hasRoom(windowUnits) && !waiters.isEmpty()) {
-            Waiters.Waiter next = waiters.next();
-            if (next != null) {
-                next.onTurn();
-            }
+        long nowNs = loop.nowNs();
+        if (isUp() && turns.serve(this, uplink(), nowNs)) {
+            expectAnswer(nowNs);
+            pingedNs = Math.min(pingedNs, nowNs);
         }
     }
 
     private void connect(long nowNs) {
-        Connection opened = loop.connect(endpoint, this);
-        connection = opened;
+        uplink = new Uplink(loop.connect(endpoint, this), flush::request);
+        uplink.ping();
+        copies = Copies.NONE;
         quietSinceNs = nowNs;
         pingedNs = DeadlineTimer.NEVER;
-        opened.send(opened.frame(FrameType.BATCHES, 0));
         alarm.ringBy(nowNs + CONNECT_NS);
     }
 
     private void disconnect() {
-        if (frame != null) {
-            frame.release();
-            frame = null;
-        }
-        if (connection != null) {
-            connection.close();
-            connection = null;
+        if (uplink != null) {
+            uplink.close();
+            uplink = null;
         }
     }
 
     private void goDown(Failure cause) {
+        silentSinceNs = uplink == null ? loop.nowNs() : isDown() ? silentSinceNs : quietSinceNs;
         state = State.DOWN;
         pingedNs = DeadlineTimer.NEVER;
         health.onDown();
         brokers.onLinkDown(endpoint.address(), cause);
-        while (newest != null) {
+        for (Batch newest = unanswered.newest; newest != null; newest = unanswered.newest) {
+            if (uplink != null && newest.state == Batch.State.SENT && newest.givenUpFor == null) {
+                newest.leftOn = uplink;
+                copies = Copies.WANTED;
+            }
             Objects.requireNonNull(newest.owner).onLinkDown(newest);
         }
         waiters.wakeAll();
@@ -368,13 +390,13 @@ final class Link implements Receiver, Batch.Carrier {
     private void onAlarm() {
         long nowNs = loop.nowNs();
         long quietNs = nowNs - quietSinceNs;
-        if (newest == null && nowNs - wantedNs >= (isUp() ? IDLE_NS : IDLE_NS / 6)) {
+        if (unanswered.isEmpty() && waiters.isEmpty() && nowNs - wantedNs >= (isUp() ? IDLE_NS : IDLE_NS / 6)) {
             close();
-        } else if (connection == null) {
+        } else if (uplink == null) {
             connect(nowNs);
         } else if (isUp()) {
             watch(nowNs);
-        } else if (quietNs >= 3 * CONNECT_NS) {
+        } else if (quietNs >= copies.patienceNs) {
             onClose(silence());
         } else {
             if (state == State.CONNECTING && quietNs >= CONNECT_NS) {
@@ -391,12 +413,14 @@ final class Link implements Receiver, Batch.Carrier {
         long sinceNs = Math.max(quietSinceNs, Math.min(broker.heardNs, quietSinceNs + CONNECT_NS));
         long quietNs = nowNs - sinceNs;
         noteSuspicion(nowNs);
-        if (newest == null) {
+        if (unanswered.isEmpty() && waiters.isEmpty()) {
             alarm.ringBy(wantedNs + IDLE_NS);
+        } else if (unanswered.isEmpty() && pingedNs == DeadlineTimer.NEVER) {
+            watchForCall(nowNs);
         } else if (quietNs >= patienceNs && pingedNs <= nowNs - pingNs) {
             broker.leftForSilence = true;
             goDown(silence());
-            alarm.ringBy(nowNs + CONNECT_NS);
+            alarm.ringBy(nowNs + CONNECT_NS / 2);
         } else if (quietNs >= pingNs) {
             if (pingedNs != DeadlineTimer.NEVER) {
                 broker.probe(nowNs);
@@ -408,10 +432,19 @@ final class Link implements Receiver, Batch.Carrier {
         }
     }
 
+    private void watchForCall(long nowNs) {
+        boolean due = nowNs - quietSinceNs >= CALL_WATCH_NS;
+        if (due) {
+            turns.repeatWant();
+            flush.request();
+        }
+        alarm.ringBy((due ? nowNs : quietSinceNs) + CALL_WATCH_NS);
+    }
+
     /** Its publishers are less patient with a suspect broker, so they must set their timers again. */
     private void noteSuspicion(long nowNs) {
         boolean suspect = health.isSuspect(nowNs);
-        for (Batch batch = newest; suspect && !wasSuspect && batch != null; batch = batch.previous) {
+        for (Batch batch = unanswered.newest; suspect && !wasSuspect && batch != null; batch = batch.previous) {
             Objects.requireNonNull(batch.owner).wake();
         }
         wasSuspect = suspect;
@@ -424,31 +457,17 @@ final class Link implements Receiver, Batch.Carrier {
     private void ping(long nowNs) {
         pingedNs = Math.min(pingedNs, nowNs);
         health.onPing(nowNs);
-        Connection open = Objects.requireNonNull(connection);
-        open.send(open.frame(FrameType.BATCHES, 0));
-    }
-
-    private ByteBuf frame() {
-        if (frame != null && frame.writerIndex() >= FRAME_BYTES - COPIED_BYTES - Submissions.QUESTION_BYTES) {
-            sendFrame();
-        }
-        if (frame == null) {
-            frame = Objects.requireNonNull(connection).frame(FrameType.BATCHES, Math.max(256, lastFrameBytes));
-            flush.request();
-        }
-        return frame;
+        uplink().ping();
     }
 
     private void flush() {
         serveWaiters();
-        sendFrame();
+        if (uplink != null) {
+            uplink.flush();
+        }
     }
 
-    private void sendFrame() {
-        if (frame != null) {
-            lastFrameBytes = Math.min(frame.writerIndex(), FRAME_BYTES);
-            Objects.requireNonNull(connection).send(frame);
-            frame = null;
-        }
+    private Uplink uplink() {
+        return Objects.requireNonNull(uplink);
     }
 }

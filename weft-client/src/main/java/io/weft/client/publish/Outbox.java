@@ -175,6 +175,11 @@ public final class Outbox {
         return loopWaits;
     }
 
+    /** All that it counts, sent or not. It takes no lock, so it is only a hint. */
+    long bufferedBytes() {
+        return bufferedBytes;
+    }
+
     long touch() {
         return bufferedBytes + (firstFinished == null ? 0 : 1);
     }

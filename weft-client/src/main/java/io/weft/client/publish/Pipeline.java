@@ -2,6 +2,7 @@ package io.weft.client.publish;
 
 import io.weft.client.publish.Batch.State;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.OpenPublisher.Opened;
 import io.weft.protocol.publish.Outcomes;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only the oldest batch has a deadline. An idle publisher has no timer and is visited by nothing.
  */
-public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
+public final class Pipeline implements Waiters.Waiter, Batch.Owner {
     private static final int QUIET_BATCHES = 3;
     private static final long MS = 1_000_000L;
     private static final long STRANDED_RETRY_NS = 200 * MS;
@@ -39,6 +40,7 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
     private final LinkPool links;
     private final BrokerChooser chooser;
     private final InFlight inFlight;
+    private final Waiting waiting = new Waiting(this);
     private final Deadlines deadlines;
     private final Retries retries;
     private final DeadlineTimer deadline;
@@ -53,8 +55,6 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
     private long nextSequence;
     private long takenNs;
     private boolean woken;
-
-    private @Nullable Link waitsFor;
 
     Pipeline(
             PipelineHome home,
@@ -111,7 +111,7 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
 
     /** Reads this object, so that it is in the cache when it is needed. The result only keeps the reads alive. */
     long touch() {
-        return nextSequence + (waitsIn == null ? 0 : 1);
+        return nextSequence + (endedBy == null ? 0 : 1);
     }
 
     /** The same for its parts. */
@@ -138,11 +138,11 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
     }
 
     @Override
-    void onTurn() {
-        long nowNs = loop.nowNs();
-        Batch batch = next(nowNs);
-        if (batch != null) {
-            send(batch, Objects.requireNonNull(waitsFor), nowNs);
+    public void onTurn(Batch batch, Link link, long nowNs) {
+        send(batch, link, nowNs);
+        Batch next = nextBatch(nowNs);
+        if (next != null) {
+            waitAt(link);
         }
         pump(nowNs);
     }
@@ -171,6 +171,7 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
                 }
             }
             case Outcomes.HELD, Outcomes.STILL_HELD -> onHeld(batch, current && code == Outcomes.HELD, value);
+            case BrokerOutcomes.SHARD_BEHIND -> inFlight.narrowReach(index + 1);
             default -> retries.onSentBack(index, link, new Refusal(code, value), nowNs);
         }
         wake();
@@ -220,27 +221,84 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
             failUnsent(endedBy, nowNs);
             return;
         }
-        for (Batch batch = next(nowNs); batch != null; batch = next(nowNs)) {
-            // A batch that is sent again holds up all after it, so it goes first too.
-            boolean quiet = batch.sends > 0 || (inFlight.size() <= QUIET_BATCHES && outbox.isDrained());
-            Link link = chooser.choose(id(), inFlight, quiet, batch.lastLink, nowNs);
-            if (link == null) {
-                links.stranded().add(this, false);
-                home.context().refresh();
-                resume.ringBy(nowNs + STRANDED_RETRY_NS);
-                break;
-            } else if (!link.isFree(quiet)) {
-                if (waitsIn == null || waitsIn == links.stranded()) {
-                    waitsFor = link;
-                    link.waiters().add(this, !quiet);
-                }
-                break;
-            }
-            send(batch, link, nowNs);
+        Batch batch = nextBatch(nowNs);
+        while (batch != null && sendOrWait(batch, nowNs)) {
+            batch = nextBatch(nowNs);
+        }
+        if (batch == null) {
+            waiting.leaveAll();
         }
         if (inFlight.size() > 0 && !reopening) {
             deadline.ringBy(deadlines.nextNs(nowNs));
         }
+    }
+
+    /** Returns whether the batch has gone. */
+    private boolean sendOrWait(Batch batch, long nowNs) {
+        batch.isQuiet = isQuiet();
+        Link link = chooser.choose(id(), inFlight, batch, batch.lastLink, nowNs);
+        if (link == null) {
+            links.stranded().add(this, false, 0);
+            home.context().refresh();
+            resume.ringBy(nowNs + STRANDED_RETRY_NS);
+            return false;
+        } else if (link.isFree(batch, nowNs)) {
+            send(batch, link, nowNs);
+            return true;
+        }
+        boolean first = waiting.isEmpty();
+        if (first || nowNs >= waiting.nextAskNs(brokers.latency)) {
+            Link next = first ? link : chooser.another(id(), inFlight, waiting, true, nowNs);
+            while (next != null) {
+                waitAt(next);
+                // Where the connection waits for a call already, a quiet publisher can join at no cost.
+                next = isQuiet() ? chooser.another(id(), inFlight, waiting, false, nowNs) : null;
+                next = next == null || next.waiters().isEmpty() ? null : next;
+            }
+            waiting.onAsked(nowNs);
+        }
+        resume.ringBy(waiting.nextAskNs(brokers.latency));
+        return false;
+    }
+
+    private boolean isQuiet() {
+        return inFlight.size() <= QUIET_BATCHES && outbox.isDrained();
+    }
+
+    private void waitAt(Link link) {
+        Batch batch = inFlight.get(inFlight.firstQueued());
+        long unsentBytes = Math.min(outbox.bufferedBytes() - inFlight.bytes(), Submissions.MOST_WANTED_BYTES);
+        waiting.join(link, batch.sends == 0 && !isQuiet(), batch.payloadBytes() + (int) Math.max(0, unsentBytes));
+    }
+
+    @Override
+    public @Nullable Batch nextBatch(long nowNs) {
+        Batch batch = next(nowNs);
+        while (batch != null && needsNoSending(batch, nowNs)) {
+            batch = next(nowNs);
+        }
+        if (batch != null && batch.leftOn != null && nowNs < brokers.resendsFromNs) {
+            links.stranded().add(this, false, 0);
+            resume.ringBy(brokers.resendsFromNs);
+            return null;
+        }
+        return batch;
+    }
+
+    /** Deals with a batch that a silent broker turns out to have, or that has timed out before it could leave. */
+    private boolean needsNoSending(Batch batch, long nowNs) {
+        if (batch.leftOn != null && Objects.requireNonNull(batch.lastLink).takesBack(this, batch, nowNs)) {
+            wake();
+            return true;
+        }
+        if (batch.sends == 0) {
+            deadlines.giveUpIfLate(inFlight.size() - 1, nowNs);
+            if (batch.givenUpFor != null && inFlight.size() == 1) {
+                takeBack(batch, nowNs);
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The oldest batch that may be sent now, which may be a new one. */
@@ -354,7 +412,7 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
     }
 
     private void ask(Batch batch, long nowNs) {
-        Link other = chooser.choose(id(), inFlight, true, batch.link, nowNs);
+        Link other = chooser.choose(id(), inFlight, batch, batch.link, nowNs);
         if (other != null) {
             other.question(Submissions.ASK, this, batch);
         }
@@ -394,6 +452,8 @@ public final class Pipeline extends Waiters.Waiter implements Batch.Owner {
             return;
         }
         endedBy = cause;
+        waiting.leaveAll();
+        links.stranded().remove(this);
         while (inFlight.size() > 0) {
             Batch batch = inFlight.removeOldest();
             boolean lost = cause.equals(Causes.STOPPED) || batch.sends == 0 || batch.state == State.LOST;

@@ -47,8 +47,9 @@ final class Retries {
         Batch batch = inFlight.get(index);
         byte code = refusal.code();
         if (code == Outcomes.RESEND) {
-            onResend(index, link == batch.link, nowNs);
+            onResend(index, link, nowNs);
         } else if (link != batch.link) {
+            batch.leftOn = link == batch.lastLink ? null : batch.leftOn;
             return;
         } else if (code == BrokerOutcomes.BUSY
                 && refusal.value() == BrokerOutcomes.AWAITS_ROOT
@@ -64,15 +65,16 @@ final class Retries {
         }
     }
 
-    private void onResend(int index, boolean isOwnAnswer, long nowNs) {
+    private void onResend(int index, Link link, long nowNs) {
         Batch batch = inFlight.get(index);
         if (batch.splitFor != null && batch.givenUpFor == null) {
             replace(index, new Splitter(loop.allocator(), options.compression(), batch, batch.splitFor).split(nowNs));
             return;
         }
         Batch.Carrier carrier = batch.state == State.SENT ? batch.link : null;
-        if (isOwnAnswer
-                || (batch.asksSinceSend > 0 && (carrier == null || deadlines.mayResend(batch, carrier, nowNs)))) {
+        if (link == batch.link
+                || (batch.asksSinceSend > 0
+                        && (carrier == null || deadlines.mayResend(batch, carrier, link.hasSpare(nowNs), nowNs)))) {
             inFlight.requeue(index);
         }
     }

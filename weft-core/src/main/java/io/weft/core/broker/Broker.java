@@ -52,8 +52,10 @@ public final class Broker {
                 routes.onFrame(
                                 FrameType.BATCHES,
                                 (session, frame) -> lane.onBatches(session, Submissions.withoutPadding(frame)))
+                        .onBegin(FrameType.BATCHES, lane::mayBegin)
                         .onArriving(lane::onArriving)
-                        .onWritable(session -> session.connection().setReading(true));
+                        .onWritable(session -> session.connection().setReading(true))
+                        .onClose((session, cause) -> lane.onClose(session));
             });
         }
         // Each loop gets its task above before any connection, since one thread gives it both.
@@ -104,25 +106,12 @@ public final class Broker {
     }
 
     private void note(Cluster cluster, NameNote request, Reply<NameNote.Kept> reply) {
-        if (cluster.view().upgraded()) {
-            forward(
-                    cluster,
-                    request.bucket(),
-                    new ShardRequests.Note(sender(reply).id(), request),
-                    reply);
-        } else {
-            reply.fail(Request.TOO_NEW);
-        }
+        forward(cluster, request.bucket(), new ShardRequests.Note(sender(reply).id(), request), reply);
     }
 
     private void noteReach(Cluster cluster, NameNote.AskReach request, Reply<NameNote.Reach> reply) {
-        if (cluster.view().hasFormat(3)) {
-            ShardRequests.NoteReach ask =
-                    new ShardRequests.NoteReach(sender(reply).id(), request.publisher());
-            forward(cluster, Buckets.ofPublisher(request.publisher()), ask, reply);
-        } else {
-            reply.fail(Request.TOO_NEW);
-        }
+        ShardRequests.NoteReach ask = new ShardRequests.NoteReach(sender(reply).id(), request.publisher());
+        forward(cluster, Buckets.ofPublisher(request.publisher()), ask, reply);
     }
 
     private <R> void forward(Cluster cluster, int bucket, Request<R> request, Reply<R> reply) {

@@ -4,7 +4,6 @@ import static io.weft.protocol.wire.MalformedException.require;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
@@ -19,12 +18,12 @@ import io.weft.protocol.index.DigestWriter;
 import io.weft.protocol.index.Tags;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.publish.Submissions;
 import io.weft.protocol.record.Records;
+import io.weft.protocol.wire.MalformedException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,7 @@ import java.util.function.Function;
  * One lane of a broker. A batch's path reads from the top down: it is checked and admitted, stored on f+1 nodes, described
  * to its shard, and answered.
  *
- * <p>It owns a {@link Ring} and a segment writer, and keeps these true:
+ * <p>It owns an {@link Admission}, a {@link Ring} and a segment writer, and keeps these true:
  *
  * <ul>
  *   <li>Only a batch whose tables and bodies are sound, whose checksum holds and whose topics its sender may publish to is stored.
@@ -45,22 +44,21 @@ import java.util.function.Function;
  * <p>All of its state is soft: whatever it forgets, the publisher sends again.
  */
 final class BrokerLane {
-    private static final long TICK_NS = 5_000_000L;
+    static final long TICK_NS = 5_000_000L;
     /** At most one batch in this long is timed. */
     private static final long SAMPLE_NS = 500_000L;
+
+    /** A publisher's default delivery timeout. */
+    private static final long LONGEST_HOLD_NS = 30_000_000_000L;
 
     private final Cluster cluster;
     private final Loop loop;
     private final Ring ring;
-    private final Share share;
+    private final Admission admission;
     private final LaneDelay delay = new LaneDelay();
     private final Consolidation consolidation;
     private final SegmentWriter writer;
     private final ShardLinks shards;
-    private final KnownTopics topics;
-    private final SizeLimit size;
-    private final BatchesInDoubt doubts;
-    private final GrowthLimit growth = new GrowthLimit();
     private final BodyCheck bodies;
     private final LaneMetrics metrics;
     private final BatchReader batch = new BatchReader();
@@ -83,7 +81,6 @@ final class BrokerLane {
                 settings.get(BrokerSettings.RING_SLOTS),
                 settings.get(BrokerSettings.RING_BYTES),
                 settings.get(BrokerSettings.PARKED_SLOTS));
-        this.share = ring.share();
         this.consolidation = new Consolidation(loop.nowNs());
         this.writer = new SegmentWriter(host, cluster, SegmentInfo.Kind.BATCHES, number, new SegmentWriter.Listener() {
             @Override
@@ -102,37 +99,66 @@ final class BrokerLane {
             }
         });
         this.shards = new ShardLinks(cluster, ring, this::onAnswer);
-        this.topics = new KnownTopics(cluster, this::onRegistered);
-        this.size = new SizeLimit(cluster, this::onRootAsked);
         this.metrics = new LaneMetrics(host.metrics(), number, ring);
-        this.doubts = new BatchesInDoubt(size, metrics);
-        this.newClient = session -> new Client(loop, session.connection(), this::writeReportsHeader);
-        SettingsInForce.follow(cluster, settings, inForce -> {
-            size.set(inForce.get(BrokerSettings.BATCH_MAX_BYTES));
-            topics.setQuota(inForce.get(BrokerSettings.TOPICS_MAX));
-        });
+        this.admission = new Admission(cluster, settings, ring, writer, metrics, this::onRest, this::onRegistered);
+        this.newClient = session -> new Client(loop, session, this::writeReportsHeader, admission.pool);
         cluster.onChange(this::onView);
         onView();
+    }
+
+    boolean mayBegin(Session session, int frameBytes) {
+        keepTicking();
+        return admission.mayBegin(session.attachment(newClient), frameBytes, loop.nowNs());
     }
 
     void onArriving(Session session) {
         session.attachment(newClient).onArriving(loop.nowNs());
     }
 
+    void onClose(Session session) {
+        admission.onClosed(session.attachment(newClient));
+    }
+
     void onBatches(Session session, ByteBuf frame) {
         Client client = session.attachment(newClient);
+        client.onHeard(!frame.isReadable(), loop.nowNs());
+        onSubmissions(client, frame);
+    }
+
+    /** The transport is not there to end the connection, if this is malformed. */
+    private void onRest(Client client, ByteBuf rest) {
+        try {
+            onSubmissions(client, rest);
+        } catch (MalformedException e) {
+            client.close();
+        }
+    }
+
+    private void onSubmissions(Client client, ByteBuf frame) {
         long nowNs = loop.nowNs();
-        client.onHeard(!frame.isReadable(), nowNs);
         keepTicking();
         ByteBuffer view = checksums.briefView(frame);
         int length;
         for (int at = frame.readerIndex(); at < frame.writerIndex(); at += length) {
             length = Submissions.length(frame, at);
-            if (Submissions.kind(frame, at) == Submissions.BATCH) {
-                onBatch(client, frame, view, at, length - Submissions.BATCH_PREFIX_BYTES, nowNs);
-            } else {
+            byte kind = Submissions.kind(frame, at);
+            if (kind == Submissions.WANT) {
+                client.onHeard(admission.onWant(client, frame, at), nowNs);
+            } else if (kind != Submissions.BATCH) {
                 onQuestion(client, frame, at);
+            } else if (admission.stops(client, frame, at, nowNs)) {
+                break;
+            } else {
+                onBatch(client, frame, view, at, length - Submissions.BATCH_PREFIX_BYTES, nowNs);
             }
+        }
+        admission.pool.onFrameEnd(client.credit);
+        topUp(client);
+    }
+
+    private void topUp(Client client) {
+        if (admission.pool.runsLow(client.credit)) {
+            client.tellCredit();
         }
     }
 
@@ -144,26 +170,13 @@ final class BrokerLane {
         long confirmed = Submissions.confirmed(frame, at);
         long principal = client.principal().id();
         ShardLink shard = shards.of(publisher);
-        boolean sizeInDoubt = size.awaitsRoot(batchBytes);
-        if (!sizeInDoubt && refuse(client, batchBytes)) {
-            metrics.refused++;
-            return;
-        }
-        if (sizeInDoubt) {
-            doubts.add(client, batch, batchBytes);
-            return;
-        }
-        if (!growth.admits(publisher, batchBytes, nowNs)
-                || !ring.admitsBatch(principal, publisher, sequence == confirmed, shard)) {
-            metrics.pushedBack++;
-            client.report(BrokerOutcomes.BUSY, publisher, sequence, 0);
+        if (!admission.admits(client, batch, batchBytes)) {
             return;
         }
         int crc = Submissions.batchCrc(frame, at);
         require(checksums.crc(view, index, batchBytes) == crc, "a batch was damaged on its way to the broker");
         if (!bodies.passes(batch, digests)) {
-            metrics.refused++;
-            refuse(client, BrokerOutcomes.MALFORMED, 0);
+            admission.refuse(client, batch, BrokerOutcomes.MALFORMED, 0);
             return;
         }
 
@@ -171,8 +184,7 @@ final class BrokerLane {
         slot.describe(Descriptors.ORDER, sequence, batch.messages(), confirmed);
         slot.tag = Tags.of(batch);
         slot.admittedNs = nowNs;
-        slot.awaitsRoot = topics.holds(batch, slot);
-        growth.onAdmitted(slot.messages);
+        slot.awaitsRoot = admission.topics.holds(batch, slot);
         consolidation.onBatch(batchBytes);
         if (nowNs >= nextSampleNs) {
             nextSampleNs = nowNs + SAMPLE_NS;
@@ -183,41 +195,14 @@ final class BrokerLane {
         metrics.batches++;
         metrics.messages += slot.messages;
         metrics.bytes += batchBytes;
+        if (ring.isCrowdedBy(shard) && client.knowsCalls()) {
+            client.report(BrokerOutcomes.SHARD_BEHIND, publisher, sequence, 0);
+        }
         if (digesting) {
             slot.digest.copyFrom(digests.header());
             writer.prepend(digests.rows(), batchBytes);
         }
         writer.append(frame, index, batchBytes, crc, slot.token);
-    }
-
-    private void onRootAsked() {
-        doubts.answerAll();
-    }
-
-    /** Tells the client if the current batch cannot be taken however long it waits, and returns whether it did. */
-    private boolean refuse(Client client, int batchBytes) {
-        if (batchBytes > size.bytes()) {
-            return refuse(client, BrokerOutcomes.TOO_LARGE, size.bytes());
-        }
-        if (writer.isFull()) {
-            return refuse(client, BrokerOutcomes.DISKS_FULL, 0);
-        }
-        for (int topic = 0; topic < batch.topicCount(); topic++) {
-            if (!client.principal().may(Principal.Right.PUBLISH, batch.topicName(topic))) {
-                return refuse(client, BrokerOutcomes.DENIED, topic);
-            }
-        }
-        for (int topic = 0; topic < batch.topicCount(); topic++) {
-            if (topics.refuses(batch.topicName(topic))) {
-                return refuse(client, BrokerOutcomes.TOO_MANY_TOPICS, topic);
-            }
-        }
-        return false;
-    }
-
-    private boolean refuse(Client client, byte code, long value) {
-        client.report(code, batch.publisher(), batch.firstSequence(), value);
-        return true;
     }
 
     private void onQuestion(Client client, ByteBuf frame, int at) {
@@ -246,7 +231,7 @@ final class BrokerLane {
             long nowNs = loop.nowNs();
             metrics.endStage(slot, Slot.State.WRITING, nowNs);
             delay.onStored(nowNs - slot.admittedNs, nowNs);
-            share.onStored(nowNs - slot.admittedNs, slot.units);
+            admission.pool.onStored(nowNs - slot.admittedNs, slot.units);
             consolidation.onStored(nowNs - slot.admittedNs);
         }
         if (!slot.awaitsRoot) {
@@ -266,19 +251,26 @@ final class BrokerLane {
     private void order(Slot slot) {
         ring.stored(slot.token);
         if (slot.refusedTopic == KnownTopics.ALL_KNOWN) {
-            slot.client().onStored(share.leastWindowUnits());
+            admission.onRoom();
+            topUp(slot.client());
             slot.shard().send(slot);
         } else {
             metrics.refused++;
-            slot.released = false;
             onAnswer(slot, BrokerOutcomes.TOO_MANY_TOPICS, slot.refusedTopic);
         }
     }
 
     private void onAnswer(Slot slot, byte code, long value) {
-        if (code == Outcomes.HELD && slot.state == Slot.State.PARKED) {
+        boolean wasHeld = slot.held;
+        slot.held = code == Outcomes.HELD;
+        if (slot.held && slot.state == Slot.State.PARKED) {
             return;
         }
+        if (code == Outcomes.RETRY && wasHeld && isStillWanted(slot)) {
+            slot.shard().send(slot);
+            return;
+        }
+        admission.onRoom();
         if (slot.timed) {
             metrics.endStage(slot, slot.state, loop.nowNs());
         }
@@ -292,25 +284,24 @@ final class BrokerLane {
         }
         metrics.lost += code == Outcomes.LOST ? 1 : 0;
         slot.client().answer(slot, code == Outcomes.HELD ? Outcomes.RETRY : code, value);
-        if (slot.kind == Descriptors.ORDER) {
-            growth.onAnswered(slot.messages, slot.released ? value : -1);
-        }
         ring.free(slot);
     }
 
-    private void writeReportsHeader(ByteBuf frame, boolean withLoad, int residenceUs, long nowNs) {
-        BrokerOutcomes.writeHeader(frame, share.windowUnits(), ring.unitBytes(), brokersDigest);
-        if (withLoad) {
-            BrokerOutcomes.writeLoad(
-                    frame, BrokerOutcomes.micros(delay.currentNs(nowNs)), residenceUs, consolidation.weight(nowNs));
-        }
+    /** The batch before it may wait for credit for longer than a shard holds this one. Its bytes are still here. */
+    private boolean isStillWanted(Slot slot) {
+        return !slot.client().isClosed() && loop.nowNs() - slot.admittedNs < LONGEST_HOLD_NS;
+    }
+
+    private void writeReportsHeader(ByteBuf frame, int residenceUs, long nowNs) {
+        int delayUs = BrokerOutcomes.micros(delay.currentNs(nowNs));
+        BrokerOutcomes.writeHeader(
+                frame, ring.unitBytes(), brokersDigest, delayUs, residenceUs, consolidation.weight(nowNs));
     }
 
     @SuppressWarnings("ReferenceEquality")
     private void onView() {
         digesting = cluster.view().hasFormat(4);
         shards.onView(cluster.view());
-        growth.onView(cluster.view());
         // Most changes of the view are about segments, and leave the same map of members.
         if (members != cluster.view().members()) {
             members = cluster.view().members();
@@ -332,8 +323,9 @@ final class BrokerLane {
     private void onTick() {
         ticking = false;
         long nowNs = loop.nowNs();
-        share.steer(shards.onTick(nowNs), writer.unqueuedNs(), nowNs);
-        if (!share.isAtRest()) {
+        shards.onTick(nowNs);
+        admission.onTick(delay.currentNs(nowNs), nowNs);
+        if (ring.usedUnits() > 0 || shards.areAwaited() || !admission.pool.isAtRest()) {
             keepTicking();
         }
     }

@@ -1,7 +1,7 @@
 package io.weft.core.broker;
 
 /**
- * The most that a connection may have in a lane, steered so that the lane's queue stays short. Overload then waits in the
+ * The size of a lane's {@link CreditPool}, steered so that the lane's queue stays short. Overload then waits in the
  * clients, where quiet publishers go first, and not here, where nobody can.
  *
  * <p>It acts on the least delay of a period, so a burst or one slow sync closes nothing. It closes in proportion to its
@@ -18,11 +18,15 @@ final class DelayLimit {
 
     /** Batches come at random, so a link that is to stay busy needs this many under way however long each takes. */
     private static final int LEAST_BATCHES = 24;
+    /** Of batches so large that fewer fill a disk's queue: one that is called, one that arrives and one that is copied. */
+    private static final int LEAST_LARGE_BATCHES = 3;
+    /** Small batches get so much at least, since a queue of less is not worth a call. */
+    private static final double LEAST_BYTES = 64 << 10;
     /** It opens no further than this many times what is used, or an idle lane would be flooded when its clients return. */
     private static final int HEADROOM = 3;
 
     private static final double MOST_CLOSING = 0.25;
-    /** The opening is scaled by what a connection gets through in this time, so that it suits fast and slow machines alike. */
+    /** The opening is scaled by what the lane gets through in this time, so that it suits fast and slow machines alike. */
     private static final long STEP_NS = 800_000L;
     /** The queue that is allowed whatever the hardware, so that the jitter of fast disks does not count as one. */
     private static final long ALLOWED_NS = 1_000_000L;
@@ -32,6 +36,7 @@ final class DelayLimit {
 
     private final int mostUnits;
     private final double leastStepUnits;
+    private final double leastUnits;
     private final double diskQueueUnits;
     private double units;
     private long leastEverNs = NONE;
@@ -40,12 +45,13 @@ final class DelayLimit {
     private long leastNs = NONE;
     private double meanBatchUnits;
     private int samples;
-    private int peakUnitsOfOne;
+    private int peakUnits;
     private long periodEndNs = Long.MIN_VALUE;
 
     DelayLimit(int mostUnits, int unitBytes) {
         this.mostUnits = mostUnits;
         this.leastStepUnits = Math.max(1, 2048.0 / unitBytes);
+        this.leastUnits = LEAST_BYTES / unitBytes;
         this.diskQueueUnits = DISK_QUEUE_BYTES / unitBytes;
         this.units = mostUnits;
     }
@@ -66,31 +72,32 @@ final class DelayLimit {
     }
 
     /**
-     * Takes the most that one connection and that all have held in the lane since the last call, and how many have held any.
+     * Takes the most that the pool has had in use since the last call.
      *
      * @param unqueuedNs what storing takes now, leaving out the queues of links
      */
-    void steer(int heldUnitsOfOne, int heldUnits, int connections, long unqueuedNs, long nowNs) {
-        peakUnitsOfOne = Math.max(peakUnitsOfOne, heldUnitsOfOne);
+    void steer(int heldUnits, long unqueuedNs, long nowNs) {
+        peakUnits = Math.max(peakUnits, heldUnits);
         double fullness = samples == 0 ? 0 : fullness(heldUnits, unqueuedNs);
-        boolean tooSoon = samples == 0 ? heldUnitsOfOne > 0 : fullness > 1 && samples < LEAST_SAMPLES;
+        boolean tooSoon = samples == 0 ? heldUnits > 0 : fullness > 1 && samples < LEAST_SAMPLES;
         if (tooSoon || nowNs < periodEndNs) {
             return;
         }
-        double ceiling = Math.min(mostUnits, Math.max(units, HEADROOM * peakUnitsOfOne));
+        double ceiling = Math.min(mostUnits, Math.max(units, HEADROOM * peakUnits));
         if (fullness > 1) {
-            units = Math.min(units, peakUnitsOfOne) * Math.max(MOST_CLOSING, 1 / fullness);
+            units = Math.min(units, peakUnits) * Math.max(MOST_CLOSING, 1 / fullness);
         } else if (fullness < 0.5) {
             units *= 1.5 - fullness;
         }
-        double stepUnits = Math.max(leastStepUnits, (double) peakUnitsOfOne * STEP_NS / Math.max(STEP_NS, leastNs));
-        double floor = 1 + LEAST_BATCHES * meanBatchUnits / Math.max(1, connections);
+        double stepUnits = Math.max(leastStepUnits, (double) peakUnits * STEP_NS / Math.max(STEP_NS, leastNs));
+        double batches = Math.min(LEAST_BATCHES, Math.max(LEAST_LARGE_BATCHES, diskQueueUnits / meanBatchUnits));
+        double floor = Math.max(leastUnits, 1 + batches * meanBatchUnits);
         units = Math.min(mostUnits, Math.max(floor, Math.min(ceiling, units + Math.sqrt(units * stepUnits))));
         // Clients hear of a change late, so the next one waits until this one can have had its effect.
         periodEndNs = nowNs + (samples == 0 ? 0 : 2 * leastNs);
         leastNs = NONE;
         samples = 0;
-        peakUnitsOfOne = 0;
+        peakUnits = 0;
     }
 
     /** Above 1, the queue is too long. */

@@ -18,18 +18,26 @@ final class LaneMetrics {
     long pushedBack;
     long refused;
 
+    private final MeterRegistry registry;
+    private final Tags tags;
     private final Timer storing;
     private final Timer ordering;
     private final Timer parked;
 
     LaneMetrics(MeterRegistry registry, int lane, Ring ring) {
-        Tags tags = Tags.of("lane", String.valueOf(lane));
+        this.registry = registry;
+        this.tags = Tags.of("lane", String.valueOf(lane));
         count(registry, tags, "batches", "Batches admitted", metrics -> metrics.batches);
         count(registry, tags, "messages", "Messages admitted", metrics -> metrics.messages);
         count(registry, tags, "bytes", "Bytes of batches admitted", metrics -> metrics.bytes);
         count(registry, tags, "held", "Batches that reached their shard early", metrics -> metrics.held);
         count(registry, tags, "lost", "Batches reported lost", metrics -> metrics.lost);
-        count(registry, tags, "pushed.back", "Batches sent back for lack of room", metrics -> metrics.pushedBack);
+        count(
+                registry,
+                tags,
+                "pushed.back",
+                "Batches sent back while the root was asked",
+                metrics -> metrics.pushedBack);
         count(registry, tags, "refused", "Batches refused for rights, size, quota or disk", metrics -> metrics.refused);
         Gauge.builder("weft.broker.ring.use", ring, r -> (double) r.usedUnits() / r.capacity())
                 .description("The share of the ring that is in use")
@@ -42,6 +50,17 @@ final class LaneMetrics {
         storing = stage(registry, "store");
         ordering = stage(registry, "order");
         parked = stage(registry, "parked");
+    }
+
+    void watch(CreditPool pool) {
+        Gauge.builder("weft.broker.credit.bytes", pool, CreditPool::sizeBytes)
+                .description("How much the lane lets publishers have on its way to the disks")
+                .tags(tags)
+                .register(registry);
+        Gauge.builder("weft.broker.waiting", pool, CreditPool::waiting)
+                .description("Connections that wait for credit")
+                .tags(tags)
+                .register(registry);
     }
 
     /** Ends the stage that a timed slot has been in. */

@@ -2,14 +2,14 @@ package io.weft.core.broker;
 
 import io.weft.core.broker.Slot.State;
 import io.weft.protocol.publish.BrokerOutcomes;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane's ring and parked table, and who may enter them. Both draw on one pool of slots, so parking copies nothing.
+ * One lane's ring and parked table. Both draw on one pool of slots, so parking copies nothing.
  *
  * <p>It keeps these true:
  *
@@ -17,41 +17,36 @@ import org.jspecify.annotations.Nullable;
  *   <li>A slot is reused only after it was freed, and an answer for an earlier use never finds it.
  *   <li>The ring has a fixed number of units. A descriptor takes one, and its batch takes more by size until it is
  *       synced. Only the last batch admitted can overshoot.
- *   <li>A publisher or a shard may hold only a multiple of the units that are still free. So as the ring fills, the
- *       heaviest are refused first, and none of them can take it all.
- *   <li>The last units are for publishers' oldest batches, and the last slots for questions, so gaps can always be
- *       filled or given up on. Parked batches take nothing of the ring.
+ *   <li>The last slots are for questions, so gaps can always be given up on. Parked batches take nothing of the ring.
+ *   <li>A shard that stalls keeps little of it: its descriptors are set aside in the parked table, up to half of that.
  * </ul>
  */
 final class Ring {
-    private static final int PUBLISHER_MULTIPLE = 8;
     private static final int SHARD_MULTIPLE = 4;
     private static final int INDEX_BITS = 25;
-    private static final long ONE_PARKED = 1L << 32;
 
     private final int capacity;
     private final int unitBytes;
     private final int parkedCapacity;
     private final int parkedForOne;
-    private final Share share;
     /** Slots are taken in turn, so that batches which travel together lie together in memory. */
     private final List<Slot> slots = new ArrayList<>();
-    /** For each publisher that has any: its parked slots in the high half, and its units in the low half. */
-    private final Long2LongOpenHashMap byPublisher;
+
+    private final Long2IntOpenHashMap parkedByPublisher = new Long2IntOpenHashMap();
 
     private int cursor;
     private long uses;
     private int usedSlots;
     private int usedUnits;
+    private int writingUnits;
+    private int writers;
     private int parked;
 
     Ring(int capacity, long capacityBytes, int parkedCapacity) {
         this.capacity = capacity;
         this.unitBytes = (int) Math.max(1, capacityBytes / capacity);
-        this.share = new Share(capacity, unitBytes);
         this.parkedCapacity = parkedCapacity;
         this.parkedForOne = Math.max(1, parkedCapacity / 32);
-        this.byPublisher = new Long2LongOpenHashMap(Math.min(capacity, 4096));
     }
 
     int capacity() {
@@ -70,28 +65,35 @@ final class Ring {
         return parked;
     }
 
-    Share share() {
-        return share;
+    /** The units of the batches that are being stored. */
+    int writingUnits() {
+        return writingUnits;
     }
 
-    boolean admitsBatch(long principal, long publisher, boolean oldest, ShardLink shard) {
-        int freeUnits = capacity - usedUnits;
-        if (freeUnits <= 0 || usedSlots >= capacity - Math.max(1, capacity / 64) || !admits(shard, freeUnits)) {
-            return false;
-        }
-        int spareUnits = freeUnits - capacity / 16;
-        int mostUnits = spareUnits * PUBLISHER_MULTIPLE;
-        return oldest || usedUnits < mostUnits || (int) byPublisher.get(key(principal, publisher)) < mostUnits;
+    /** How many connections those came on. */
+    int writers() {
+        return writers;
+    }
+
+    /** What is left for batches. One of any size may enter while this is positive. */
+    int freeUnits() {
+        return Math.min(capacity - usedUnits, capacity - Math.max(1, capacity / 64) - usedSlots);
+    }
+
+    /** Whether a shard has so many descriptors to answer that its publishers should wait, and leave the rest to others. */
+    boolean isCrowdedBy(ShardLink shard) {
+        int free = capacity - usedSlots;
+        return shard.unanswered() >= (shard.isStalled() ? free / 2 + 1 : (free + 1) * SHARD_MULTIPLE);
     }
 
     boolean admitsQuestion(ShardLink shard) {
-        return usedSlots < capacity && (!shard.isStalled() || admits(shard, capacity - usedSlots));
+        return usedSlots < capacity && !(shard.isStalled() && isCrowdedBy(shard));
     }
 
     /** Takes a slot for a batch, or with no bytes for a question. The caller fills in the rest of the descriptor. */
     Slot take(Client client, ShardLink shard, long principal, long publisher, int batchBytes) {
         Slot slot = nextFree();
-        if (slot.state != State.FREE || usedSlots++ >= capacity) {
+        if (slot.state != State.FREE || usedSlots >= capacity) {
             throw new IllegalStateException("a ring slot would be reused while an unordered batch is in it");
         }
         slot.token = ++uses << INDEX_BITS | slot.index;
@@ -134,19 +136,28 @@ final class Ring {
 
     /** Moves a slot to the parked table, unless that is full, in all or for this publisher. */
     boolean park(Slot slot) {
-        if (parked >= parkedCapacity || byPublisher.get(key(slot.principal, slot.publisher)) >> 32 >= parkedForOne) {
+        if (parked >= parkedCapacity || parkedByPublisher.get(key(slot.principal, slot.publisher)) >= parkedForOne) {
             return false;
         }
-        usedSlots--;
         change(slot, State.PARKED, 0);
         return true;
+    }
+
+    /** Makes room for other shards' batches, when one that has stalled crowds the ring. */
+    void setAside(ShardLink shard) {
+        boolean due = shard.isStalled() && shard.inRing() > (capacity - usedSlots) / 2;
+        for (int i = 0; due && i < slots.size() && parked < parkedCapacity / 2; i++) {
+            Slot slot = slots.get(i);
+            if (slot.state == State.ORDERING && slot.shard() == shard) {
+                change(slot, State.ASIDE, 0);
+            }
+        }
     }
 
     void free(Slot slot) {
         if (slot.state == State.FREE || slot.state == State.WRITING) {
             throw new IllegalStateException("a ring slot was freed while " + slot.state);
         }
-        usedSlots -= slot.state == State.PARKED ? 0 : 1;
         change(slot, State.FREE, 0);
         slot.attach(null, null);
     }
@@ -181,27 +192,37 @@ final class Ring {
         return slots.get(cursor);
     }
 
-    private static boolean admits(ShardLink shard, int freeUnits) {
-        return shard.units() < (shard.isStalled() ? freeUnits / 2 + 1 : freeUnits * SHARD_MULTIPLE);
-    }
-
     private void change(Slot slot, State state, int units) {
-        int unitsChange = units - slot.units;
-        int parkedChange = state == State.PARKED ? 1 : slot.state == State.PARKED ? -1 : 0;
-        int storedUnits = slot.state == State.WRITING ? -unitsChange : 0;
-        slot.client().storedUnits += storedUnits - slot.storedUnits;
-        slot.storedUnits = storedUnits;
-        slot.shard().count(slot, -1);
+        count(slot, -1);
+        slot.storedUnits = slot.state == State.WRITING ? slot.units - units : 0;
         slot.state = state;
         slot.units = units;
-        slot.shard().count(slot, 1);
-        usedUnits += unitsChange;
-        share.count(slot.client(), unitsChange);
-        parked += parkedChange;
-        long key = key(slot.principal, slot.publisher);
-        long both = unitsChange + parkedChange * ONE_PARKED;
-        if (both != 0 && byPublisher.addTo(key, both) + both == 0) {
-            byPublisher.remove(key);
+        count(slot, 1);
+    }
+
+    private void count(Slot slot, int sign) {
+        Client client = slot.client();
+        client.units += sign * slot.units;
+        client.storedUnits += sign * slot.storedUnits;
+        slot.shard().count(slot, sign);
+        usedUnits += sign * slot.units;
+        switch (slot.state) {
+            case WRITING -> {
+                writingUnits += sign * slot.units;
+                writers += Integer.signum(client.writing + sign) - Integer.signum(client.writing);
+                client.writing += sign;
+                usedSlots += sign;
+            }
+            case ORDERING -> usedSlots += sign;
+            case ASIDE -> parked += sign;
+            case PARKED -> {
+                parked += sign;
+                long key = key(slot.principal, slot.publisher);
+                if (parkedByPublisher.addTo(key, sign) + sign == 0) {
+                    parkedByPublisher.remove(key);
+                }
+            }
+            case FREE -> {}
         }
     }
 

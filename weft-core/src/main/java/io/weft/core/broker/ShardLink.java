@@ -47,8 +47,8 @@ final class ShardLink implements Receiver {
     private Loop.@Nullable Timer retry;
     private final Backoff backoff = new Backoff(MS, 16 * MS);
     private boolean reconnecting;
-    private int units;
-    private int unanswered;
+    private int inRing;
+    private int aside;
     private boolean answered;
     private long waitingSinceNs = Long.MAX_VALUE;
     private long connectedNs = Long.MIN_VALUE;
@@ -67,15 +67,19 @@ final class ShardLink implements Receiver {
         this.flush = new OncePerTurn(loop, this::flush);
     }
 
-    /** What its descriptors take of the ring. */
-    int units() {
-        return units;
+    /** How many descriptors it has yet to answer. */
+    int unanswered() {
+        return inRing + aside;
+    }
+
+    int inRing() {
+        return inRing;
     }
 
     /** Counts a slot in, with 1, or out, with -1. */
     void count(Slot slot, int sign) {
-        units += sign * slot.units;
-        unanswered += slot.state == Slot.State.ORDERING ? sign : 0;
+        inRing += slot.state == Slot.State.ORDERING ? sign : 0;
+        aside += slot.state == Slot.State.ASIDE ? sign : 0;
     }
 
     /** Whether the shard has been sent descriptors and has not answered any for a while. */
@@ -117,7 +121,7 @@ final class ShardLink implements Receiver {
 
     /** Notices a stall, and replaces a connection that has long been silent, since it may be dead without saying so. */
     void onTick(long nowNs) {
-        if (answered || unanswered == 0) {
+        if (answered || unanswered() == 0) {
             answered = false;
             waitingSinceNs = Long.MAX_VALUE;
         } else if (waitingSinceNs == Long.MAX_VALUE) {
@@ -174,7 +178,6 @@ final class ShardLink implements Receiver {
             } else {
                 answered = true;
                 backoff.reset();
-                slot.released = ShardOutcomes.isReleased(body, at);
                 listener.onAnswer(slot, code, ShardOutcomes.value(body, at));
             }
         }

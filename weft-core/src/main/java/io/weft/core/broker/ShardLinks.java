@@ -38,15 +38,15 @@ final class ShardLinks {
         return byBucket[Buckets.ofPublisher(publisher)];
     }
 
-    /** Returns how much of the ring waits for stalled shards. */
-    int onTick(long nowNs) {
-        int stalledUnits = 0;
+    void onTick(long nowNs) {
         for (int i = 0; i < all.size(); i++) {
-            ShardLink link = all.get(i);
-            link.onTick(nowNs);
-            stalledUnits += link.isStalled() ? link.units() : 0;
+            all.get(i).onTick(nowNs);
+            ring.setAside(all.get(i));
         }
-        return stalledUnits;
+    }
+
+    boolean areAwaited() {
+        return all.stream().anyMatch(link -> link.unanswered() > 0);
     }
 
     void onView(ClusterView view) {

@@ -32,10 +32,8 @@ final class SizeLimit {
         return bytes;
     }
 
-    /** Before an upgrade has ended, the limit is the node's own. */
     boolean refuses(int batchBytes) {
-        return batchBytes > bytes
-                && (!cluster.view().upgraded() || cluster.loop().nowNs() - confirmedUntilNs < 0);
+        return batchBytes > bytes && cluster.loop().nowNs() - confirmedUntilNs < 0;
     }
 
     /** Whether a batch can be neither taken nor refused until the root has answered. */

@@ -13,6 +13,8 @@ final class Slot {
         WRITING,
         /** In the ring, until its shard answers. */
         ORDERING,
+        /** In the parked table, until its shard answers, which has stalled. */
+        ASIDE,
         /** In the parked table, while its shard holds it. */
         PARKED
     }
@@ -39,13 +41,13 @@ final class Slot {
     int tag;
     final DigestHeader digest = new DigestHeader();
 
-    /** Whether the last answer gave a position to this copy of the batch, and not to an earlier one. */
-    boolean released;
-
     /** Whether the root has yet to answer for its topics. */
     boolean awaitsRoot;
 
     int refusedTopic;
+
+    /** Whether its shard has said that it holds it, since it was last sent there. */
+    boolean held;
 
     long admittedNs;
 
@@ -74,6 +76,7 @@ final class Slot {
         digest.clear();
         timed = false;
         refusedTopic = KnownTopics.ALL_KNOWN;
+        held = false;
     }
 
     long touch() {

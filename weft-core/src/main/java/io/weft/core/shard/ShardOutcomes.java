@@ -61,11 +61,6 @@ public final class ShardOutcomes {
         return code == ORDERED_BEFORE ? Outcomes.ORDERED : code;
     }
 
-    /** Whether it is this very descriptor that has been given a position. */
-    public static boolean isReleased(ByteBuf bytes, int index) {
-        return bytes.getByte(index + 32) == Outcomes.ORDERED;
-    }
-
     static void setValue(ByteBuf bytes, int index, long value) {
         bytes.setLong(index + 24, value);
     }

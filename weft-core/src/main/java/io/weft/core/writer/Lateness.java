@@ -15,6 +15,11 @@ final class Lateness {
     /** A replica that has owed a sync for this long is probed, and replicas are judged at least this often. */
     private static final long PROBE_AFTER_NS = 10_000_000;
 
+    /** Large appends are not very late until a thin link could have carried them. A copy would only share that link. */
+    private static final long THIN_LINK_NS_PER_BYTE = 1_000;
+
+    private static final int SATURATED_HANDICAP = 4;
+
     private final HedgeDelay patience = new HedgeDelay(5 * PROBE_AFTER_NS);
     private final HedgeDelay probes = new HedgeDelay(0);
     private final List<OpenSegment> segments;
@@ -25,13 +30,32 @@ final class Lateness {
     /** The quickest replica is usually the local one, so this is a disk's time alone. */
     private long quickestNs;
 
+    private boolean saturated;
+
     Lateness(List<OpenSegment> segments, Peers peers) {
         this.segments = segments;
         this.peers = peers;
     }
 
+    /**
+     * Among many brokers a move evens out the load, so saturation changes nothing there. The rush with which an overload begins makes
+     * any replica look slow, so those that are avoided get another trial.
+     */
+    void setSaturated(boolean ownerIsSaturated) {
+        boolean was = saturated;
+        saturated = ownerIsSaturated && peers.areFew();
+        if (saturated && !was) {
+            peers.pardonAll();
+        }
+    }
+
+    boolean isSaturated() {
+        return saturated;
+    }
+
+    /** A record also waits for the sync that is under way, on average for half of it. */
     long unqueuedNs() {
-        return quickestNs + probes.usualNs();
+        return quickestNs * 3 / 2 + probes.usualNs();
     }
 
     void onSynced(OpenSegment segment, int replica, int end, boolean detour, long nowNs) {
@@ -52,7 +76,7 @@ final class Lateness {
         long toleranceNs = toleranceNs(patience.lateNs(nowNs));
         for (int i = 0; i < copies; i++) {
             long rivalNs = i == replica ? least(least(tookNs, segment.othersNs), segment.detourNs) : tookNs;
-            if (segment.peers[i].health.onSynced(tookNs, rivalNs, toleranceNs)) {
+            if (segment.peers[i].health.onSynced(tookNs, handicapped(rivalNs), toleranceNs)) {
                 avoid(segment.peers[i], false, nowNs);
             }
         }
@@ -125,10 +149,11 @@ final class Lateness {
     }
 
     /** Whether a chunk that is overdue is hedged with no budget left: its replica is frozen, outrun, or very late. */
-    boolean isStalled(Chunk chunk, long nowNs) {
+    boolean isStalled(Chunk chunk, int heldBytes, long nowNs) {
+        long waitedNs = nowNs - chunk.sentNs - heldBytes * THIN_LINK_NS_PER_BYTE;
         OpenSegment segment = chunk.segment;
         return segment != null
-                && (segment.hasSilentReplica() || segment.detourNs > 0 || nowNs - chunk.sentNs > stalledNs(nowNs));
+                && (segment.hasSilentReplica() || (segment.detourNs > 0 && !saturated) || waitedNs > stalledNs(nowNs));
     }
 
     /** Returns for how long the peer has owed a sync if that makes it late, and otherwise 0. */
@@ -144,7 +169,8 @@ final class Lateness {
                 longestNs = Math.max(longestNs, waitNs);
                 if (waitNs > 0
                         && segment.detourNs > 0
-                        && peer.health.isOutrun(nowNs - segment.detourSinceNs, segment.detourNs, toleranceNs(lateNs))) {
+                        && peer.health.isOutrun(
+                                nowNs - segment.detourSinceNs, handicapped(segment.detourNs), toleranceNs(lateNs))) {
                     boolean frozen = unansweredNs > HedgeDelay.overdueNs(probes.lateNs(nowNs));
                     avoid(peer, frozen || waitNs > stalledNs(nowNs), nowNs);
                 }
@@ -154,13 +180,19 @@ final class Lateness {
         return longestNs;
     }
 
+    /** When all links are full, a detour is quicker only for having no backlog of its own, and a move would leave a link idle. */
+    private long handicapped(long rivalNs) {
+        return saturated ? SATURATED_HANDICAP * rivalNs : rivalNs;
+    }
+
     private long stalledNs(long nowNs) {
         return 4 * HedgeDelay.overdueNs(patience.lateNs(nowNs));
     }
 
     /** The noisier the cluster and the more replicas are avoided already, the more it takes. So a writer cannot storm. */
     private long toleranceNs(long lateNs) {
-        return Backoff.pauseNs(ReplicaHealth.TOLERANCE_NS + 2 * lateNs, HUNG_NS, 2 * peers.avoided());
+        int steps = peers.avoided() + (saturated ? 2 : 0);
+        return Backoff.pauseNs(ReplicaHealth.TOLERANCE_NS + 2 * lateNs, HUNG_NS, 2 * steps);
     }
 
     private static long least(long tookNs, long otherOrZeroNs) {

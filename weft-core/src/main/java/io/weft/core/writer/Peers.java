@@ -46,6 +46,7 @@ final class Peers {
     private int avoided;
     private long lossCountsUntilNs = Long.MIN_VALUE;
     private long racks;
+    private long brokers;
     private boolean changed = true;
 
     Peers(Cluster cluster, MeterRegistry metrics, Routes routes, int lane, int copies) {
@@ -77,6 +78,9 @@ final class Peers {
                 lossCountsUntilNs = cluster.loop().nowNs() + LOSS_COUNTS_NS;
             }
             placement = new ReplicaPlacement(members.values(), copies);
+            brokers = members.values().stream()
+                    .filter(member -> member.takes(Role.BROKER))
+                    .count();
             peers.values().stream().filter(peer -> !isUp(peer.replica)).forEach(Peer::disconnect);
             peers.keySet().removeIf(replica -> !isUp(replica));
             changed = true;
@@ -101,6 +105,15 @@ final class Peers {
                     .takeWhile(peer -> choose(without) == null)
                     .forEach(peer -> peer.health.pardon());
         }
+    }
+
+    /** Whether the brokers are so few that all of them keep each other's copies. */
+    boolean areFew() {
+        return brokers <= 2L * copies;
+    }
+
+    void pardonAll() {
+        peers.values().forEach(peer -> peer.health.pardon());
     }
 
     /** Lets pauses run out, asks those that refused whether they have room, and hangs up on those not wanted. */

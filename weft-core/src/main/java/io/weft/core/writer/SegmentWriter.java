@@ -207,6 +207,11 @@ public final class SegmentWriter {
         return lateness.unqueuedNs();
     }
 
+    /** Says whether its owner has long had more work waiting than it can take, and other writers presumably too. */
+    public void setSaturated(boolean saturated) {
+        lateness.setSaturated(saturated);
+    }
+
     /** Whether nothing can be stored because too many disks are full. The backlog waits until there is room. */
     public boolean isFull() {
         return segments.isFull();
@@ -294,7 +299,7 @@ public final class SegmentWriter {
     /** Writes all that late replicas hold up to other segments as well. Part of it would not help, as reports keep order. */
     private void hedge(Chunk oldest, long nowNs) {
         boolean overdue = lateness.isOverdue(oldest, nowNs);
-        if (oldest.hedges > 0 && !overdue) {
+        if ((oldest.hedges > 0 || lateness.isSaturated()) && !overdue) {
             return;
         }
         boolean anyRacks = overdue && nowNs - oldest.sentNs > HedgeDelay.overdueNs(0);
@@ -307,8 +312,8 @@ public final class SegmentWriter {
         List<Chunk> held = backlog.stream()
                 .filter(chunk -> chunk.segment != null && chunk.segment.hasLateReplica() && chunk.storedIn() == null)
                 .toList();
-        if (!hedgeBudget.trySpend(held.stream().mapToInt(Chunk::length).sum(), nowNs)
-                && !(overdue && lateness.isStalled(oldest, nowNs))) {
+        int heldBytes = held.stream().mapToInt(Chunk::length).sum();
+        if (!hedgeBudget.trySpend(heldBytes, nowNs) && !(overdue && lateness.isStalled(oldest, heldBytes, nowNs))) {
             return;
         }
         for (Chunk chunk : held) {

@@ -98,7 +98,7 @@ class LaneSteeringTest {
             double diskMs = diskMsAtUnits.applyAsDouble(units);
             delayMs = diskMs + linkMsAtUnits.applyAsDouble(units);
             limit.onStored((long) (delayMs * MS), 4);
-            limit.steer(units, units, 1, (long) (diskMs * MS), nowNs);
+            limit.steer(units, (long) (diskMs * MS), nowNs);
         }
         return delayMs;
     }

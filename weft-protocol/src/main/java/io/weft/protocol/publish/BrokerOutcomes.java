@@ -4,15 +4,16 @@ import io.netty.buffer.ByteBuf;
 import java.util.stream.IntStream;
 
 /**
- * The layout of an {@code OUTCOMES} frame: the connection's window (4), the bytes in a unit (4), a digest of the cluster's
+ * The layout of an {@code OUTCOMES} frame: the connection's credit (4), the bytes in a unit (4), a digest of the cluster's
  * brokers (4), the lane's delay (4), the first report's time in the broker (4), the lane's weight (4), and any number of
- * reports. Times are in microseconds. If either end is of release 0.1, the header ends after the digest.
+ * reports. Times are in microseconds.
  *
  * <p>A report is a code (1), a publisher (8), a sequence (8) and a value (8). The code is the shard's, from {@link
  * Outcomes}, or one of the broker's own below. Those say only that this copy of the batch went no further.
  *
- * <p>A client may start a submission while those that are neither answered nor held come to fewer {@link #units} than the
- * window.
+ * <p>The credit is the most {@link #units} of batches that the connection may have sent since it was opened. It wraps around, and
+ * may fall. If either end is of release 0.3 it is a window: a batch may start while those that are neither answered nor held
+ * come to fewer units.
  */
 public final class BrokerOutcomes {
     public static final int HEADER_BYTES = 24;
@@ -21,12 +22,18 @@ public final class BrokerOutcomes {
     public static final int UNTIMED = -1;
     /** In place of a time in the broker: the frame answers a ping. */
     public static final int PONG = -2;
-    /** In place of a time in the broker: a frame of the client's is arriving slowly. */
+    /** In place of a time in the broker: a frame of the client's is arriving slowly, or waits unread. */
     public static final int ARRIVING = -3;
 
     public static final int BYTES = 25;
 
-    /** The broker has no room for this publisher now. Send less, and send this again. The value is 0 or {@link #AWAITS_ROOT}. */
+    /** What is left of a connection's credit when it has not heard from its broker for a while. A batch of the default size fits. */
+    public static final int IDLE_CREDIT_BYTES = 256 << 10;
+
+    /**
+     * Send this again. The value is {@link #AWAITS_ROOT}, or 0 if there is no room for a request to give up. A broker of release 0.3
+     * says that of batches too.
+     */
     public static final byte BUSY = 16;
     /** The right to publish is missing. The value is the topic's number in the batch. */
     public static final byte DENIED = 17;
@@ -38,28 +45,24 @@ public final class BrokerOutcomes {
     public static final byte TOO_MANY_TOPICS = 20;
     /** The batch arrived as it was sent, and has a body that cannot be read. */
     public static final byte MALFORMED = 21;
+    /** No refusal: the batch was taken, but its shard is behind. Send nothing beyond it until outcomes come. */
+    public static final byte SHARD_BEHIND = 22;
 
     /** The value of {@link #BUSY} if there is room, but the root has yet to say whether a topic is within the quota. */
     public static final long AWAITS_ROOT = 1;
 
-    private static final int FIRST_RELEASE_HEADER_BYTES = 12;
-
     private BrokerOutcomes() {}
 
-    /** Whether the header goes on after the digest. */
-    public static boolean hasLoad(int peerRelease) {
-        return peerRelease > 1;
-    }
-
-    public static int headerBytes(int peerRelease) {
-        return hasLoad(peerRelease) ? HEADER_BYTES : FIRST_RELEASE_HEADER_BYTES;
+    /** Whether the peer counts credit and calls, and does not go by a window. */
+    public static boolean knowsCalls(int peerRelease) {
+        return peerRelease >= 4;
     }
 
     public static int micros(long durationNs) {
         return (int) Math.min(durationNs / 1000, Integer.MAX_VALUE);
     }
 
-    /** What a submission takes of a window. */
+    /** What a submission takes of the credit. */
     public static int units(int batchBytes, int unitBytes) {
         return 1 + batchBytes / unitBytes;
     }
@@ -69,25 +72,22 @@ public final class BrokerOutcomes {
         return brokerIds.map(id -> Integer.rotateLeft(id * 0x9E3779B9, 15) * id).sum();
     }
 
-    public static void writeHeader(ByteBuf out, int windowUnits, int unitBytes, int brokersDigest) {
-        out.writeInt(windowUnits).writeInt(unitBytes).writeInt(brokersDigest);
-    }
-
-    /** Widens the window in a header that was written at an index. */
-    public static void addToWindow(ByteBuf out, int headerAt, int units) {
-        out.setInt(headerAt, out.getInt(headerAt) + units);
-    }
-
-    /** The rest of the header, for a peer that knows it. */
-    public static void writeLoad(ByteBuf out, int delayUs, int residenceUs, int weight) {
+    /** The credit is set later. */
+    public static void writeHeader(
+            ByteBuf out, int unitBytes, int brokersDigest, int delayUs, int residenceUs, int weight) {
+        out.writeInt(0).writeInt(unitBytes).writeInt(brokersDigest);
         out.writeInt(delayUs).writeInt(residenceUs).writeInt(weight);
+    }
+
+    public static void setCredit(ByteBuf out, int headerAt, int units) {
+        out.setInt(headerAt, units);
     }
 
     public static void write(ByteBuf out, byte code, long publisher, long sequence, long value) {
         out.writeByte(code).writeLong(publisher).writeLong(sequence).writeLong(value);
     }
 
-    public static int windowUnits(ByteBuf frame) {
+    public static int creditUnits(ByteBuf frame) {
         return frame.getInt(frame.readerIndex());
     }
 

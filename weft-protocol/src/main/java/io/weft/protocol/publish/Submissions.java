@@ -12,11 +12,13 @@ import java.util.random.RandomGenerator;
  *
  * <p>A submission is its kind (1) and the publisher's confirmed mark (8). A {@link #BATCH} goes on with the batch's length
  * (4), its CRC-32C (4) and the batch. The other kinds go on with the publisher (8), the sequence (8) and the number of
- * messages (4).
+ * messages (4). A {@link #WANT} is of no one publisher, and has its own layout.
  */
 public final class Submissions {
     public static final int BATCH_PREFIX_BYTES = 17;
     public static final int QUESTION_BYTES = 29;
+    /** A broker notes no more than this of what a client has waiting. */
+    public static final int MOST_WANTED_BYTES = 64 << 20;
 
     /** Store this batch and have it ordered. */
     public static final byte BATCH = 0;
@@ -28,11 +30,15 @@ public final class Submissions {
     /** As a frame's first byte: the rest of it means nothing. */
     private static final byte PADDING = 3;
 
-    private Submissions() {}
+    /**
+     * Call me. After the kind come the units that the connection has sent in all (4), those of its next batch (4), and those of all
+     * that waits (4). It takes the place of the last one, and counts as a ping unless nothing waits.
+     */
+    public static final byte WANT = 4;
 
-    public static boolean takesPadding(int peerRelease) {
-        return peerRelease > 2;
-    }
+    private static final int WANT_BYTES = 13;
+
+    private Submissions() {}
 
     /** The bytes are random, since a tunnel may compress them. */
     public static void writePadding(ByteBuf out, int bytes, RandomGenerator random) {
@@ -59,11 +65,18 @@ public final class Submissions {
                 .writeInt(messages);
     }
 
+    public static void writeWant(ByteBuf out, int sentUnits, int firstUnits, int allUnits) {
+        out.writeByte(WANT).writeInt(sentUnits).writeInt(firstUnits).writeInt(allUnits);
+    }
+
     /** The length of the submission at an index, which is checked to be of a known kind and to lie within the frame. */
     public static int length(ByteBuf bytes, int index) {
         int left = bytes.writerIndex() - index;
-        require(left >= QUESTION_BYTES, "truncated submission");
         byte kind = kind(bytes, index);
+        require(left >= (kind == WANT ? WANT_BYTES : QUESTION_BYTES), "truncated submission");
+        if (kind == WANT) {
+            return WANT_BYTES;
+        }
         if (kind != BATCH) {
             require(kind == ASK || kind == GIVE_UP, "unknown kind of submission");
             return QUESTION_BYTES;
@@ -83,6 +96,18 @@ public final class Submissions {
 
     public static int batchCrc(ByteBuf bytes, int index) {
         return bytes.getInt(index + 13);
+    }
+
+    public static int wantSent(ByteBuf bytes, int index) {
+        return bytes.getInt(index + 1);
+    }
+
+    public static int wantFirst(ByteBuf bytes, int index) {
+        return bytes.getInt(index + 5);
+    }
+
+    public static int wantAll(ByteBuf bytes, int index) {
+        return bytes.getInt(index + 9);
     }
 
     public static long questionPublisher(ByteBuf bytes, int index) {

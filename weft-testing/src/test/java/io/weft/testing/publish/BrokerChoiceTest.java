@@ -32,12 +32,13 @@ class BrokerChoiceTest {
     private final Weft weft = cluster.client("app");
     private final SimMachine app = cluster.clientMachine("app");
     private final Map<SimMachine, Integer> payloads = new LinkedHashMap<>();
+    private boolean weightless;
 
     @Test
     void withNoWeightsAPublisherTakesThreeBrokersInTurnAndMoreForALargeBacklog() {
-        app.speakRelease(1);
-        Sender sender = Sender.open(cluster, weft.publisher());
+        weightless = true;
         countPayloads(frame -> Verdict.DELIVER);
+        Sender sender = Sender.open(cluster, weft.publisher());
 
         sender.sendFor(ofSeconds(1), 300);
         cluster.world().run(ofSeconds(1));
@@ -284,7 +285,8 @@ class BrokerChoiceTest {
 
     @Test
     void withNoWeightsANewBrokerIsUsedAtOnce() {
-        app.speakRelease(1);
+        weightless = true;
+        countPayloads(frame -> Verdict.DELIVER);
         aNewBrokerIsUsedAtOnce();
     }
 
@@ -365,6 +367,9 @@ class BrokerChoiceTest {
     private void countPayloads(Function<Frame, Verdict> fate) {
         cluster.world().network().intercept(frame -> {
             Sender.payloadsIn(frame).forEach(sequence -> payloads.merge(frame.to(), 1, Integer::sum));
+            if (weightless) {
+                Weights.zero(frame);
+            }
             return fate.apply(frame);
         });
     }

@@ -54,16 +54,23 @@ final class Sender implements BatchCallback {
 
     /** The sequences of the batches whose payloads a frame carries. */
     static List<Long> payloadsIn(Frame frame) {
-        List<Long> sequences = new ArrayList<>();
+        return submissionsIn(frame, Submissions.BATCH).stream()
+                .map(at -> Batches.firstSequence(frame.body(), at + Submissions.BATCH_PREFIX_BYTES))
+                .toList();
+    }
+
+    /** Where a frame has submissions of one kind. */
+    static List<Integer> submissionsIn(Frame frame, byte kind) {
+        List<Integer> indexes = new ArrayList<>();
         ByteBuf body = Submissions.withoutPadding(frame.body());
         for (int at = 0;
                 frame.type() == FrameType.BATCHES && at < body.writerIndex();
                 at += Submissions.length(body, at)) {
-            if (Submissions.kind(body, at) == Submissions.BATCH) {
-                sequences.add(Batches.firstSequence(body, at + Submissions.BATCH_PREFIX_BYTES));
+            if (Submissions.kind(body, at) == kind) {
+                indexes.add(at);
             }
         }
-        return sequences;
+        return indexes;
     }
 
     /** Waits for all outcomes, and checks that each is a position, in send order and given to nobody else. */

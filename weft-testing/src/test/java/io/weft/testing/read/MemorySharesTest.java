@@ -30,6 +30,7 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.testing.cluster.AdminCalls;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.publish.Weights;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -151,7 +152,7 @@ class MemorySharesTest {
         cluster.machines().forEach(machine -> machine.disk().setSyncTime(Duration.ofMillis(2)));
         cluster.set("relay.cache.bytes", "16KiB");
         // With no weights the load stays spread, so that the appends of several writers meet.
-        cluster.clientMachine("publishers").speakRelease(1);
+        cluster.world().network().intercept(Weights::zero);
         scene.valueBytes(1_000).start().publish(1_000);
         cluster.machines().forEach(machine -> machine.kill());
         cluster.ids().forEach(cluster::start);

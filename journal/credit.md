@@ -1,0 +1,78 @@
+# Who decides that a publisher may send?
+
+## The problem
+
+Release 0.3 did not survive a stall when the network was the limit. 2,000 publishers with connections of their own, at 60% of capacity, never
+recovered from a pause of 4 s. A broker answered `BUSY` after a batch had crossed its link, every connection could always send one, and the client sent it
+again within 100 ms. Those uploads left no room for the copies that drain the queue. No test showed it, since the simulator's links were per-frame
+delays, and its largest overload had 30 publishers.
+
+`OverloadTest` gives three nodes links of 7 to 10 MB/s that their connections share as TCP's do, and 1,500 publishers with connections of their own.
+Figures are simulated and of one seed unless they say otherwise. A share is of the peak that a few publishers reach. They were taken as the work
+went on, each step on top of those before it, and a change of timing alone moves one by up to 0.1.
+
+| Case | The window of 0.3 | Credit |
+| --- | --- | --- |
+| The backlog after a stall of 4 or 10 s at 75%, six kinds | 0.00 in each, with 13,000 to 89,000 resends | 0.98 to 1.05, with 280 to 500 |
+| 150% for 20 s, three brokers | 0.05, and some clients got nothing | 0.99, and the least share 0.93 |
+| The same with twelve | 0.06 | 0.96, and 0.85 |
+| 1,500 batches of 64 KiB at once | 0.20, each uploaded 10.7 times | 0.89, and 1.02 times |
+| 150 of 1 MiB | 0.33, and 6.7 times | 0.73, and 1.02 |
+| 30 of 6 MiB | 0.43, and 5.2 times | 0.80, and 1.01 |
+
+The old column already has the transport that reserves a frame's memory. So **the second source of resends** in a burst of large messages, beside
+connections closed for memory, is the same `BUSY`: a ring of 16 MiB holds 16 such batches, and each further one was uploaded, refused and uploaded again.
+Smaller third and fourth sources are below: hedges of batches that were only queued, and the writer's own.
+
+## The design
+
+It follows Homa and Breakwater. [Publishing](../docs/internals/publishing.md#credit) has the rules. Three choices were made before any run:
+
+- **Credit is a running total,** as in QUIC, and not a window. The broker then knows what it has promised, whatever the client has meanwhile sent elsewhere.
+  `WANT` carries the client's total, so the two cannot drift apart.
+- **A frame's header is a request too.** The transport asks the lane before it reads a frame. So old clients, and credit that was given ahead, wait in the same
+  queue as those who ask, and there is one mechanism.
+- **The queue goes by finishing times on a fluid clock.** With start times, or a clock that jumps to the request in service, a message of 100 bytes waits
+  behind all 128 of 8 MB that came before it.
+
+## What each part gained
+
+Credit alone, with calls, the gate and the last moment's grace, ended the collapse and missed the aim: backlogs drained at 0.61 to 0.92, and the burst of 1,500 ran at 0.36.
+Counting resends by their cause led to the rest.
+
+| Change | Why | Before | After |
+| --- | --- | --- | --- |
+| A lane sends a descriptor again when its shard has held it too long | The batch before it waited for credit for longer than that | 641 and 455 uploads after two stalls | None |
+| A hedge needs a broker with credit to spare | All brokers looked late | 53 of 150 large batches went twice | None |
+| A writer's free hedge waits a microsecond for each byte | A chunk of 6 MB looked like a hung disk | 133 MB hedged for 189 stored | 45 MB |
+| A silent connection that has batches is kept for 16 s, not 6 | After a stall of 10 s all were sent again | 1,444 resends, and 0.61 | 632 at 12 s, and 0.81 |
+| An idle crowd shares four pools | Its first batches took the link for seconds, mostly to the one preferred broker | 1,500 at once: 1.96 uploads each | 1.72 |
+| A call that is arriving is not overdue, and the time allowed grows with the lane's delay | On a full link every call was late, so more were made, and all got later | 0.40, and 1.72 uploads | 0.84 and 1.02, together with the next |
+| A saturated writer among few brokers bears a slow replica | See below | Drains of 0.82 to 0.94 | 0.90 to 1.03 |
+| The least pool of large batches is 4 MiB or three, and their free hedge waits longer | 24 of 1 MiB are a queue of 6 s | 1.33 uploads | 1.01 |
+| The target counts one and a half syncs | Batches that are called at a sync miss the write that it starts, so they always wait for two | Slow disks carried 0.54 to 0.70 of an offered 0.7, six seeds | 0.69 to 0.73 |
+| The pool stretches for a short backlog | The old window let quiet publishers go beyond it. Without that, quick lanes overflowed to slow ones | `RecoveryTest` at 85%: 570 to 680 ms in its last second, and failing | 280 to 420 ms |
+| A quiet publisher waits at all its brokers at once | It waited for one broker's next sync | Its p99 in overload, 61 ms | 47 ms |
+
+**Moves under saturation.** A writer leaves a replica that takes 1.5 times as long as a detour. On full links the detour always wins, since it has no backlog of its own.
+With three brokers and f = 1, once two writers copy to the same node its link carries every batch, and the capacity falls by a third. On real processes that held a drain at 35,000 a second where
+the links allow about 50,000. Bearing slow replicas among 48 brokers made `RecoveryTest` fall behind by 2.6 s, so the rule is only for few. Placement by capacity would replace it.
+
+## What failed
+
+- Counting only the part of the calls that clients really use, as airlines do. It gave the drain about 0.04, and in one of two versions made `RecoveryTest` fall behind.
+- Asking only brokers whose delay is near that of the first. No gain.
+- Choosing a quiet publisher's broker by delay alone raised its p99 from 53 to 65 ms.
+- A least pool of 48 batches made floods worse, and one of 21 carried only 0.89 to 0.91 in `FlowControlTest`.
+- A target of three or four whole round trips cured the slow disks too, and raised the quiet p99 to 57 and 66 ms.
+
+We had guessed that a client could tell a dead broker from a full link in time. In a flood it cannot: a ping took seconds, and there were thousands of false alarms
+in each run, as there still are. What helps is that an alarm costs nothing. The resend needs another broker's word, and the first broker keeps the batch if it speaks before that.
+
+## What it costs
+
+- A crowd with large batches pays a round trip at any load: with a pool of 2 MB, more than 128 connections that send 64 KiB.
+- In overload a quiet publisher's p99 is about 51 ms in `FlowControlTest`, where it was 45, and the cluster carries 0.93 of its links where it carried 0.96.
+- A client of release 0.3 uploads unasked. If it has waited nearly all of its timeout by then, it gives up a batch that lies unread, and those bytes are wasted.
+- `RETRY` for a full table, a closed segment, and a batch over a size limit that is in doubt still cost an upload. None is for lack of room in the pool.
+- Fairness is for each lane. A client that is connected to more brokers than another gets more.

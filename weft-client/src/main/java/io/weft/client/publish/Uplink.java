@@ -1,0 +1,80 @@
+package io.weft.client.publish;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.protocol.net.Connection;
+import io.weft.protocol.net.FrameType;
+import io.weft.protocol.publish.Submissions;
+import org.jspecify.annotations.Nullable;
+
+/** The sending side of one connection to a broker. It gathers a turn's submissions into frames, and counts them against its credit. */
+final class Uplink {
+    /** Smaller batches share a frame. Larger ones go to the socket from their own buffer. */
+    private static final int COPIED_BYTES = 2 << 10;
+
+    private static final int FRAME_BYTES = 64 << 10;
+
+    final Connection connection;
+    final LinkCredit credit = new LinkCredit();
+
+    private final Runnable flushLater;
+    private @Nullable ByteBuf frame;
+    private int lastFrameBytes;
+
+    /** @param flushLater has {@link #flush} called at the end of the turn */
+    Uplink(Connection connection, Runnable flushLater) {
+        this.connection = connection;
+        this.flushLater = flushLater;
+    }
+
+    void ping() {
+        connection.send(connection.frame(FrameType.BATCHES, 0));
+    }
+
+    void batch(Batch.Owner owner, Batch batch) {
+        int length = batch.payloadBytes();
+        ByteBuf out = frame();
+        Submissions.writeBatchPrefix(out, owner.confirmed(), length, batch.crc);
+        credit.onSent(credit.units(length));
+        if (length <= COPIED_BYTES) {
+            out.writeBytes(batch.bytes, 0, length);
+        } else {
+            frame = null;
+            connection.send(out, batch.bytes.retainedSlice());
+        }
+    }
+
+    void question(byte kind, Batch.Owner owner, Batch batch) {
+        Submissions.writeQuestion(frame(), kind, owner.confirmed(), owner.id(), batch.sequence, batch.messages);
+    }
+
+    void want(int firstUnits, int allUnits) {
+        credit.writeWant(frame(), firstUnits, allUnits);
+    }
+
+    void flush() {
+        if (frame != null) {
+            lastFrameBytes = Math.min(frame.writerIndex(), FRAME_BYTES);
+            connection.send(frame);
+            frame = null;
+        }
+    }
+
+    void close() {
+        if (frame != null) {
+            frame.release();
+            frame = null;
+        }
+        connection.close();
+    }
+
+    private ByteBuf frame() {
+        if (frame != null && frame.writerIndex() >= FRAME_BYTES - COPIED_BYTES - Submissions.QUESTION_BYTES) {
+            flush();
+        }
+        if (frame == null) {
+            frame = connection.frame(FrameType.BATCHES, Math.max(256, lastFrameBytes));
+            flushLater.run();
+        }
+        return frame;
+    }
+}

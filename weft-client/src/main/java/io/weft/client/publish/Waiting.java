@@ -1,0 +1,53 @@
+package io.weft.client.publish;
+
+import io.weft.protocol.net.Backoff;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The links at which one publisher waits for credit. It begins with one. The longer it waits, the more it asks, and it uses
+ * whichever calls first. So a crowded, slow or dead broker holds nobody for long, and load goes to where there is room.
+ */
+final class Waiting {
+    private static final long LONGEST_PAUSE_NS = 1_000_000_000L;
+
+    private final Waiters.Waiter waiter;
+    private final List<Link> links = new ArrayList<>(0);
+    private long askedNs;
+
+    Waiting(Waiters.Waiter waiter) {
+        this.waiter = waiter;
+    }
+
+    boolean isEmpty() {
+        links.removeIf(link -> !link.waiters().contains(waiter));
+        return links.isEmpty();
+    }
+
+    boolean isAt(Link link) {
+        return links.contains(link);
+    }
+
+    /** When to ask one more broker. Each takes twice as long as the last. */
+    long nextAskNs(Latency latency) {
+        return askedNs + Backoff.pauseNs(latency.pingNs(), LONGEST_PAUSE_NS, Math.max(0, links.size() - 1));
+    }
+
+    void onAsked(long nowNs) {
+        askedNs = nowNs;
+    }
+
+    void join(Link link, boolean hasBacklog, int waitingBytes) {
+        link.addWaiter(waiter, hasBacklog, waitingBytes);
+        if (!links.contains(link)) {
+            links.add(link);
+        }
+    }
+
+    void leaveAll() {
+        if (!links.isEmpty()) {
+            links.forEach(link -> link.removeWaiter(waiter));
+            links.clear();
+        }
+    }
+}

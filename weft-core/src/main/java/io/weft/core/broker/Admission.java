@@ -1,0 +1,187 @@
+package io.weft.core.broker;
+
+import static io.weft.protocol.wire.MalformedException.require;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.host.Settings;
+import io.weft.core.writer.SegmentWriter;
+import io.weft.protocol.batch.BatchReader;
+import io.weft.protocol.net.OncePerTurn;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.publish.BrokerOutcomes;
+import io.weft.protocol.publish.Submissions;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+
+/**
+ * What enters a lane, and when. A batch that has been uploaded is never refused for lack of room: the {@link CreditPool} has it sent
+ * only when there is some, and if the ring is full all the same, it waits with the rest of its frame. It is refused only for what it is,
+ * or because the disks are full.
+ */
+final class Admission {
+    /** A frame of up to this size is read at once, if its client heeds calls. It may be what asks for one. */
+    private static final int SMALL_FRAME_BYTES = 1 << 10;
+
+    final CreditPool pool;
+    final KnownTopics topics;
+
+    private final Ring ring;
+    private final SegmentWriter writer;
+    private final SizeLimit size;
+    private final BatchesInDoubt doubts;
+    private final LaneMetrics metrics;
+    private final BiConsumer<Client, ByteBuf> goOn;
+    /** The connections that have the rest of a frame waiting, oldest first. */
+    private final ArrayDeque<Client> stopped = new ArrayDeque<>();
+
+    private final OncePerTurn resume;
+    private boolean resuming;
+
+    /** @param goOn handles the rest of a frame, once there is room */
+    Admission(
+            Cluster cluster,
+            Settings settings,
+            Ring ring,
+            SegmentWriter writer,
+            LaneMetrics metrics,
+            BiConsumer<Client, ByteBuf> goOn,
+            KnownTopics.Listener onRegistered) {
+        this.ring = ring;
+        this.writer = writer;
+        this.metrics = metrics;
+        this.goOn = goOn;
+        this.pool = new CreditPool(cluster.loop(), ring, writer::isFull);
+        this.resume = new OncePerTurn(cluster.loop(), this::resume);
+        this.topics = new KnownTopics(cluster, onRegistered);
+        this.size = new SizeLimit(cluster, this::onRootAsked);
+        this.doubts = new BatchesInDoubt(size, metrics);
+        metrics.watch(pool);
+        SettingsInForce.follow(cluster, settings, inForce -> {
+            size.set(inForce.get(BrokerSettings.BATCH_MAX_BYTES));
+            topics.setQuota(inForce.get(BrokerSettings.TOPICS_MAX));
+        });
+    }
+
+    /** Whether a frame is read now, of which only the length is known. */
+    boolean mayBegin(Client client, int frameBytes, long nowNs) {
+        boolean small = frameBytes <= (client.knowsCalls() ? SMALL_FRAME_BYTES : 0);
+        if (client.rest == null && (small || pool.mayBegin(client.credit, units(frameBytes)))) {
+            return true;
+        }
+        client.onArriving(nowNs);
+        return false;
+    }
+
+    /** Returns whether its sender waits for a call. */
+    boolean onWant(Client client, ByteBuf frame, int at) {
+        int first = Submissions.wantFirst(frame, at);
+        int all = Submissions.wantAll(frame, at);
+        require(first >= 0 && first <= all, "a client wants less than its first batch");
+        int most = units(Submissions.MOST_WANTED_BYTES);
+        pool.onWant(client.credit, Submissions.wantSent(frame, at), Math.min(first, most), Math.min(all, most));
+        return all > 0;
+    }
+
+    /** Whether the batch at an index must wait for the ring. If so, it is kept with all that follows it in its frame. */
+    boolean stops(Client client, ByteBuf frame, int at, long nowNs) {
+        if (hasRoom() && (resuming || stopped.isEmpty())) {
+            return false;
+        }
+        // A slice of the transport's would keep the whole buffer that it was read into.
+        client.rest =
+                resuming ? frame.readerIndex(at) : Unpooled.copiedBuffer(frame.slice(at, frame.writerIndex() - at));
+        client.onArriving(nowNs);
+        stopped.add(client);
+        return true;
+    }
+
+    /** Whether a batch is to be stored. If not, its client is told why. */
+    boolean admits(Client client, BatchReader batch, int batchBytes) {
+        pool.onBatch(client.credit, units(batchBytes));
+        if (size.awaitsRoot(batchBytes)) {
+            doubts.add(client, batch, batchBytes);
+            return false;
+        }
+        return !refuses(client, batch, batchBytes);
+    }
+
+    /** Tells a client that a batch cannot be taken however long it waits. Returns true. */
+    boolean refuse(Client client, BatchReader batch, byte code, long value) {
+        metrics.refused++;
+        client.report(code, batch.publisher(), batch.firstSequence(), value);
+        return true;
+    }
+
+    void onRoom() {
+        if (!stopped.isEmpty()) {
+            resume.request();
+        }
+        pool.onRoom();
+    }
+
+    void onClosed(Client client) {
+        client.onClosed();
+        if (client.rest != null) {
+            client.rest = null;
+            stopped.remove(client);
+        }
+        pool.close(client.credit);
+    }
+
+    void onTick(long delayNs, long nowNs) {
+        pool.onTick(delayNs, writer.unqueuedNs(), nowNs);
+        writer.setSaturated(pool.isSaturated(nowNs));
+        onRoom();
+    }
+
+    private boolean refuses(Client client, BatchReader batch, int batchBytes) {
+        if (batchBytes > size.bytes()) {
+            return refuse(client, batch, BrokerOutcomes.TOO_LARGE, size.bytes());
+        }
+        if (writer.isFull()) {
+            return refuse(client, batch, BrokerOutcomes.DISKS_FULL, 0);
+        }
+        for (int topic = 0; topic < batch.topicCount(); topic++) {
+            if (!client.principal().may(Principal.Right.PUBLISH, batch.topicName(topic))) {
+                return refuse(client, batch, BrokerOutcomes.DENIED, topic);
+            }
+        }
+        for (int topic = 0; topic < batch.topicCount(); topic++) {
+            if (topics.refuses(batch.topicName(topic))) {
+                return refuse(client, batch, BrokerOutcomes.TOO_MANY_TOPICS, topic);
+            }
+        }
+        return false;
+    }
+
+    private void resume() {
+        resuming = true;
+        while (hasRoom() && !stopped.isEmpty()) {
+            Client client = stopped.remove();
+            ByteBuf rest = Objects.requireNonNull(client.rest);
+            client.rest = null;
+            goOn.accept(client, rest);
+            if (client.rest == null) {
+                client.resumeReading();
+            }
+        }
+        resuming = false;
+    }
+
+    /** While the disks are full nothing enters, and all are told so. */
+    private boolean hasRoom() {
+        return ring.freeUnits() > 0 || writer.isFull();
+    }
+
+    private void onRootAsked() {
+        doubts.answerAll();
+    }
+
+    private int units(int bytes) {
+        return BrokerOutcomes.units(bytes, ring.unitBytes());
+    }
+}

@@ -1,0 +1,355 @@
+package io.weft.core.broker;
+
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.OncePerTurn;
+import io.weft.protocol.publish.BrokerOutcomes;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Decides who may upload to a lane. A refusal would come after the bytes had crossed the link, and those of a crowd would leave
+ * no room for the copies that drain the queue. So overload waits in the clients.
+ *
+ * <p>The pool's size is the {@link DelayLimit}. A batch draws on it from its call until it is synced, and is called whenever
+ * anything is left, so it may have any size.
+ *
+ * <ul>
+ *   <li>While nobody waits, every connection has credit <em>ahead</em>, which is overcommitted.
+ *   <li>Otherwise a client says what it has waiting, and is <em>called</em> in the order of the {@link CallQueue}.
+ *   <li>A frame that comes without a call, when there is no room, waits unread in the same queue. That is all the credit that
+ *       clients of release 0.3 know.
+ *   <li>A call that is not soon used is <em>overdue</em>, and no longer counts, so slow and dead clients hold nobody up.
+ * </ul>
+ */
+final class CreditPool {
+    /** Credit ahead adds up to this many times what is free, for the connections that are busy. Frames on it are read up to as many pools. */
+    private static final int OVERCOMMIT = 2;
+
+    /**
+     * What all idle connections may hold, in pools. A crowd that wakes uploads that at once, mostly to one broker, and until it is
+     * through nothing else crosses the link.
+     */
+    private static final int IDLE_OVERCOMMIT = 4;
+
+    /** However large the crowd is. Asking would take about as much of the link as a smaller batch does. */
+    private static final int LEAST_AHEAD_BYTES = 4 << 10;
+
+    /** Small batches are called for together, up to this part of the pool. */
+    private static final int CALLS_IN_POOL = 32;
+
+    /** Uploads that share a link all end late, so few large ones may be overdue: so many, or a ring's worth. */
+    private static final int SLOW_UPLOADS = 4;
+
+    private static final long OVERDUE_NS = 20 * BrokerLane.TICK_NS;
+    private static final long FORGOTTEN_NS = 10 * OVERDUE_NS;
+
+    private static final double STRETCH = 1.5;
+    private static final int SATURATED_TICKS = 40;
+
+    private final Loop loop;
+    private final Ring ring;
+    private final BooleanSupplier disksFull;
+    private final DelayLimit size;
+    private final int idleUnits;
+    private final int leastAheadUnits;
+    private final CallQueue queue = new CallQueue();
+    /** Those whose turn has come for a large batch, while too many uploads are slow. */
+    private final Set<Credit> large = new LinkedHashSet<>();
+
+    private final List<Credit> owing = new ArrayList<>();
+    private final OncePerTurn calls;
+    private int awaitedUnits;
+    private long overdueUnits;
+    private int overdueLarge;
+    /** What clients have waiting. */
+    private long backlogUnits;
+
+    private int peakUnits;
+    /** For how many ticks in a row there has been no room to spare. */
+    private int fullTicks;
+
+    private long saturatedUntilNs = Long.MIN_VALUE;
+
+    /** @param disksFull whether every batch is refused, which clients should hear at once */
+    CreditPool(Loop loop, Ring ring, BooleanSupplier disksFull) {
+        this.loop = loop;
+        this.ring = ring;
+        this.disksFull = disksFull;
+        this.size = new DelayLimit(ring.capacity(), ring.unitBytes());
+        this.idleUnits = BrokerOutcomes.units(BrokerOutcomes.IDLE_CREDIT_BYTES, ring.unitBytes());
+        this.leastAheadUnits = BrokerOutcomes.units(LEAST_AHEAD_BYTES, ring.unitBytes());
+        this.calls = new OncePerTurn(loop, this::call);
+    }
+
+    double sizeBytes() {
+        return size.units() * ring.unitBytes();
+    }
+
+    int waiting() {
+        return queue.size() + large.size();
+    }
+
+    /** Whether clients have long been waiting. They would have gone elsewhere if there were room. */
+    boolean isSaturated(long nowNs) {
+        return nowNs < saturatedUntilNs;
+    }
+
+    boolean isAtRest() {
+        return owing.isEmpty() && waiting() == 0 && !isSaturated(loop.nowNs());
+    }
+
+    Credit open(Client client) {
+        return new Credit(client, queue.onOpened(client.principal().id()));
+    }
+
+    void close(Credit credit) {
+        backlogUnits -= credit.backlog;
+        large.remove(credit);
+        queue.onClosed(credit);
+        await(credit, 0, 0, false);
+        onRoom();
+    }
+
+    /** What a connection may send from now on, which it is about to be told. */
+    int offer(Credit credit) {
+        int ahead = aheadUnits(credit);
+        credit.ahead = Math.max(credit.ahead, ahead);
+        credit.told = Math.max(credit.called, ahead);
+        return credit.told;
+    }
+
+    /** Whether it should be told before its next outcome, which may be far off. */
+    boolean runsLow(Credit credit) {
+        return credit.told < aheadUnits(credit) / 2;
+    }
+
+    /** Whether a frame is read now. If not, its connection is woken in its turn. */
+    boolean mayBegin(Credit credit, int units) {
+        if (credit.begun > 0) {
+            return true;
+        }
+        boolean passes = credit.unread == 0 && (hasRoomFor(credit, units) || overdraws(credit, units));
+        if (passes) {
+            await(credit, credit.called, units, false);
+        } else {
+            credit.unread = units;
+            await(credit, 0, 0, false);
+            requeue(credit);
+        }
+        return passes;
+    }
+
+    private boolean hasRoomFor(Credit credit, int units) {
+        boolean promised = credit.called > 0 || credit.ahead >= units - 1;
+        return (credit.called > 0 && !credit.overdue)
+                || ((promised ? freeUnits(OVERCOMMIT) > 0 : isAmple()) && !isOneTooMany(units));
+    }
+
+    /** A connection that waits may take one turn early, for a quiet publisher among its busy ones. */
+    private boolean overdraws(Credit credit, int units) {
+        if (credit.overdrawn || !credit.place.waits() || units > idleUnits || freeUnits(OVERCOMMIT) <= 0) {
+            return false;
+        }
+        credit.overdrawn = true;
+        queue.serve(credit, units);
+        return true;
+    }
+
+    void onBatch(Credit credit, int units) {
+        credit.received += units;
+        credit.lastBatch = units;
+        credit.told = Math.max(0, credit.told - units);
+        credit.ahead = Math.max(0, credit.ahead - units);
+        credit.wanted = Math.max(0, credit.wanted - units);
+        credit.progressNs = loop.nowNs();
+        await(credit, Math.max(0, credit.called - units), 0, false);
+    }
+
+    /** A client has sent so much in all, and has so much more waiting. A call that its first batch does not fit goes back. */
+    void onWant(Credit credit, int sent, int first, int all) {
+        credit.received = sent;
+        credit.wantedFirst = first;
+        credit.wanted = all;
+        int kept = credit.called < first ? 0 : Math.min(credit.called, all);
+        credit.place.refund(credit.called - kept);
+        await(credit, kept, 0, false);
+    }
+
+    void onFrameEnd(Credit credit) {
+        if (credit.begun > 0) {
+            await(credit, credit.called, 0, false);
+        }
+        notePeak();
+        requeue(credit);
+    }
+
+    void onStored(long delayNs, int batchUnits) {
+        size.onStored(delayNs, batchUnits);
+    }
+
+    /** Some of the pool or of the ring may have come free. */
+    void onRoom() {
+        if (waiting() > 0) {
+            calls.request();
+        }
+    }
+
+    /**
+     * @param delayNs what storing takes now
+     * @param unqueuedNs the same, leaving out the queues of links
+     */
+    void onTick(long delayNs, long unqueuedNs, long nowNs) {
+        size.steer(peakUnits, unqueuedNs, nowNs);
+        fullTicks = isAmple() && large.isEmpty() ? 0 : fullTicks + 1;
+        if (fullTicks > SATURATED_TICKS) {
+            saturatedUntilNs = nowNs + FORGOTTEN_NS;
+        }
+        peakUnits = 0;
+        notePeak();
+        owing.removeIf(credit -> !goesOnOwing(credit, 4 * delayNs, nowNs));
+        onRoom();
+    }
+
+    /** If this node's own link is full then all uploads are slow, and so is storing. More calls would only slow them further. */
+    private boolean goesOnOwing(Credit credit, long allowedNs, long nowNs) {
+        long lateNs = nowNs - credit.progressNs - allowedNs;
+        boolean uploading = credit.client.isUploading(nowNs);
+        boolean isSmall = credit.awaitedUnits() <= idleUnits;
+        if (credit.awaitedUnits() > 0 && lateNs > (uploading && isSmall ? FORGOTTEN_NS : OVERDUE_NS)) {
+            boolean gone = lateNs > FORGOTTEN_NS && !uploading;
+            await(credit, gone ? 0 : credit.called, gone ? 0 : credit.begun, true);
+            requeue(credit);
+        }
+        credit.listed = credit.awaitedUnits() > 0;
+        return credit.listed;
+    }
+
+    private void call() {
+        while (freeUnits(1) > 0 || (queue.size() > 0 && queue.first().isQuiet() && freeUnits(1, 0) > 0)) {
+            if (!large.isEmpty() && !areUploadsSlow()) {
+                Credit credit = large.iterator().next();
+                large.remove(credit);
+                call(credit, credit.neededUnits());
+            } else if (queue.size() > 0) {
+                callFirst();
+            } else {
+                break;
+            }
+        }
+        notePeak();
+    }
+
+    private void callFirst() {
+        Credit credit = queue.first();
+        int units = credit.neededUnits();
+        if (credit.unread == 0) {
+            int most = Math.min(credit.wanted - credit.called, Math.min(freeUnits(1), poolUnits() / CALLS_IN_POOL));
+            units *= Math.max(1, most / units);
+        }
+        queue.serve(credit, units);
+        if (isOneTooMany(credit.neededUnits())) {
+            large.add(credit);
+        } else {
+            call(credit, units);
+        }
+    }
+
+    private void call(Credit credit, int units) {
+        if (credit.unread > 0) {
+            credit.unread = 0;
+            await(credit, 0, units, false);
+            credit.client.resumeReading();
+        } else {
+            await(credit, credit.called + units, credit.begun, false);
+            credit.overdrawn = false;
+            credit.client.tellCredit();
+            requeue(credit);
+        }
+    }
+
+    private void requeue(Credit credit) {
+        int backlog = credit.neededUnits() == 0 ? 0 : Math.max(credit.unread, credit.wanted);
+        backlogUnits += backlog - credit.backlog;
+        credit.backlog = backlog;
+        if (credit.neededUnits() == 0) {
+            queue.remove(credit);
+            if (!large.isEmpty()) {
+                large.remove(credit);
+            }
+        } else if (!large.contains(credit)) {
+            queue.add(credit);
+        }
+        onRoom();
+    }
+
+    /** The one place that changes what the pool expects of a connection. */
+    private void await(Credit credit, int called, int begun, boolean overdue) {
+        if (credit.awaitedUnits() == 0 || (credit.overdue && !overdue)) {
+            credit.progressNs = loop.nowNs();
+        }
+        count(credit, -1);
+        credit.called = called;
+        credit.begun = begun;
+        credit.overdue = overdue;
+        count(credit, 1);
+        if (!credit.listed && credit.awaitedUnits() > 0) {
+            credit.listed = true;
+            owing.add(credit);
+        }
+    }
+
+    private void count(Credit credit, int sign) {
+        int units = credit.awaitedUnits();
+        if (!credit.overdue) {
+            awaitedUnits += sign * units;
+        } else if (units > idleUnits) {
+            overdueUnits += sign * units;
+            overdueLarge += sign;
+        }
+    }
+
+    /** A connection has no more ahead than it is likely to use, so what an idle crowd holds is small. */
+    private int aheadUnits(Credit credit) {
+        if (!isAmple() || credit.unread > 0) {
+            return 0;
+        }
+        int share = Math.max(1, OVERCOMMIT * freeUnits(1) / Math.max(OVERCOMMIT, ring.writers() + 1));
+        int ofCrowd = Math.max(leastAheadUnits, IDLE_OVERCOMMIT * poolUnits() / Math.max(1, queue.connections()));
+        int whenIdle = Math.min(idleUnits + 2 * credit.lastBatch, ofCrowd);
+        return Math.min(share, whenIdle + 2 * credit.client.unansweredUnits());
+    }
+
+    private boolean isAmple() {
+        return queue.size() == 0 && freeUnits(1) > 0;
+    }
+
+    private boolean isOneTooMany(int units) {
+        return units > idleUnits && areUploadsSlow();
+    }
+
+    private boolean areUploadsSlow() {
+        return overdueLarge >= SLOW_UPLOADS && overdueUnits >= ring.capacity();
+    }
+
+    /** The last quarter of the ring is for quiet connections, and for what is on its way already. */
+    private int freeUnits(int pools) {
+        return freeUnits(pools, pools > 1 ? 0 : ring.capacity() / 4);
+    }
+
+    private int freeUnits(int pools, int reservedUnits) {
+        int room = Math.min(pools * poolUnits() - ring.writingUnits(), ring.freeUnits() - reservedUnits);
+        return (disksFull.getAsBoolean() ? poolUnits() : room) - awaitedUnits;
+    }
+
+    /** It stretches for a short backlog, which would otherwise spill to slower brokers. Nothing would clear a long one, so there the queue is kept short. */
+    private int poolUnits() {
+        return (int) (size.units() * (backlogUnits < OVERCOMMIT * size.units() ? STRETCH : 1));
+    }
+
+    private void notePeak() {
+        peakUnits = Math.max(peakUnits, ring.writingUnits() + awaitedUnits);
+    }
+}
