@@ -251,11 +251,6 @@ public final class Admin {
 
     /** For Weft's own commands: makes any change, such as one to the cluster's users. */
     public <R> CompletableFuture<R> change(AdminChange<R> request) {
-        return change(request, Change.unguarded(context, request, TIMEOUT_NS, ATTEMPT_NS));
-    }
-
-    /** {@code bare} sends it to a node that knows no tickets. */
-    <R> CompletableFuture<R> change(AdminChange<R> request, Call<R> bare) {
         return turns.take(
                 "",
                 () -> Weft.start(context.loop(), (onMade, onFailure) -> {
@@ -268,7 +263,6 @@ public final class Admin {
                                     TIMEOUT_NS,
                                     ATTEMPT_NS)
                             .map(verdict -> Wire.fromBytes(verdict.reply(), Wire.replyType(request)))
-                            .orIfTooNew(bare)
                             .start(onMade, onFailure);
                 }));
     }

@@ -1,7 +1,6 @@
 package io.weft.client.context;
 
 import io.weft.protocol.wire.Failure;
-import io.weft.protocol.wire.Request;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -11,16 +10,5 @@ public interface Call<R> {
 
     default <T> Call<T> map(Function<R, T> convert) {
         return (onReply, onFailure) -> start(reply -> onReply.accept(convert.apply(reply)), onFailure);
-    }
-
-    /** Makes another call if this one meets a node of a release that does not know it. */
-    default Call<R> orIfTooNew(Call<R> older) {
-        return (onReply, onFailure) -> start(onReply, failure -> {
-            if (failure.equals(Request.TOO_NEW)) {
-                older.start(onReply, onFailure);
-            } else {
-                onFailure.accept(failure);
-            }
-        });
     }
 }

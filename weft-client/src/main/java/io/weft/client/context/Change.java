@@ -57,16 +57,12 @@ public final class Change<A extends Guarded.Answer> {
 
     /** Sends a request that has no guarded form. Its refusals are passed on by the same rule. */
     public static <R> Call<R> unguarded(ClientContext context, Request<R> request, long timeoutNs) {
-        return unguarded(context, request, timeoutNs, ClientContext.FIRST_ATTEMPT_NS);
-    }
-
-    public static <R> Call<R> unguarded(ClientContext context, Request<R> request, long timeoutNs, long attemptNs) {
         return (onReply, onFailure) -> {
             boolean[] sentAgain = {false};
             context.ask(
                     request,
                     timeoutNs,
-                    attemptNs,
+                    ClientContext.FIRST_ATTEMPT_NS,
                     () -> sentAgain[0] = true,
                     onReply,
                     failure -> onFailure.accept(sentAgain[0] ? leftOpen(failure) : failure));

@@ -18,16 +18,9 @@ import java.util.function.Consumer;
 
 /**
  * Takes every {@link AdminChange} on a node's front, and sees that its command reaches the root only under a ticket. One change
- * of each kind is under way at a time, for new clients and for old ones, and one more whose turn the root is keeping.
- *
- * <p>For an old client, which sends no ticket, the node learns the revision itself. It uses each only if the client is still
- * connected after that, since a client hangs up before it asks another node.
+ * of each kind is under way at a time, and one more whose turn the root is keeping.
  */
 public final class AdminChanges {
-    /** What an old client is told in place of a new revision. It asks again if it is still waiting. */
-    public static final Failure OVERTAKEN =
-            new Failure(Failure.Code.UNAVAILABLE, "another change came first: try again");
-
     private final FrontRoutes front;
     private final Map<Integer, FrontRoutes.Handler<ChangeCluster, Verdict>> kinds = new HashMap<>();
 
@@ -67,14 +60,6 @@ public final class AdminChanges {
                 Wire.tag(type),
                 (cluster, change, reply) -> (change.ticket().id() == expected ? returning : fresh)
                         .handle(cluster, new Ticketed<>(change.ticket(), Wire.fromBytes(change.body(), type)), reply));
-
-        RequestLimiter<Q, R> bare =
-                new RequestLimiter<>(1, (cluster, request, reply) -> takeBare(cluster, request, reply, handler));
-        front.onRequest(type, (Cluster cluster, Q request, Reply<R> reply) -> {
-            if (FrontRoutes.isAdmin(reply)) {
-                bare.handle(cluster, request, reply);
-            }
-        });
     }
 
     private void take(Cluster cluster, ChangeCluster change, Reply<Verdict> reply) {
@@ -85,43 +70,11 @@ public final class AdminChanges {
         if (kind == null) {
             reply.fail(Request.TOO_NEW);
         } else if (change.revision() == Guarded.NO_REVISION) {
-            readRevision(cluster, revision -> reply.send(Verdict.without(Fate.OVERTAKEN, revision)), reply::fail);
+            cluster.askRoot(
+                    new AskRevision(), read -> reply.send(Verdict.without(Fate.OVERTAKEN, read.revision)), reply::fail);
         } else {
             kind.handle(cluster, change, reply);
         }
-    }
-
-    /** Takes an old client's change, on any loop. The sender has the admin right. */
-    public static <R, Q> void takeBare(
-            Cluster cluster, Q request, Reply<R> reply, PendingChange.Handler<Q, R> handler) {
-        long id = cluster.loop().random().nextLong();
-        readRevision(
-                cluster,
-                revision -> submitBare(cluster, new Ticket(id, revision), request, reply, handler),
-                reply::fail);
-    }
-
-    private static <R, Q> void submitBare(
-            Cluster cluster, Ticket ticket, Q request, Reply<R> reply, PendingChange.Handler<Q, R> handler) {
-        Consumer<Verdict> unwrap = verdict -> {
-            Failure refusal = verdict.refusal();
-            if (verdict.made()) {
-                reply.send(Wire.fromBytes(verdict.reply(), reply.type()));
-            } else if (verdict.fate() == Fate.OVERTAKEN) {
-                submitBare(cluster, new Ticket(ticket.id(), verdict.revision()), request, reply, handler);
-            } else {
-                reply.fail(refusal == null ? OVERTAKEN : refusal);
-            }
-        };
-        if (reply.session().isOpen()) {
-            handler.handle(cluster, request, new Pending<>(cluster, ticket, reply.type(), unwrap, reply::fail));
-        } else {
-            reply.fail(OVERTAKEN);
-        }
-    }
-
-    private static void readRevision(Cluster cluster, Consumer<Long> onRead, Consumer<Failure> onFailure) {
-        cluster.askRoot(new AskRevision(), read -> onRead.accept(read.revision), onFailure);
     }
 
     private record Pending<R>(

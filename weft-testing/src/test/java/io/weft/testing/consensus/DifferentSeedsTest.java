@@ -80,7 +80,8 @@ class DifferentSeedsTest {
                 .partition(
                         List.of(cluster.machine(1), cluster.machine(2)),
                         List.of(cluster.machine(4), cluster.machine(5)));
-        cluster.machine(3).expectHalt();
+        // A machine that finds its id taken in the other pair's cluster stops too.
+        cluster.machines().forEach(machine -> machine.expectHalt());
         List.of(3, 4, 5).forEach(cluster::start);
         cluster.world().run(ofMillis(killedAfterMs));
         cluster.machine(3).kill();
