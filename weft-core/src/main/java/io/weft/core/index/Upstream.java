@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Upstream {
     private static final long CHECK_NS = 50_000_000;
+    /** A name that leads to the wrong node can make followers a ring, in which a heartbeat would go round for ever. */
+    private static final long LEAST_HEARTBEAT_GAP_NS = CHECK_NS / 10;
+
     private static final int SILENT_CHECKS = 4;
     private static final int CHECKS_BEFORE_RETURN = 200;
     private static final int EAGER_CHECKS = 40;
@@ -68,6 +71,7 @@ final class Upstream {
     private int busyChecks;
     private long countedEpoch;
     private boolean busy;
+    private long heartbeatNs;
 
     Upstream(
             Cluster cluster,
@@ -79,11 +83,14 @@ final class Upstream {
         this.window = window;
         this.demand = demand;
         this.needsHistory = needsHistory;
+        this.heartbeatNs = cluster.loop().nowNs() - LEAST_HEARTBEAT_GAP_NS;
         this.routes = new Routes().onNotice(NewEpochs.class, (from, epochs) -> {
             patience.onHeard();
             silentChecks = 0;
             closeBridge();
-            onEpochs.accept(epochs);
+            if (!epochs.epochs().isEmpty() || isHeartbeatDue()) {
+                onEpochs.accept(epochs);
+            }
         });
         this.bridgeRoutes = new Routes().onNotice(NewEpochs.class, (from, epochs) -> {
             silentChecks = 1;
@@ -106,6 +113,13 @@ final class Upstream {
             ask();
         }
         stayAwake();
+    }
+
+    private boolean isHeartbeatDue() {
+        long nowNs = cluster.loop().nowNs();
+        boolean due = nowNs - heartbeatNs >= LEAST_HEARTBEAT_GAP_NS;
+        heartbeatNs = due ? nowNs : heartbeatNs;
+        return due;
     }
 
     private void onClusterChange() {
