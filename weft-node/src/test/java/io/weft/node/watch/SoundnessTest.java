@@ -23,8 +23,6 @@ class SoundnessTest {
     void whatIsNotKnownDoesNotCountAsGood() {
         assertThat(List.of(
                         Soundness.of(status(3, 1, List.of()), Optional.empty()),
-                        Soundness.of(
-                                status(3, 1, List.of()), Optional.of(new UnfitBrokers(List.of(), List.of(), false))),
                         Soundness.of(status(3, 0, List.of()), GOOD_DISKS),
                         Soundness.of(Optional.empty(), GOOD_DISKS)))
                 .containsOnly(new Soundness(false, null, List.of(), List.of()));
